@@ -1,0 +1,1 @@
+"""Train one model across many sites over slow, metered links, with no server."""

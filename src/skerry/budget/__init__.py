@@ -1,0 +1,1 @@
+"""The cap on the bytes that a site sends."""

@@ -1,0 +1,1 @@
+"""Fleet files, rosters, cells and bundles."""

@@ -1,0 +1,82 @@
+"""Cells, keepers, and who does which piece of the merge. Every site derives the same answers from the plan."""
+
+import math
+from collections.abc import Sequence
+
+FEWEST_SITES = 4
+CELL_SIZE = 32  # a cell has at least this many sites, unless the whole fleet is smaller
+KEEPERS = 3
+
+Cells = tuple[tuple[int, ...], ...]
+
+
+def deal(regions: Sequence[str], cell_size: int = CELL_SIZE) -> Cells:
+    """Deal sites round-robin in region order, so that each cell mirrors the fleet and is itself in region order."""
+    order = sorted(range(len(regions)), key=lambda site: (regions[site], site))
+    count = max(1, len(order) // cell_size)
+    return tuple(tuple(order[cell::count]) for cell in range(count))
+
+
+def majority(members: int) -> int:
+    return members // 2 + 1
+
+
+def lost_disks_survived(members: int) -> int:
+    """How many members of one cell may be back with an empty or old disk, and not yet caught up, at one time."""
+    return max(1, members // 8)
+
+
+class Topology:
+    """Cells are the rows of a grid. A site's neighbours are its row, and its counterparts in its column."""
+
+    def __init__(self, cells: Cells) -> None:
+        self.cells = cells
+        self.columns = min(map(len, cells))
+        self._place = {site: (c, seat) for c, cell in enumerate(cells) for seat, site in enumerate(cell)}
+
+    def cell_of(self, site: int) -> int:
+        return self._place[site][0]
+
+    def seat_of(self, site: int) -> int:
+        return self._place[site][1]
+
+    def members(self, site: int) -> tuple[int, ...]:
+        return self.cells[self.cell_of(site)]
+
+    def neighbours(self, site: int) -> list[int]:
+        seat = self.seat_of(site)
+        counterparts = [cell[seat] for cell in self.cells if seat < len(cell)]
+        return [peer for peer in (*self.members(site), *counterparts) if peer != site]
+
+    def keepers(self, site: int) -> list[int]:
+        """The site's whole cell, in the order in which members are asked to keep its contribution.
+
+        The first three are a quarter, a half and three quarters of the way round the cell, so in other regions.
+        Where the cell's size divides by four, that makes closed groups that keep for each other. Either way, each
+        member is a first choice of exactly three sites, and a fourth or fifth choice of exactly one.
+        """
+        members, seat = self.members(site), self.seat_of(site)
+        size = len(members)
+        strides = [round(size * k / (KEEPERS + 1)) for k in range(1, KEEPERS + 1)]
+        spares = [(stride + shift) % size for shift in range(1, size) for stride in (0, *strides)]
+        return [members[(seat + step) % size] for step in dict.fromkeys(strides + spares) if step]
+
+    def home(self, piece: int) -> int:
+        """The cell that adds up all cells' sums of this piece."""
+        return piece // self.columns % len(self.cells)
+
+    def workers(self, cell: int, piece: int) -> list[int]:
+        """The cell's members, in the order in which they take on this piece.
+
+        A member's pieces all have different first substitutes, so the whole cell shares a dead member's work.
+        """
+        members = self.cells[cell]
+        row, seat = divmod(piece, self.columns)
+        others = members[seat + 1 :] + members[:seat]
+        turn = row % len(others)
+        return [members[seat], *others[turn:], *others[:turn]]
+
+    def piece_count(self, fewest: int) -> int:
+        """The smallest number of pieces, from `fewest` up, that gives every column and every cell equal work."""
+        grid = self.columns * len(self.cells)
+        return grid * math.ceil(fewest / grid)

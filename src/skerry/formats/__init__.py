@@ -1,0 +1,1 @@
+"""What sites store and say to each other."""

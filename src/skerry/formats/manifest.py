@@ -1,0 +1,81 @@
+"""What a cell decides about each of its sites, and the manifest that the final model carries."""
+
+from collections.abc import Iterable, Sequence
+
+from blake3 import blake3
+from msgspec import Struct
+
+from skerry.formats.plan import Plan
+
+MANIFEST_VERSION = 1
+METADATA_KEY = "skerry"
+
+
+class Record(Struct, frozen=True, array_like=True, tag=0):
+    """A frozen contribution. `keepers` are the peers that held its bytes when it was proposed."""
+
+    site: int
+    digest: bytes
+    weight: int
+    steps: int
+    keepers: tuple[int, ...] = ()
+
+
+class Exclusion(Struct, frozen=True, array_like=True, tag=1):
+    site: int
+    reason: str
+
+
+Decision = Record | Exclusion
+
+
+class Contributor(Struct, frozen=True):
+    site: str
+    weight: int
+    steps: int
+    digest: str
+    keepers: tuple[str, ...]
+
+
+class Excluded(Struct, frozen=True):
+    site: str
+    reason: str
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    """Contributors are listed cell by cell, in the order in which they are added."""
+
+    version: int = MANIFEST_VERSION
+    run: str
+    plan: str  # the plan's digest
+    parent: str | None
+    initial_digest: str
+    model_digest: str  # of the final tensors
+    bits: float | None
+    contributors: tuple[Contributor, ...]
+    excluded: tuple[Excluded, ...]
+
+
+def contribution_digest(pieces: Iterable[bytes]) -> bytes:
+    digest = blake3()
+    for piece in pieces:
+        digest.update(blake3(piece).digest())
+    return digest.digest()
+
+
+def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str) -> Manifest:
+    names = [site.name for site in plan.sites]
+    return Manifest(
+        run=plan.name,
+        plan=plan.digest,
+        parent=plan.parent,
+        initial_digest=plan.initial_digest,
+        model_digest=model_digest,
+        bits=plan.merge.bits,
+        contributors=tuple(
+            Contributor(names[d.site], d.weight, d.steps, d.digest.hex(), tuple(names[k] for k in d.keepers))
+            for d in decisions
+            if isinstance(d, Record)
+        ),
+        excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
+    )

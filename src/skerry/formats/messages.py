@@ -1,0 +1,156 @@
+"""Every request that a site answers, and its answer. On the wire each is a MessagePack array."""
+
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
+
+from skerry.formats.manifest import Decision, Record
+
+Count = Annotated[int, Meta(ge=0)]
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class Message(Struct, frozen=True, array_like=True):
+    pass
+
+
+class Ballot(NamedTuple):
+    """No two lives of any sites share one."""
+
+    round: int
+    site: int
+    life: int
+
+
+class Slot(Message, frozen=True):
+    """One acceptor's memory of one site's write-once slot."""
+
+    promised: Ballot | None = None
+    accepted: tuple[Ballot, Decision] | None = None
+    decided: Decision | None = None
+
+
+class Life(NamedTuple):
+    """One run of a site's daemon. The nonce keeps two runs from claiming the same number."""
+
+    number: int
+    nonce: int
+
+
+class Memory(Message, frozen=True):
+    """All that one member remembers for its cell."""
+
+    lives: dict[int, Life]
+    ceilings: dict[int, int]
+    slots: dict[int, Slot]
+
+
+class Vote(Message, frozen=True):
+    """The answer to `Join`, `Witness`, `Prepare` and `Accept`."""
+
+    granted: bool
+    life: int  # the voter's; 0 while it has not caught up
+    restarts: dict[int, int]  # the crash vector: the newest life that it knows of each member, where above 1
+    slot: Slot | None = None
+    clock_unix_s: float | None = None
+    memory: Memory | None = None
+
+
+class Standing(Message, frozen=True):
+    """The answer to `Hello`."""
+
+    finished: bool = False
+    slow: bool = False
+
+
+class Hello(Message, frozen=True, tag=0):
+    """A probe, and the notice that the sender has finished or is slow."""
+
+    standing: Standing
+
+
+class Join(Message, frozen=True, tag=1):
+    life: Life
+
+
+class Witness(Message, frozen=True, tag=2):
+    ceiling_bytes: Count
+
+
+class Prepare(Message, frozen=True, tag=3):
+    site: int
+    ballot: Ballot
+
+
+class Accept(Message, frozen=True, tag=4):
+    ballot: Ballot
+    value: Decision
+
+
+class Learn(Message, frozen=True, tag=5):
+    """Answered with None, as is `Announce`."""
+
+    value: Decision
+
+
+class Announce(Message, frozen=True, tag=6):
+    """The sender has frozen this contribution, so its pieces can be pulled ahead of the decision."""
+
+    record: Record
+
+
+class Canvass(Message, frozen=True, tag=7):
+    site: int
+
+
+class Opinion(Message, frozen=True):
+    """The answer to `Canvass`: may this site be excluded?"""
+
+    decided: Decision | None
+    overdue: bool
+    holding: bool  # the member has a whole copy, and will get it saved
+
+
+class Keep(Message, frozen=True, tag=8):
+    """Fetch a whole copy, sharing the work with `record.keepers`. The answer may be held for `hold_s`."""
+
+    record: Record
+    decided: bool  # the record is the slot's decision, and an acknowledgement is wanted
+    hold_s: Seconds
+
+
+class Kept(Message, frozen=True):
+    willing: bool
+    whole: bool  # every piece is on disk
+    acknowledged: bool  # and so is the decision
+
+
+class Pull(Message, frozen=True, tag=9):
+    """Send these pieces, making them first if need be. The answer may be held for `hold_s`."""
+
+    series: str
+    pieces: list[Count]
+    hold_s: Seconds
+
+
+class Pieces(Message, frozen=True):
+    pieces: dict[int, bytes]
+    coming: bool  # whether asking again for the rest is worthwhile
+    standing: Standing
+
+
+class Gossip(Message, frozen=True, tag=10):
+    """One turn of an exchange between two trainers. Answered with the peer's turn, or with None."""
+
+    round: int
+    turn: int
+    payload: bytes
+
+
+class Inspect(Message, frozen=True, tag=11):
+    """A question from the observer or from `doctor`. Answered with bytes, or with None."""
+
+    topic: str
+
+
+Request = Hello | Join | Witness | Prepare | Accept | Learn | Announce | Canvass | Keep | Pull | Gossip | Inspect

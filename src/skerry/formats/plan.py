@@ -1,0 +1,79 @@
+"""The frozen plan of one run. Sites talk only to peers whose plan has the same digest."""
+
+from typing import Literal
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+from skerry.formats.gossip import GossipPlan
+from skerry.formats.layout import Layout
+
+PLAN_VERSION = 1
+OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
+
+
+class SitePlan(Struct, frozen=True):
+    name: str
+    region: str
+    budget_bytes: int
+    up_bytes_s: float
+    down_bytes_s: float
+
+
+class LinkPlan(Struct, frozen=True):
+    round_trip_s: float
+    packet_overhead_bytes: int
+    patience_s: float  # how long a peer that owes an answer may send nothing before it counts as unreachable
+    congestion: Literal["cubic", "bbr", "reno"] = "cubic"
+
+
+class TrainingPlan(Struct, frozen=True):
+    steps: int | None  # None trains flat out until the cutoff
+    batch_size: int
+    checkpoint_every_s: float
+
+
+class MergePlan(Struct, frozen=True):
+    bits: float | None  # of a contribution, for each value; None is lossless
+    pieces: int  # the model is cut into this many; a multiple of (the smallest cell's size x the number of cells)
+    contribution_bytes: int
+    total_bytes: int  # the expected size of the finished sum on the wire
+    batch_bytes: int  # the most that one pull asks for, unless a single piece is larger
+    store_s: float  # how long storing takes without faults
+    grace_s: float  # how long a site may be silent after the cutoff before it can be excluded
+    store_deadline_s: float  # how long a site that is not silent may take to store
+    linger_s: float  # how long a finished site stays for latecomers
+
+
+class BudgetPlan(Struct, frozen=True):
+    """Amounts held back from the top of each site's budget, and the steps in which the rest is released."""
+
+    margin_bytes: int  # never spent on purpose: covers what a kernel or a lost life sends unrecorded
+    last_reserve_bytes: int  # below the margin: only for votes, notices and downloading the result
+    merge_bytes: int  # below that: the merge's fault-free cost plus slack, out of reach until the cutoff
+    observer_bytes: int  # the most that a site sends the observer before it holds the final model
+    tranche_bytes: int
+
+
+class Plan(Struct, frozen=True):
+    name: str
+    seed: int
+    start_unix_s: float
+    cutoff_s: float  # from the start, like `duration_s`
+    duration_s: float
+    sites: tuple[SitePlan, ...]
+    cells: tuple[tuple[int, ...], ...]  # site indexes, in the order of `skerry.fleet.cells.deal`
+    layout: Layout
+    initial_digest: str  # of the weights that every site starts from
+    parent: str | None  # the run that those weights came from
+    link: LinkPlan
+    training: TrainingPlan
+    gossip: GossipPlan
+    merge: MergePlan
+    budget: BudgetPlan
+    version: int = PLAN_VERSION
+
+    @property
+    def digest(self) -> str:
+        return blake3(msgspec.json.encode(self)).hexdigest()

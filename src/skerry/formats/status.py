@@ -1,0 +1,30 @@
+"""A site's account of where it stands."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+Phase = Literal["catching_up", "waiting_for_start", "training", "storing", "summing", "spreading", "finished"]
+
+
+class Waiting(Struct, frozen=True):
+    what: str  # such as "a quorum of its cell" or "the contribution of north-17"
+    sites: tuple[str, ...]  # the unreachable sites that could supply it
+
+
+class SiteStatus(Struct, frozen=True, kw_only=True):
+    site: str
+    phase: Phase
+    elapsed_s: float  # on the run's clock
+    clock_error_s: float  # how far this machine's clock is ahead of its cell's
+    budget_bytes: int
+    bytes_spent: int  # an upper bound over all of the site's lives, with what restarts forfeited
+    bytes_by_purpose: dict[str, int]
+    saved: bool
+    outcome: Literal["unknown", "contributed", "excluded"]
+    reason: str | None  # why it was excluded
+    pieces_held: int  # of the finished sum
+    pieces: int
+    waiting: tuple[Waiting, ...]
+    unreachable: tuple[str, ...]
+    model_digest: str | None

@@ -1,0 +1,1 @@
+"""Small exchanges with random peers during training."""

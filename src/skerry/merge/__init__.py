@@ -1,0 +1,1 @@
+"""The global merge: store, decide, sum and spread."""

@@ -1,0 +1,1 @@
+"""Calls between sites: TLS, frames, pacing and who is reachable."""

@@ -1,0 +1,45 @@
+"""What the protocols need of a network: calls between sites. TCP provides it, and so does the simulator."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from skerry.budget.meter import Meter, Purpose
+
+
+class Unreachable(Exception):
+    """A call got no answer. The peer may or may not have handled it."""
+
+
+class Refusal(Exception):
+    """Raised by a handler that will not answer. The caller gets `Unreachable`, with this message."""
+
+
+@dataclass(frozen=True, slots=True)
+class Parcel:
+    """A request or an answer. Control parcels go first; bulk ones share what is left of the link evenly."""
+
+    payload: bytes
+    purpose: Purpose
+    bulk: bool = False
+
+
+Handler = Callable[[int, bytes], Awaitable[Parcel]]  # takes the caller's proven index and its request
+
+
+class Transport(Protocol):
+    async def start(self, meter: Meter, handler: Handler) -> None:
+        """Listen. Each request is handled in a task of its own, which is cancelled if its caller goes away."""
+
+    async def call(self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0) -> bytes:
+        """Dial `peer` if need be, send one request and return its answer. Never retries.
+
+        Raises `Unreachable` if the connection fails or the peer makes no progress for `patience_s`, and
+        `OverBudget` if our own meter refuses. Cancelling the call stops the peer's answer. `expect_bytes` is the
+        likely size of a bulk answer, so that concurrent answers can be kept from flooding our downlink.
+        """
+
+    def is_slow(self) -> bool:
+        """Whether this site's own link lately carried less than half of its planned rate."""
+
+    async def close(self) -> None: ...

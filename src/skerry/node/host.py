@@ -1,0 +1,22 @@
+"""Everything outside the protocols that a site is handed. Timers come from the running event loop."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+from skerry.formats.events import Emit
+from skerry.merge.learner import Learner, Offload
+from skerry.net.transport import Transport
+from skerry.storage.disk import Disk
+
+
+@dataclass(frozen=True)
+class Host:
+    transport: Transport
+    books: Disk  # small, urgent writes: votes and the ledger
+    shelf: Disk  # pieces of contributions and sums
+    learner: Learner
+    wall_clock: Callable[[], float]  # Unix time; may be wrong, and may jump
+    random: Random
+    offload: Offload
+    emit: Emit

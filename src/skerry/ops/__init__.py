@@ -1,0 +1,1 @@
+"""Rolling a fleet out and watching it from ashore."""

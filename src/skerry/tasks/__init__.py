@@ -1,0 +1,1 @@
+"""Loading a user's task, and the built-in workloads."""

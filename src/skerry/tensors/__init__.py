@@ -1,0 +1,1 @@
+"""Model states, their encodings and exact sums."""

@@ -1,0 +1,1 @@
+"""The trainer: `join`, the local loop and checkpoints."""
