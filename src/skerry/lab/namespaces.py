@@ -1,0 +1,163 @@
+"""Hosts in network namespaces of their own, on links that the kernel shapes. It needs no root.
+
+The process that builds a `Network` moves, for good, into new user and network namespaces and becomes the router.
+Each host hangs off it by a veth pair. Nothing can reach the outside, and all of it vanishes with the last process.
+
+- Shaping is done at the router, as at a modem. On a host's own device it would reset connections.
+- Hosts send one packet at a time (no segmentation offload), so that the counters see every header.
+- A router needs two static ARP entries a host. A bridge would need one for each pair, and stops at 1,023 ports.
+- There is no delay here, because many kernels lack netem. The transport emulates the round trip.
+"""
+
+import ipaddress
+import os
+import shutil
+import subprocess
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from skerry.errors import RunFailed
+from skerry.lab import linux
+
+_ROUTER = ipaddress.IPv4Address("10.200.0.1")
+_ROUTER_MAC, _HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
+_ETHERNET_HEADER_BYTES = 14
+_LEAST_BURST_BYTES = 3028  # two full frames
+_QUEUE_MS = 500
+
+
+class Rates(NamedTuple):
+    up_bytes_s: float
+    down_bytes_s: float
+
+
+def address(host: int) -> str:
+    return str(_ROUTER + 1 + host)
+
+
+class Network:
+    """Build it in a process with one thread, such as a fresh fork. `loss` is the share of packets dropped."""
+
+    def __init__(self, rates: Sequence[Rates], loss: float = 0.0) -> None:
+        _become_router()
+        self._router = _current_namespace()
+        self._hosts = []
+        for _ in rates:
+            with self._visiting():
+                linux.unshare(linux.CLONE_NEWNET)
+                self._hosts.append(_current_namespace())
+        _batch("ip", (line for host in range(len(rates)) for line in self._router_side(host)))
+        _batch("tc", (line for host, rate in enumerate(rates) for line in (*_redirect(host), *_shape(host, rate))))
+        for host in range(len(rates)):
+            with self._visiting():
+                self.enter(host)
+                _batch("ip", _host_side(host))
+        if loss:
+            _run(["nft", "-f", "-"], _lossy_table(loss))
+
+    def enter(self, host: int) -> None:
+        """Move the calling process onto a host. Call it in a child, right after the fork."""
+        linux.setns(self._hosts[host])
+
+    def set_rates(self, host: int, rates: Rates) -> None:
+        _batch("tc", _shape(host, rates))
+
+    def set_cut_off(self, host: int, cut_off: bool) -> None:
+        """Drop all of a host's packets, both ways and without a word, or stop doing so. Calls must alternate."""
+        verb = "add" if cut_off else "del"
+        _batch("ip", [f"rule {verb} iif p{host} blackhole", f"rule {verb} to {address(host)} blackhole"])
+
+    def sent_bytes(self) -> list[int]:
+        """The IP bytes that each host has sent, counting packets that were then dropped."""
+        return [size - _ETHERNET_HEADER_BYTES * packets for size, packets in self._counters()]
+
+    def sent_packets(self) -> list[int]:
+        return [packets for _, packets in self._counters()]
+
+    def _counters(self) -> list[tuple[int, int]]:
+        rows = (line.replace(":", " ").split() for line in Path("/proc/self/net/dev").read_text().splitlines()[2:])
+        received = {row[0]: (int(row[1]), int(row[2])) for row in rows}
+        return [received[f"p{host}"] for host in range(len(self._hosts))]
+
+    @contextmanager
+    def _visiting(self) -> Iterator[None]:
+        try:
+            yield
+        finally:
+            linux.setns(self._router)
+
+    def _router_side(self, host: int) -> list[str]:
+        far_end = f"name eth0 address {_HOST_MAC} netns /proc/{os.getpid()}/fd/{self._hosts[host]}"
+        return [
+            f"link add p{host} address {_ROUTER_MAC} type veth peer {far_end}",
+            f"link add u{host} type ifb",
+            f"link set p{host} addrgenmode none",
+            f"link set u{host} addrgenmode none",
+            f"link set p{host} up",
+            f"link set u{host} up",
+            f"route add {address(host)} dev p{host}",
+            f"neighbour add {address(host)} lladdr {_HOST_MAC} dev p{host} nud permanent",
+        ]
+
+
+def _host_side(host: int) -> list[str]:
+    return [
+        "link set lo up",
+        "link set eth0 addrgenmode none gso_max_segs 1",
+        "link set eth0 up",
+        f"address add {address(host)} peer {_ROUTER} dev eth0",
+        f"route add default via {_ROUTER}",
+        f"neighbour add {_ROUTER} lladdr {_ROUTER_MAC} dev eth0 nud permanent",
+    ]
+
+
+def _redirect(host: int) -> list[str]:
+    """Only what leaves a device can be shaped, so a host's uplink takes a detour through one."""
+    return [
+        f"qdisc add dev p{host} ingress",
+        f"filter add dev p{host} parent ffff: u32 match u32 0 0 action mirred egress redirect dev u{host}",
+    ]
+
+
+def _shape(host: int, rates: Rates) -> list[str]:
+    return [
+        f"qdisc replace dev {device}{host} root tbf rate {round(8 * rate)}bit "
+        f"burst {max(_LEAST_BURST_BYTES, round(rate / 250))} latency {_QUEUE_MS}ms"
+        for device, rate in (("u", rates.up_bytes_s), ("p", rates.down_bytes_s))
+    ]
+
+
+def _lossy_table(loss: float) -> str:
+    rule = f"numgen random mod 1000000 < {round(loss * 1_000_000)} drop"
+    return f"table ip skerry {{\n chain lossy {{\n type filter hook forward priority 0\n {rule}\n }}\n}}\n"
+
+
+def _become_router() -> None:
+    user, group = os.getuid(), os.getgid()
+    try:
+        linux.unshare(linux.CLONE_NEWUSER | linux.CLONE_NEWNET)
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {user} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {group} 1")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    except OSError as error:
+        raise RunFailed(f"This machine allows no network namespaces ({error}). Use --links paced.") from error
+
+
+def _current_namespace() -> int:
+    return os.open("/proc/self/ns/net", os.O_RDONLY)
+
+
+def _batch(tool: str, commands: Iterable[str]) -> None:
+    _run([tool, "-batch", "-"], "\n".join(commands) + "\n")
+
+
+def _run(command: list[str], script: str) -> None:
+    tool = shutil.which(command[0], path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"]))
+    if tool is None:
+        raise RunFailed(f"Kernel links need `{command[0]}`. Install iproute2 (and nftables, for packet loss).")
+    done = subprocess.run([tool, *command[1:]], input=script, capture_output=True, text=True, check=False)
+    if done.returncode:
+        raise RunFailed(f"`{command[0]}` could not shape the links: {done.stderr.strip()}")
