@@ -4,7 +4,20 @@ from typing import Literal
 
 from msgspec import Struct
 
+Method = Literal["sketch", "whole", "none"]
+
 
 class GossipPlan(Struct, frozen=True):
-    method: Literal["sketch", "whole", "none"] = "none"
+    method: Method = "none"
     rounds: int = 0
+    round_bytes: int = 0  # the payload that a site sends in one round, on average
+    turn_bytes: int = 0  # no single turn is larger
+
+
+class GossipReport(Struct, frozen=True):
+    """What a site's exchanges have measured so far."""
+
+    exchanges: int = 0
+    behind: bool = False  # it is fetching its peers' model, and does not pull on them meanwhile
+    drift: float = 0.0  # the distance to a typical peer, as a share of the distance travelled from the start
+    warning: str | None = None  # set while the drift is too large to merge well, and names the remedy
