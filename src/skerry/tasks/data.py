@@ -1,0 +1,177 @@
+"""Training and held-out rows: the forms that a task may give them in, and how batches are cut from them."""
+
+import itertools
+from abc import abstractmethod
+from collections.abc import Iterator, Mapping, Sequence, Sized
+from typing import Any, cast
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.utils.data import DataLoader, Dataset, IterableDataset, Subset, TensorDataset, default_collate
+
+from skerry.errors import BadInput
+
+Data = Dataset[Any]
+MOST_CLASSES = 2**24
+
+
+class Table(Dataset[tuple[Tensor, Tensor]]):
+    """Pairs of features and a label that can be fetched many at a time, with no work in Python for each row."""
+
+    @abstractmethod
+    def __len__(self) -> int: ...
+
+    @abstractmethod
+    def take(self, indexes: Tensor) -> tuple[Tensor, Tensor]: ...
+
+    @abstractmethod
+    def label_counts(self) -> Tensor | None: ...
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        features, labels = self.take(torch.tensor([range(len(self))[index]]))
+        return features[0], labels[0]
+
+
+class Rows(Table):
+    """A table in memory."""
+
+    def __init__(self, features: Tensor, labels: Tensor) -> None:
+        self.features, self.labels = features, labels
+
+    def __len__(self) -> int:
+        return len(self.labels)
+
+    def take(self, indexes: Tensor) -> tuple[Tensor, Tensor]:
+        return self.features.index_select(0, indexes), self.labels.index_select(0, indexes)
+
+    def label_counts(self) -> Tensor | None:
+        return count_classes(self.labels)
+
+
+def as_data(given: object, place: str) -> Data:
+    """Checks what a task's function returned. `place` names that function in messages."""
+    if isinstance(given, TensorDataset) and len(given.tensors) == 2:
+        given = given.tensors
+    if isinstance(given, tuple | list) and len(given) == 2:
+        given = _as_rows(given[0], given[1], place)
+    if not isinstance(given, Dataset):
+        raise BadInput(f"{place} returned {type(given).__name__}. Return a torch Dataset, or (features, labels).")
+    if not isinstance(given, Sized):
+        raise BadInput(f"{place} returned a Dataset without a length. Give it __len__: a site's weight is its rows.")
+    if len(given) == 0:
+        raise BadInput(f"{place} returned no rows. Give it data, or take the site off the roster.")
+    return given
+
+
+def _as_rows(given_features: object, given_labels: object, place: str) -> Rows:
+    features = _as_tensor(given_features, f"{place}: the features")
+    labels = _as_tensor(given_labels, f"{place}: the labels")
+    if len(features) != len(labels):
+        raise BadInput(f"{place} returned {len(features)} rows of features but {len(labels)} labels. Make them equal.")
+    if not labels.is_floating_point():
+        labels = labels.long().squeeze(1) if labels.shape[1:] == (1,) else labels.long()
+    return Rows(features, labels)
+
+
+def _as_tensor(given: object, place: str) -> Tensor:
+    try:
+        values = given.detach() if isinstance(given, Tensor) else torch.from_numpy(np.require(given, requirements="CW"))
+    except (TypeError, ValueError) as error:
+        raise BadInput(f"{place} are not an array of numbers. Encode any text, and give all rows one shape.") from error
+    if values.ndim == 0:
+        raise BadInput(f"{place} are a single number. Give an array with one entry for each row.")
+    if values.dtype == torch.float64:
+        values = values.float()
+    if values.is_floating_point() and not (finite := values.isfinite()).all():
+        row = int(finite.logical_not().nonzero()[0, 0])
+        raise BadInput(f"{place} hold NaN or infinity, first in row {row}. Drop or fill those rows.")
+    return values
+
+
+def row_count(data: Data) -> int:
+    return len(cast(Sized, data))
+
+
+def take(data: Data, indexes: Tensor) -> Any:
+    """The batch that a DataLoader would make of these rows."""
+    if isinstance(data, Table):
+        return data.take(indexes)
+    if isinstance(data, Subset) and isinstance(data.dataset, Table):
+        return data.dataset.take(torch.tensor([int(data.indices[index]) for index in indexes.tolist()]))
+    return default_collate([data[index] for index in indexes.tolist()])
+
+
+def in_order(data: Data, size: int) -> Iterator[Any]:
+    """Every row once, in batches of at most `size`."""
+    if isinstance(data, IterableDataset):
+        return iter(DataLoader(data, size, generator=torch.Generator()))
+    rows = row_count(data)
+    return (take(data, torch.arange(first, min(first + size, rows))) for first in range(0, rows, size))
+
+
+def shuffled(data: Data, size: int, seed: Sequence[int], start: int = 0) -> Iterator[Any]:
+    """Full batches without end, from batch number `start`. Each pass visits every row once, in a new order.
+
+    A batch depends only on the seed and its number, so a count of steps is all that a checkpoint needs. A site with
+    fewer rows than a batch repeats them. An IterableDataset keeps its own order, and is replayed up to `start`.
+    """
+    rows = row_count(data)
+    first_pass, skipped = divmod(start * size, rows)
+    if isinstance(data, IterableDataset):
+        stream = itertools.islice(itertools.chain.from_iterable(itertools.repeat(data)), skipped, None)
+        while True:
+            yield default_collate(list(itertools.islice(stream, size)))
+    waiting = torch.empty(0, dtype=torch.int64)
+    for number in itertools.count(first_pass):
+        order = torch.from_numpy(np.random.default_rng([*seed, number]).permutation(rows))
+        waiting, skipped = torch.cat([waiting, order[skipped:]]), 0
+        while len(waiting) >= size:
+            yield take(data, waiting[:size])
+            waiting = waiting[size:]
+
+
+def labels_of(batch: Any) -> Tensor | None:
+    """The labels of a (features, labels) batch, or None for any other form."""
+    is_pair = isinstance(batch, tuple | list) and len(batch) == 2 and isinstance(batch[1], Tensor)
+    return batch[1] if is_pair else None
+
+
+def count_classes(labels: Tensor) -> Tensor | None:
+    """How often each class from 0 to the highest occurs, or None if the labels are not class numbers."""
+    if labels.is_floating_point():
+        return None
+    classes = labels[labels != nn.CrossEntropyLoss().ignore_index].long()
+    if len(classes) and not 0 <= classes.min() <= classes.max() < MOST_CLASSES:
+        return None
+    return torch.bincount(classes)
+
+
+def add_counts(a: Tensor, b: Tensor) -> Tensor:
+    return nn.utils.rnn.pad_sequence([a, b]).sum(1)
+
+
+def label_counts(data: Data) -> Tensor | None:
+    """`count_classes` of all rows. A Dataset of the user's own class is read from end to end."""
+    if isinstance(data, Table):
+        return data.label_counts()
+    total = torch.zeros(0, dtype=torch.int64)
+    for batch in in_order(data, 256):
+        labels = labels_of(batch)
+        if labels is None or (counts := count_classes(labels)) is None:
+            return None
+        total = add_counts(total, counts)
+    return total
+
+
+def for_model(batch: Any, model: nn.Module) -> Any:
+    """The batch on the model's device, with its floats in the type of the model's first parameter."""
+    if isinstance(batch, Tensor):
+        first = next(model.parameters())
+        return batch.to(first.device, first.dtype if batch.is_floating_point() else None)
+    if isinstance(batch, Mapping):
+        return {key: for_model(value, model) for key, value in batch.items()}
+    if isinstance(batch, tuple | list):
+        parts = [for_model(part, model) for part in batch]
+        return type(batch)(*parts) if hasattr(batch, "_fields") else type(batch)(parts)
+    return batch

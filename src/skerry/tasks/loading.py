@@ -1,0 +1,134 @@
+"""Finds a user's task, and turns whatever goes wrong inside it into a short message."""
+
+import importlib
+import importlib.util
+import inspect
+import sys
+import traceback
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from blake3 import blake3
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from skerry.errors import BadInput
+from skerry.tasks.data import Data, as_data
+
+
+@dataclass(frozen=True)
+class FleetInfo:
+    """What a task's `heldout` is told, if it takes an argument."""
+
+    count: int
+    seed: int
+
+
+@dataclass(frozen=True)
+class SiteInfo:
+    """What a task's `site_data` is told."""
+
+    index: int
+    count: int
+    name: str
+    data: str | None  # the roster's `data` column
+    seed: int
+
+
+class Task:
+    """A task's functions. An optional one that the task leaves out is None."""
+
+    def __init__(self, name: str, module: ModuleType) -> None:
+        self.name, self._module = name, module
+        for required in ("build_model", "site_data"):
+            if not callable(getattr(module, required, None)):
+                raise BadInput(f"{name} has no function {required}. A task needs build_model() and site_data(site).")
+        self._folder = Path(module.__file__ or name).parent
+        self.build_optimizer: Callable[[Iterable[nn.Parameter]], Optimizer] | None = self._hook("build_optimizer")
+        self.loss: Callable[[nn.Module, Any], Tensor] | None = self._hook("loss")
+        self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
+
+    def build_model(self) -> nn.Module:
+        with self.blamed("build_model()"):
+            model = self._module.build_model()
+        if not isinstance(model, nn.Module):
+            raise BadInput(f"{self.name}: build_model() returned {type(model).__name__}. Return a torch.nn.Module.")
+        return model
+
+    def site_data(self, site: SiteInfo) -> Data:
+        return self._data(f"site_data() for {site.name}", self._module.site_data, site)
+
+    def heldout(self, fleet: FleetInfo) -> Data | None:
+        """The rows that the whole fleet's model is scored on."""
+        if (heldout := self._hook("heldout")) is None:
+            return None
+        arguments = [fleet] if _takes_an_argument(heldout) else []
+        return self._data("heldout()", heldout, *arguments)
+
+    def site_heldout(self, site: SiteInfo) -> Data | None:
+        """The rows that one site scores the final model on."""
+        if (site_heldout := self._hook("site_heldout")) is None:
+            return self.heldout(FleetInfo(site.count, site.seed))
+        return self._data(f"site_heldout() for {site.name}", site_heldout, site)
+
+    @contextmanager
+    def blamed(self, doing: str) -> Iterator[None]:
+        """Reports an exception as the task's fault."""
+        with _blamed(f"{self.name}: {doing}", self._folder):
+            yield
+
+    def _hook(self, name: str) -> Callable[..., Any] | None:
+        found = getattr(self._module, name, None)  # may be an import, such as sklearn's `metrics`
+        return found if callable(found) and not isinstance(found, nn.Module) else None
+
+    def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
+        with self.blamed(doing):
+            return as_data(function(*arguments), f"{self.name}: {doing}")
+
+
+def load_task(ref: str | Path) -> Task:
+    """Imports a task from a .py file, which may import the files beside it, or from a module's name."""
+    if isinstance(ref, Path) or ref.endswith(".py"):
+        return Task(Path(ref).name, _import_file(Path(ref).absolute()))
+    with _blamed(f"importing the task {ref!r} (a .py file or a module's name)", Path.cwd()):
+        return Task(ref, importlib.import_module(ref))
+
+
+def _import_file(path: Path) -> ModuleType:
+    name = f"skerry_task_{blake3(bytes(path)).hexdigest(8)}"
+    spec = importlib.util.spec_from_file_location(name, path)
+    if not path.is_file() or spec is None or spec.loader is None:
+        raise BadInput(f"{path}: no such Python file. Check `task` under [run] in the fleet file.")
+    if str(path.parent) not in sys.path:
+        sys.path.insert(0, str(path.parent))
+    module = sys.modules[name] = importlib.util.module_from_spec(spec)
+    with _blamed(f"importing {path.name}", path.parent):
+        spec.loader.exec_module(module)
+    return module
+
+
+def _takes_an_argument(function: Callable[..., object]) -> bool:
+    parameters = inspect.signature(function).parameters.values()
+    return any(
+        parameter.default is parameter.empty and parameter.kind < parameter.VAR_POSITIONAL for parameter in parameters
+    )
+
+
+@contextmanager
+def _blamed(doing: str, folder: Path) -> Iterator[None]:
+    try:
+        yield
+    except BadInput:
+        raise
+    except (Exception, SystemExit) as error:
+        frames = [(Path(frame.filename), frame.lineno) for frame in traceback.extract_tb(error.__traceback__)]
+        own = [
+            (file, line) for file, line in frames if file.is_relative_to(folder) and "site-packages" not in file.parts
+        ]
+        where = f" at {own[-1][0].name} line {own[-1][1]}" if own else ""
+        cause = str(error).strip().partition("\n")[0]
+        raise BadInput(f"{doing} failed{where}: {type(error).__name__}: {cause}") from error

@@ -1,0 +1,139 @@
+"""The model that every site starts from, and its state as the torch-free parts see it."""
+
+import random
+import threading
+from pathlib import Path
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from safetensors import SafetensorError
+from safetensors.torch import load_file
+from torch import Tensor, nn
+
+from skerry.errors import BadInput
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.tasks.loading import Task, load_task
+from skerry.tasks.portable import PortableArithmetic
+from skerry.tensors.state import State, state_digest
+
+FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
+INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
+
+_seeding = threading.Lock()  # the generators that `build_model` may draw on belong to the whole process
+
+
+def initial_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
+    """The same weights at every site, ready to train in a fleet."""
+    return convert(unconverted_model(task, seed, init_from))
+
+
+def convert(model: nn.Module) -> nn.Module:
+    """Applies the default conversions in place. They keep the state dict, and what the model computes in eval mode."""
+    return model
+
+
+def unconverted_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
+    """The user's own model, with the run's initial weights."""
+    # Only the state comes from the portable build, so that tensors kept outside it are what plain PyTorch gives.
+    model = _build_seeded(task, seed)
+    layout_of(model)
+    if init_from is None:
+        with PortableArithmetic(seed):
+            state = _build_seeded(task, seed).state_dict()
+    else:
+        state = _read_parent(Path(init_from), model)
+    model.load_state_dict(state)
+    return model
+
+
+def describe(task_ref: str | Path, seed: int, init_from: str | Path | None = None) -> tuple[Layout, str, str | None]:
+    """What a plan needs to know of the model: its layout, its initial digest, and the run that it came from."""
+    model = initial_model(load_task(task_ref), seed, init_from)
+    layout, state = layout_of(model), state_of(model)
+    for name, values in state.items():
+        if np.isnan(values).any():
+            raise BadInput(f"{init_from or task_ref}: the initial {name} holds NaN. Start from finite weights.")
+    return layout, state_digest(layout, state), None if init_from is None else _parent_name(Path(init_from))
+
+
+def layout_of(model: nn.Module) -> Layout:
+    """The model's state dict, with each tied tensor once, under its first name."""
+    tied: dict[object, tuple[Tensor, list[str]]] = {}
+    for name, tensor in model.state_dict(keep_vars=True).items():
+        if nn.parameter.is_lazy(tensor):
+            raise BadInput(f"The model's {name} has no shape yet. Pass one batch through it inside build_model().")
+        if not isinstance(tensor, Tensor) or tensor.dtype not in FLOATS + INTEGERS or tensor.layout != torch.strided:
+            raise BadInput(f"The model's {name} cannot be averaged. Keep only dense, real tensors in its state dict.")
+        memory = (tensor.data_ptr(), tensor.shape, tensor.stride(), tensor.dtype) if tensor.numel() else name
+        tied.setdefault(memory, (tensor, []))[1].append(name)
+    if not any(tensor.requires_grad for tensor, _ in tied.values()):
+        raise BadInput("The model has nothing to train. Give it at least one parameter that requires a gradient.")
+    return Layout(
+        tuple(
+            TensorSpec(
+                name,
+                tuple(tensor.shape),
+                str(tensor.dtype).removeprefix("torch."),
+                tensor.requires_grad,
+                tuple(aliases),
+            )
+            for tensor, (name, *aliases) in tied.values()
+        )
+    )
+
+
+def state_of(model: nn.Module) -> State:
+    """A copy, which later steps do not change."""
+    tensors = model.state_dict()
+    return {spec.name: _to_numpy(tensors[spec.name]) for spec in layout_of(model).tensors}
+
+
+def load_state(model: nn.Module, state: State) -> None:
+    specs = layout_of(model).tensors
+    model.load_state_dict({name: _to_torch(state[spec.name]) for spec in specs for name in (spec.name, *spec.aliases)})
+
+
+def _to_numpy(tensor: Tensor) -> NDArray[Any]:
+    copy = tensor.to("cpu", copy=True, memory_format=torch.contiguous_format)
+    return copy.view(torch.int16).numpy().view(ml_dtypes.bfloat16) if copy.dtype == torch.bfloat16 else copy.numpy()
+
+
+def _to_torch(values: NDArray[Any]) -> Tensor:
+    values = np.require(values, requirements="CW")
+    if values.dtype == ml_dtypes.bfloat16:
+        return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
+    return torch.from_numpy(values)
+
+
+def _build_seeded(task: Task, seed: int) -> nn.Module:
+    with _seeding:
+        random.seed(seed)
+        np.random.seed(seed % 2**32)
+        torch.manual_seed(seed)
+        return task.build_model()
+
+
+def _read_parent(path: Path, model: nn.Module) -> dict[str, Tensor]:
+    try:
+        state = load_file(path)
+    except (OSError, SafetensorError) as error:
+        raise BadInput(f"init_from: cannot read {path} as a safetensors file ({error}). Check the path.") from error
+    for spec in layout_of(model).tensors:
+        names = (spec.name, *spec.aliases)
+        found = next((state[name] for name in names if name in state), None)
+        if found is None or found.shape != spec.shape:
+            has = "no such tensor" if found is None else list(found.shape)
+            raise BadInput(
+                f"init_from: the model's {spec.name} is {list(spec.shape)}, but {path} has {has}. Use a file of this model."
+            )
+        state.update(dict.fromkeys(names, found))
+    if extra := sorted(state.keys() - model.state_dict().keys()):
+        raise BadInput(f"init_from: {path} holds {extra[0]}, which the model lacks. Use a file of this model.")
+    return state
+
+
+def _parent_name(path: Path) -> str:
+    return path.name
