@@ -1,0 +1,55 @@
+"""The `skerry` command. Subcommand NAME is `skerry.cli.NAME.command`, imported only when it is used."""
+
+import importlib
+from typing import Any
+
+import click
+
+from skerry.errors import BadInput, RunFailed
+
+COMMANDS = {
+    "demo": "Run a small fleet here, kill a site, and check each promise.",
+    "init": "Write a working project to edit.",
+    "plan": "Show bytes, timeline and quorum before any byte is spent.",
+    "local": "Rehearse a fleet on this machine.",
+    "rehearse": "Try a few budgets, and plot accuracy against cost.",
+    "baseline": "Train the same model on the pooled data.",
+    "provision": "Write a bundle for each site, and one for the observer.",
+    "doctor": "Check a site's data, model, disk, clock and peers.",
+    "node": "Run one site, and resume if it ran before.",
+    "status": "Show where a site, or the whole fleet, stands.",
+    "fetch": "Bring the final model and the sites' summaries ashore.",
+    "verify": "Check a final model, or every promise of a run.",
+    "report": "Write a run's report as one HTML page.",
+    "salvage": "Start a new run from the checkpoints of a stuck one.",
+}
+
+
+class _Commands(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        command: click.Command = importlib.import_module(f"skerry.cli.{cmd_name}").command
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl(list(COMMANDS.items()))
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # click ends quietly when the reader of our output has gone
+        except (BadInput, RunFailed, OSError) as error:
+            click.echo(f"skerry: {error}", err=True)
+            ctx.exit(2 if isinstance(error, BadInput) else 1)
+
+
+@click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
+@click.version_option(package_name="skerry")
+def main() -> None:
+    """Train one model across many sites over slow, metered links, with no server."""

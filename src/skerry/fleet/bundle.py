@@ -1,0 +1,192 @@
+"""A bundle is all that one machine needs to take part in a run. It is also the folder in which that machine works.
+
+`provision` writes `bundle.json`, `plan.json`, `identity/` and `task/`, and the site writes everything else. So a new
+bundle can be copied over an old one. When the site next starts, it moves the old run's files to `earlier/NAME/`,
+where the new run finds the model or the checkpoints that it starts from. Nothing is ever deleted.
+"""
+
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cached_property
+from pathlib import Path
+from typing import Self, TypeVar
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+from skerry.errors import BadInput
+from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
+from skerry.storage.files import write_atomically
+
+BUNDLE_VERSION = 1
+SETTINGS_FILE = "bundle.json"
+PLAN_FILE = "plan.json"
+IDENTITY_DIR = "identity"
+TASK_DIR = "task"
+_OCCUPANT_FILE = "occupant.json"
+
+T = TypeVar("T")
+
+
+class Parent(Struct, frozen=True):
+    """The file of `init_from`, known by its content. A final model is the same file at every site."""
+
+    path: str  # where it was provisioned
+    digest: str
+
+
+class Settings(Struct, frozen=True, kw_only=True):
+    """What is not in the plan, and so may differ between sites or change during a run."""
+
+    version: int = BUNDLE_VERSION
+    plan: str  # the plan's digest
+    index: int
+    task: str  # a module's name, or a path from the bundle
+    data: str
+    parent: Parent | None
+    salvages: str | None  # the run whose last checkpoints are contributed, in place of training
+    metrics: str | None  # host:port
+    addresses: list[tuple[str, int]]
+
+
+class Occupant(Struct, frozen=True):
+    """Whose state the folder holds."""
+
+    run: str
+    plan: str
+    site: str
+
+
+class _Versioned(Struct):
+    version: int
+
+
+class Bundle:
+    def __init__(self, path: Path, settings: Settings, plan: Plan) -> None:
+        self.path = path
+        self.settings = settings
+        self.plan = plan
+        self.index = settings.index
+        self.name = "observer" if self.index == OBSERVER else plan.sites[self.index].name
+        self.addresses = settings.addresses
+        self.data = settings.data
+        self.task = str(path / settings.task) if settings.task.endswith(".py") else settings.task
+        self.identity_dir = path / IDENTITY_DIR
+        self.state_dir = path / "state"
+        self.events_path = path / "events.jsonl"
+        self.status_path = path / "status.json"
+        self.final_path = path / "final.safetensors"
+
+    @classmethod
+    def open(cls, path: Path | str) -> Self:
+        path = Path(path).absolute()
+        if not (path / SETTINGS_FILE).is_file():
+            raise BadInput(
+                f"{path} is not a bundle: it has no {SETTINGS_FILE}. "
+                "`skerry provision --out DIR` writes them to DIR/sites/NAME and DIR/observer"
+            )
+        settings = _read(path / SETTINGS_FILE, Settings, BUNDLE_VERSION)
+        plan = _read(path / PLAN_FILE, Plan, PLAN_VERSION)
+        if plan.digest != settings.plan:
+            raise BadInput(f"{path / PLAN_FILE} was edited, or belongs to another run; copy the whole bundle again")
+        return cls(path, settings, plan)
+
+    @cached_property
+    def init_from(self) -> Path | None:
+        """This machine's copy of the model that the run starts from."""
+        parent = self.settings.parent
+        if parent is None:
+            return None
+        by_hand = self.path / "parent.safetensors"
+        places = (
+            by_hand,
+            *sorted(self.path.glob("earlier/*/final.safetensors")),
+            self.final_path,  # an earlier run's, until this one first starts
+            Path(parent.path),
+            *sorted(self.path.parent.glob("*/final.safetensors")),
+        )
+        for place in places:
+            if place.is_file() and file_digest(place) == parent.digest:
+                return place
+        raise BadInput(
+            f"the run starts from {parent.path}, which this machine has no copy of. Copy the new bundle over the "
+            f"earlier run's, or copy that file to {by_hand}"
+        )
+
+    @property
+    def salvaged_state_dir(self) -> Path | None:
+        """In a salvage run, the state of the stuck run. It may be missing, if this site lost its disk."""
+        return self._earlier(self.settings.salvages) / self.state_dir.name if self.settings.salvages else None
+
+    @property
+    def holds_earlier_run(self) -> bool:
+        """Whether the state, status and final model in the folder are still those of another run."""
+        return check_occupant(self.path, self._occupant) is not None
+
+    @contextmanager
+    def occupy(self) -> Iterator[None]:
+        """Lock the folder for this process, and set an earlier run's files aside. Comes before any use of state."""
+        with (self.path / "lock").open("w") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise BadInput(f"{self.path} is in use by another skerry process; stop that one first") from None
+            if earlier := check_occupant(self.path, self._occupant):
+                self._set_aside(earlier.run)
+            write_atomically(self.path / _OCCUPANT_FILE, msgspec.json.encode(self._occupant))
+            self.state_dir.mkdir(exist_ok=True)
+            yield
+
+    @property
+    def _occupant(self) -> Occupant:
+        return Occupant(self.plan.name, self.settings.plan, self.name)
+
+    def _earlier(self, run: str) -> Path:
+        return self.path / "earlier" / run
+
+    def _set_aside(self, run: str) -> None:
+        """The occupant changes only afterwards, so a crash in here is made good by the next start."""
+        folder = self._earlier(run)
+        folder.mkdir(parents=True, exist_ok=True)
+        for path in (self.events_path, self.status_path, self.final_path, self.state_dir):
+            if path.exists():
+                path.rename(folder / path.name)
+
+
+def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
+    """The earlier run that must make way for `newcomer`, if any. Refuses what would make a site forget its votes."""
+    if (folder / "earlier" / newcomer.run).exists():
+        raise BadInput(
+            f'{folder} has moved on from a run called "{newcomer.run}"; give the new run another name in fleet.toml'
+        )
+    path = folder / _OCCUPANT_FILE
+    if not path.exists():
+        return None
+    occupant = _read(path, Occupant)
+    if occupant.site != newcomer.site:
+        raise BadInput(f'{folder} holds the state of "{occupant.site}"; put "{newcomer.site}" in a folder of its own')
+    if occupant.run == newcomer.run and occupant.plan != newcomer.plan:
+        raise BadInput(
+            f'{folder} has begun the run "{occupant.run}" under another plan. Undo the change to the fleet to go on '
+            "with it, or give the run a new name in fleet.toml to start afresh"
+        )
+    return None if occupant == newcomer else occupant
+
+
+def file_digest(path: Path) -> str:
+    return blake3().update_mmap(path).hexdigest()
+
+
+def _read(path: Path, form: type[T], version: int | None = None) -> T:
+    try:
+        content = path.read_bytes()
+        if version and (found := msgspec.json.decode(content, type=_Versioned).version) != version:
+            raise BadInput(
+                f"{path} is in format {found}, and this skerry reads format {version}; "
+                "install the same version of skerry ashore and on the sites"
+            )
+        return msgspec.json.decode(content, type=form)
+    except (OSError, msgspec.DecodeError) as error:
+        raise BadInput(f"{path} cannot be read ({error}); copy the bundle again") from None

@@ -1,0 +1,203 @@
+"""`fleet.toml`: what the user asks for. The planner turns it into a plan."""
+
+import time
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+from pydantic import Field, StrictInt
+
+from skerry.errors import BadInput
+from skerry.fleet import units
+from skerry.fleet.cells import CELL_SIZE, FEWEST_SITES
+from skerry.fleet.roster import MOST_SITES, Row, Site, format_address, parse_address, read_roster
+from skerry.fleet.schema import (
+    BudgetAmount,
+    Bytes,
+    Duration,
+    Name,
+    PositiveDuration,
+    Rate,
+    Table,
+    from_text,
+    read_toml,
+)
+
+Precision = float | Literal["lossless"]  # bits for each value of a contribution
+
+
+@dataclass(frozen=True)
+class Start:
+    unix_s: float
+    relative: bool  # given as a delay from now, which `provision` fixes the first time that it sees the run
+
+
+def _parse_start(text: str) -> Start:
+    text = text.strip()
+    if text.lower().startswith("in "):
+        return Start(round(time.time() + units.parse_duration(text[3:])), relative=True)
+    try:
+        start = datetime.fromisoformat(text.upper().replace(" UTC", "Z"))
+    except ValueError:
+        raise ValueError(f'"{text}" is not a time; write it like 2027-01-10T06:00:00Z, or "in 10 min"') from None
+    if start.tzinfo is None:
+        raise ValueError(f'"{text}" has no time zone; write {start:%Y-%m-%dT%H:%M:%S}Z for UTC, or add an offset')
+    return Start(start.timestamp(), relative=False)
+
+
+def _parse_precision(text: str) -> Precision:
+    if text.strip().lower() == "lossless":
+        return "lossless"
+    bits, unit = units.split_amount(text, '"8 bits" or "lossless"')
+    if unit.lower().lstrip("-") not in ("bit", "bits") or not 1 <= bits <= 24:
+        raise ValueError(f'"{text}" is not a precision; write from "1 bit" to "24 bits", or "lossless"')
+    return bits
+
+
+def _parse_listen(text: str) -> str | None:
+    return None if text.lower() in ("off", "false") else format_address(parse_address(text))
+
+
+_lower = from_text(lambda text: text.strip().lower())
+
+
+class RunTable(Table):
+    name: Name
+    task: str  # in a loaded `Fleet`: an absolute path, or a module's name
+    files: tuple[str, ...] = ()  # patterns for what the task needs besides the modules that it imports
+    start: Annotated[Start, from_text(_parse_start)] = Field(default_factory=lambda: _parse_start("in 1 min"))
+    duration_s: PositiveDuration = Field(alias="duration")
+    budget: BudgetAmount
+    seed: StrictInt = Field(0, ge=0, lt=2**32)
+
+
+class TrainingTable(Table):
+    steps: StrictInt | None = Field(None, ge=1)
+    batch_size: StrictInt = Field(32, ge=1)
+    init_from: Path | None = None
+    checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
+
+
+class LinkTable(Table):
+    up_bytes_s: Rate = Field(alias="up")
+    down_bytes_s: Rate = Field(alias="down")
+    round_trip_s: Duration = Field(alias="round_trip")
+    packet_overhead_bytes: Bytes = Field(0, alias="packet_overhead", le=1000)
+    congestion: Annotated[Literal["cubic", "bbr", "reno"], _lower] = "cubic"
+    price: Annotated[units.Price, from_text(units.parse_price)] | None = None
+
+
+class GossipTable(Table):
+    method: Annotated[Literal["sketch", "whole", "none"], _lower] = "sketch"
+    budget: BudgetAmount | None = None
+
+
+class MergeTable(Table):
+    precision: Annotated[Precision, from_text(_parse_precision)] | None = None
+    cell_size: StrictInt = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
+    grace_s: PositiveDuration | None = Field(None, alias="grace")
+    linger_s: Duration | None = Field(None, alias="linger")
+
+
+class SitesTable(Table):
+    file: Path | None = None
+    count: StrictInt | None = None
+
+
+class MetricsTable(Table):
+    listen: Annotated[str | None, from_text(_parse_listen)] = "127.0.0.1:9464"
+
+
+class _FleetFile(Table):
+    run: RunTable
+    training: TrainingTable = TrainingTable.model_validate({})
+    link: LinkTable
+    gossip: GossipTable = GossipTable()
+    merge: MergeTable = MergeTable.model_validate({})
+    metrics: MetricsTable = MetricsTable()
+    sites: SitesTable = SitesTable()
+
+
+@dataclass(frozen=True)
+class Fleet:
+    """A checked fleet file. Paths are absolute, and None leaves a choice to the planner."""
+
+    path: Path
+    run: RunTable
+    training: TrainingTable
+    link: LinkTable
+    gossip: GossipTable
+    merge: MergeTable
+    metrics: str | None  # where each site serves Prometheus metrics
+    sites: tuple[Site, ...]
+
+
+def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = None) -> Fleet:
+    """`sites` takes an even sample of the roster, or replaces `count`. `path` may be the file's folder."""
+    path = Path(path)
+    if path.is_dir():
+        path /= "fleet.toml"
+    file = read_toml(path, _FleetFile)
+    folder = path.absolute().parent
+    run = file.run.model_copy(
+        update={"task": _locate_task(path, file.run.task), "seed": file.run.seed if seed is None else seed}
+    )
+    training = file.training
+    if training.init_from:
+        training = training.model_copy(update={"init_from": folder / training.init_from.expanduser()})
+    roster = tuple(
+        Site(
+            name=row.name,
+            address=row.address,
+            region=row.region,
+            data=row.data,
+            budget=row.budget or run.budget,
+            up_bytes_s=row.up_bytes_s or file.link.up_bytes_s,
+            down_bytes_s=row.down_bytes_s or file.link.down_bytes_s,
+        )
+        for row in _rows(path, file.sites, sites)
+    )
+    return Fleet(path.absolute(), run, training, file.link, file.gossip, file.merge, file.metrics.listen, roster)
+
+
+def _locate_task(path: Path, task: str) -> str:
+    if not task.endswith(".py"):
+        return task
+    file = path.absolute().parent / task
+    if not file.is_file():
+        raise BadInput(f"{path}: run.task: there is no file {file}")
+    return str(file)
+
+
+def _rows(path: Path, table: SitesTable, wanted: int | None) -> list[Row]:
+    if wanted is not None:
+        _check_count(wanted, "--sites")
+    if table.file is None:
+        count = table.count if wanted is None else wanted
+        if count is None:
+            raise BadInput(f'{path}: sites: missing; add [sites] with file = "sites.csv", or with a count')
+        _check_count(count, f"{path}: sites.count")
+        return _made_up(count)
+    if table.count is not None:
+        raise BadInput(f"{path}: sites: both file and count are given; keep one")
+    rows = read_roster(path.parent / table.file)
+    _check_count(len(rows), str(path.parent / table.file))
+    if wanted is None:
+        return rows
+    if wanted <= len(rows):
+        return [rows[place * len(rows) // wanted] for place in range(wanted)]
+    if any(row.data for row in rows):
+        raise BadInput(f"--sites: {table.file} has data for only {len(rows)} sites; ask for at most that many")
+    return _made_up(wanted)
+
+
+def _made_up(count: int) -> list[Row]:
+    return [Row.model_validate({"name": f"site-{index:0{len(str(count - 1))}}"}) for index in range(count)]
+
+
+def _check_count(count: int, place: str) -> None:
+    if count < FEWEST_SITES:
+        raise BadInput(f"{place}: {count} sites are too few; saving on 3 peers takes at least {FEWEST_SITES}")
+    if count > MOST_SITES:
+        raise BadInput(f"{place}: {count:,} sites are too many; a fleet has at most {MOST_SITES:,}")

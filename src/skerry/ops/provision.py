@@ -1,0 +1,145 @@
+"""Writing bundles. Only what `provision` owns in a bundle is ever overwritten, never a site's state."""
+
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import (
+    IDENTITY_DIR,
+    PLAN_FILE,
+    SETTINGS_FILE,
+    TASK_DIR,
+    Occupant,
+    Parent,
+    Settings,
+    check_occupant,
+    file_digest,
+)
+from skerry.fleet.config import Fleet
+from skerry.fleet.roster import Address
+from skerry.fleet.schema import suggest
+from skerry.formats.plan import OBSERVER, Plan
+from skerry.net.identity import OBSERVER_NAME, Authority
+from skerry.ops.task_files import collect_task_files
+from skerry.storage.files import write_atomically
+
+AUTHORITY_DIR = "authority"
+
+
+def site_folder(out: Path, name: str) -> Path:
+    return out / "sites" / name
+
+
+def observer_folder(out: Path) -> Path:
+    return out / "observer"
+
+
+def authority_folder(fleet: Fleet) -> Path:
+    """Beside the fleet file, so that it serves every run and lies outside all that is copied to sites."""
+    return fleet.path.parent / AUTHORITY_DIR
+
+
+def recorded_plan(fleet: Fleet, run: str) -> Plan | None:
+    """The plan under which this run was last provisioned."""
+    path = _record_path(fleet, run)
+    return msgspec.json.decode(path.read_bytes(), type=Plan) if path.exists() else None
+
+
+def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), salvages: str | None = None) -> Plan:
+    """Write bundles that can be copied to other machines. Returns the plan that they carry."""
+    recorded = recorded_plan(fleet, plan.name)
+    if recorded and fleet.run.start.relative:
+        plan = msgspec.structs.replace(plan, start_unix_s=recorded.start_unix_s)
+    if plan != recorded and plan.start_unix_s + plan.duration_s < time.time():
+        raise BadInput(
+            f'{fleet.path}: the deadline of the run "{plan.name}" has passed; '
+            + ("give it a new name" if fleet.run.start.relative else "set run.start to a time to come")
+        )
+    if authority_folder(fleet).resolve().is_relative_to(out.resolve()):
+        raise BadInput(f"--out: {out} would hold the authority's key; choose a folder of its own, such as bundles")
+    task, task_files = collect_task_files(fleet, keep_out=(out, authority_folder(fleet)))
+    replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
+    bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, task_files, fleet.metrics, salvages)
+    bundles.check()
+
+    authority = Authority(authority_folder(fleet))
+    (authority_folder(fleet) / ".gitignore").write_text("*\n")
+    for name in replaced:
+        authority.replace(name)
+    record = _record_path(fleet, plan.name)
+    record.parent.mkdir(exist_ok=True)
+    write_atomically(record, msgspec.json.encode(plan))
+    bundles.write(authority)
+    return plan
+
+
+def write_bundles(fleet: Fleet, plan: Plan, out: Path, addresses: Sequence[Address] | None = None) -> None:
+    """Write bundles for a rehearsal on this machine: the task stays where it is, and the keys are throwaway."""
+    bundles = _Bundles(fleet, plan, out, list(addresses or _addresses(fleet)), fleet.run.task, {}, None, None)
+    bundles.check()
+    bundles.write(Authority(out / AUTHORITY_DIR))
+
+
+@dataclass(frozen=True)
+class _Bundles:
+    fleet: Fleet
+    plan: Plan
+    out: Path
+    addresses: list[Address]
+    task: str
+    task_files: Mapping[Path, bytes]
+    metrics: str | None
+    salvages: str | None
+
+    def check(self) -> None:
+        digest = self.plan.digest
+        for site in self.fleet.sites:
+            check_occupant(site_folder(self.out, site.name), Occupant(self.plan.name, digest, site.name))
+
+    def write(self, authority: Authority) -> None:
+        init_from = self.fleet.training.init_from
+        observer = Settings(
+            plan=self.plan.digest,
+            index=OBSERVER,
+            task=self.task,
+            data="",
+            parent=Parent(str(init_from), file_digest(init_from)) if init_from else None,
+            salvages=self.salvages,
+            metrics=self.metrics,
+            addresses=self.addresses,
+        )
+        files = {Path(PLAN_FILE): msgspec.json.encode(self.plan)}
+        files |= {TASK_DIR / path: content for path, content in self.task_files.items()}
+        machines = [(observer_folder(self.out), OBSERVER_NAME, observer)]
+        for index, site in enumerate(self.fleet.sites):
+            settings = msgspec.structs.replace(observer, index=index, data=site.data)
+            machines.append((site_folder(self.out, site.name), site.name, settings))
+        for folder, name, settings in machines:
+            authority.issue(name, folder / IDENTITY_DIR)
+            for path, content in (files | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():
+                (folder / path).parent.mkdir(parents=True, exist_ok=True)
+                (folder / path).write_bytes(content)
+
+
+def _record_path(fleet: Fleet, run: str) -> Path:
+    return authority_folder(fleet) / "runs" / f"{run}.json"
+
+
+def _addresses(fleet: Fleet) -> list[Address]:
+    for site in fleet.sites:
+        if site.address is None:
+            raise BadInput(f'{fleet.path}: the site "{site.name}" has no address; list name and address in sites.csv')
+    return [site.address for site in fleet.sites if site.address]
+
+
+def _identity_name(fleet: Fleet, name: str) -> str:
+    names = [site.name for site in fleet.sites]
+    if name in names:
+        return name
+    if name == "observer":
+        return OBSERVER_NAME
+    raise BadInput(f'--replace: there is no site "{name}"; {suggest(name, names)}')

@@ -1,0 +1,50 @@
+"""Which files a task consists of: the modules beside it that it imports, and those that `run.files` lists."""
+
+from collections.abc import Iterable, Sequence
+from modulefinder import ModuleFinder
+from pathlib import Path
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import TASK_DIR
+from skerry.fleet.config import Fleet
+from skerry.fleet.units import format_bytes
+
+LARGEST_TASK_BYTES = 20_000_000
+
+
+def collect_task_files(fleet: Fleet, keep_out: Sequence[Path]) -> tuple[str, dict[Path, bytes]]:
+    """The task as a bundle names it, and its files by their paths from the task's folder."""
+    if not fleet.run.task.endswith(".py"):
+        return fleet.run.task, {}
+    task = Path(fleet.run.task)
+    private = [folder.resolve() for folder in keep_out]
+    files = {
+        file
+        for file in (*_imported(task), *_listed(fleet, task.parent))
+        if not any(file.resolve().is_relative_to(folder) for folder in private)
+    }
+    size_bytes = sum(file.stat().st_size for file in files)
+    if size_bytes > LARGEST_TASK_BYTES:
+        raise BadInput(
+            f"{fleet.path}: run.files: the task comes to {format_bytes(size_bytes)}, and a bundle takes at most "
+            f"{format_bytes(LARGEST_TASK_BYTES)}; name each site's data in sites.csv instead"
+        )
+    return f"{TASK_DIR}/{task.name}", {file.relative_to(task.parent): file.read_bytes() for file in files}
+
+
+def _imported(task: Path) -> Iterable[Path]:
+    finder = ModuleFinder(path=[str(task.parent)])
+    finder.run_script(str(task))
+    files = (getattr(module, "__file__", None) for module in finder.modules.values())
+    return [Path(file) for file in files if file and Path(file).is_relative_to(task.parent)]
+
+
+def _listed(fleet: Fleet, folder: Path) -> Iterable[Path]:
+    for pattern in fleet.run.files:
+        place = f'{fleet.path}: run.files: "{pattern}"'
+        if not Path(pattern).parts or Path(pattern).is_absolute() or ".." in Path(pattern).parts:
+            raise BadInput(f"{place} must name files inside the task's folder, {folder}")
+        matches = [file for match in folder.glob(pattern) for file in (match, *match.rglob("*")) if file.is_file()]
+        if not matches:
+            raise BadInput(f"{place} matches no file in {folder}")
+        yield from matches
