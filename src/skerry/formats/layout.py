@@ -16,6 +16,10 @@ class TensorSpec(Struct, frozen=True):
     def size(self) -> int:
         return math.prod(self.shape)
 
+    @property
+    def is_float(self) -> bool:
+        return "float" in self.dtype
+
 
 class Layout(Struct, frozen=True):
     tensors: tuple[TensorSpec, ...]

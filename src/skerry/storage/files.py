@@ -1,0 +1,47 @@
+"""Files that are either whole or absent after a power cut."""
+
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+
+def write_atomically(path: Path, content: bytes, *, mode: int = 0o666) -> None:
+    """Replace `path` durably. `mode` is subject to the umask, as with `open`."""
+    with replacing(path, mode=mode) as draft:
+        draft.write_bytes(content)
+
+
+@contextmanager
+def replacing(path: Path, *, mode: int = 0o666) -> Iterator[Path]:
+    """Yield an empty file to write, which takes the place of `path` unless the block raises."""
+    make_folder(path.parent)
+    draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    draft.touch(mode, exist_ok=False)
+    permissions = draft.stat().st_mode
+    try:
+        yield draft
+        draft.chmod(permissions)  # a writer may have put a file of its own in the draft's place
+        sync(draft)
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+    sync(path.parent)
+
+
+def make_folder(folder: Path) -> None:
+    """Create a folder and its parents, and sync the entry of each new one."""
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        sync(folder.parent)
+
+
+def sync(path: Path) -> None:
+    """Flush a file's content, or a folder's entries."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

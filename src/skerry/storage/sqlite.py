@@ -1,0 +1,227 @@
+"""A durable key-value disk in one SQLite file.
+
+With a write-ahead log and synchronous=FULL, SQLite syncs the log before a commit returns. One thread does all the
+work, in the order of the calls, and puts that queue up behind a sync share the next one.
+
+SQLite does not notice a flipped bit inside a value, so each value carries a checksum that covers its key too. A file
+that SQLite finds corrupt is renamed, never deleted, and a fresh one takes its place: the protocols already survive an
+empty disk. They recover from one only at a start, though. So once corruption shows in a running site, every call
+fails until the site is restarted.
+"""
+
+import asyncio
+import errno
+import itertools
+import queue
+import sqlite3
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from blake3 import blake3
+
+from skerry.errors import BadInput
+from skerry.storage.files import make_folder, sync
+
+FORMAT_VERSION = 1
+_CACHE_KIB = 256
+_CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class _Job:
+    work: Callable[[sqlite3.Connection], Any]
+    writes: bool
+    outcome: Future[Any] = field(default_factory=Future)
+
+
+class SqliteDisk:
+    """Implements `Disk`. Opening blocks; `set_aside` then names the corrupt file that was found, if any."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.set_aside: Path | None = None
+        self._corruption: OSError | None = None
+        make_folder(path.parent)
+        try:
+            self._connection = self._open_or_replace()
+        except sqlite3.Error as error:
+            raise _os_error(path, error) from error
+        self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve, name=path.name, daemon=True)
+        self._closed = False
+        self._thread.start()
+
+    async def put(self, entries: Mapping[str, bytes]) -> None:
+        await self._submit(partial(_put, entries=dict(entries)), writes=True)
+
+    async def get(self, keys: Sequence[str]) -> list[bytes | None]:
+        return await self._submit(partial(_get, keys=list(keys)), writes=False)
+
+    async def keys(self, prefix: str = "") -> list[str]:
+        return await self._submit(partial(_keys, prefix=prefix), writes=False)
+
+    def close(self) -> None:
+        """Finish what was asked so far."""
+        self._closed = True
+        self._jobs.put(None)
+        self._thread.join()
+        self._connection.close()
+
+    def _submit(self, work: Callable[[sqlite3.Connection], T], *, writes: bool) -> "asyncio.Future[T]":
+        if self._closed:
+            raise OSError(errno.EBADF, "the disk is closed", str(self.path))
+        job = _Job(work, writes)
+        job.outcome.set_running_or_notify_cancel()  # a put takes effect even if its caller is cancelled
+        self._jobs.put(job)
+        return asyncio.wrap_future(job.outcome)
+
+    def _serve(self) -> None:
+        while True:
+            waiting = [self._jobs.get()]
+            while not self._jobs.empty():
+                waiting.append(self._jobs.get())
+            for writes, jobs in itertools.groupby(filter(None, waiting), key=lambda job: job.writes):
+                for batch in [list(jobs)] if writes else [[job] for job in jobs]:
+                    self._transact(batch)
+            if None in waiting:
+                return
+
+    def _transact(self, jobs: list[_Job]) -> None:
+        try:
+            if self._corruption:
+                raise self._corruption
+            with self._connection:
+                results = [job.work(self._connection) for job in jobs]
+        except Exception as error:
+            failure = _os_error(self.path, error) if isinstance(error, sqlite3.Error) else error
+            if _is_corruption(error):
+                self._corruption = OSError(errno.EIO, "the database is corrupt; restart the site", str(self.path))
+            for job in jobs:
+                job.outcome.set_exception(failure)
+        else:
+            for job, result in zip(jobs, results, strict=True):
+                job.outcome.set_result(result)
+
+    def _open_or_replace(self) -> sqlite3.Connection:
+        try:
+            return _open(self.path)
+        except sqlite3.Error as error:
+            if not _is_corruption(error):
+                raise
+        self.set_aside = _set_aside(self.path)
+        return _open(self.path)
+
+
+class SqliteReader:
+    """Reads the disk of a site, running or not, without changing what it holds."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        try:
+            self._connection = sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)
+        except sqlite3.Error as error:
+            raise _os_error(path, error) from error
+        self._read(partial(_check_version, path=path))
+
+    def get(self, keys: Sequence[str]) -> list[bytes | None]:
+        return self._read(partial(_get, keys=keys))
+
+    def keys(self, prefix: str = "") -> list[str]:
+        return self._read(partial(_keys, prefix=prefix))
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        try:
+            return work(self._connection)
+        except sqlite3.Error as error:
+            raise _os_error(self.path, error) from error
+
+
+def _open(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, check_same_thread=False)
+    try:
+        connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
+        version = _check_version(connection, path)
+        if connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+            raise _Damaged
+        connection.execute("PRAGMA journal_mode = WAL")
+        connection.execute("PRAGMA synchronous = FULL")
+        if version == 0:
+            connection.executescript(
+                "BEGIN; CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, checksum BLOB, value BLOB);"
+                f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+            )
+        # A killed process can leave a commit in the log that it never synced. It is about to be read as durable.
+        connection.execute("PRAGMA wal_checkpoint(FULL)")
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+class _Damaged(sqlite3.DatabaseError):
+    sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+
+
+def _check_version(connection: sqlite3.Connection, path: Path) -> int:
+    version: int = connection.execute("PRAGMA user_version").fetchone()[0]
+    if version > FORMAT_VERSION:
+        raise BadInput(f"{path}: written by a newer skerry, in format {version}. Upgrade skerry on this machine.")
+    return version
+
+
+def _set_aside(path: Path) -> Path:
+    names = (path.with_name(f"{path.name}.corrupt-{number}") for number in itertools.count(1))
+    aside = next(name for name in names if not name.exists())
+    for suffix in ("-wal", "-shm", ""):  # the log first, so that it can never be replayed into the fresh file
+        if (file := Path(f"{path}{suffix}")).exists():
+            file.rename(f"{aside}{suffix}")
+    sync(path.parent)
+    return aside
+
+
+def _put(connection: sqlite3.Connection, entries: Mapping[str, bytes]) -> None:
+    rows = ((key, _checksum(key, value), value) for key, value in entries.items())
+    connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+
+
+def _get(connection: sqlite3.Connection, keys: Sequence[str]) -> list[bytes | None]:
+    query = "SELECT CAST(checksum AS BLOB), CAST(value AS BLOB) FROM entries WHERE key = ? AND value NOT NULL"
+    rows = ((key, connection.execute(query, (key,)).fetchone()) for key in keys)
+    return [row[1] if row and row[0] == _checksum(key, row[1]) else None for key, row in rows]
+
+
+def _keys(connection: sqlite3.Connection, prefix: str) -> list[str]:
+    query = "SELECT CAST(key AS BLOB) FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+    return [key.decode(errors="replace") for (key,) in connection.execute(query, (prefix, prefix + "\U0010ffff"))]
+
+
+def _checksum(key: str, value: bytes) -> bytes:
+    return blake3(f"{key}\0".encode()).update(value).digest(8)
+
+
+def _primary_code(error: Exception) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
+
+
+def _is_corruption(error: Exception) -> bool:
+    return _primary_code(error) in _CORRUPT
+
+
+def _os_error(path: Path, error: sqlite3.Error) -> OSError:
+    return OSError(errno.ENOSPC if _primary_code(error) == sqlite3.SQLITE_FULL else errno.EIO, str(error), str(path))

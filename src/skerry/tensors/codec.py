@@ -1,0 +1,72 @@
+"""From a site's weights to pieces, from pieces to sums, and from the finished sums to the final model.
+
+Every step after `encode` is a pure function of its arguments, and loses nothing until the final model is rounded to
+its dtypes. So any site may redo any sum. docs/formats.md specifies the bytes and the arithmetic.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from skerry.formats.layout import Layout
+from skerry.tensors.band import Band
+from skerry.tensors.floats import ChangeBand, ValueBand
+from skerry.tensors.grid import GridBand
+from skerry.tensors.planes import MalformedPiece, Segment
+from skerry.tensors.sizes import LIGHT_SITE, Sizes, split
+from skerry.tensors.state import State
+
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER = msgspec.msgpack.Decoder(list[Segment])
+
+
+class Codec:
+    """Safe to share between threads. Whatever reads a piece raises `MalformedPiece` if it is not one."""
+
+    def __init__(self, layout: Layout, bits: float | None, pieces: int) -> None:
+        self.layout = layout
+        self.pieces = pieces
+        self.sizes = Sizes(layout, bits, pieces)
+        bands = split(layout, bits)
+        self._grid = GridBand(bands.grid, pieces) if bands.grid else None
+        self._exact = [ValueBand(tensors, pieces, dtype) for dtype, tensors in sorted(bands.values.items())]
+        if bands.changes:
+            self._exact.append(ChangeBand(bands.changes, pieces))
+        self._bands: list[Band] = [*self._exact, self._grid] if self._grid else [*self._exact]
+
+    def encode(self, state: State, initial: State, weight: int, typical_weight: float, seed: int) -> list[bytes]:
+        """Freeze a contribution. Rounding errors average out only if every site passes a different `seed`."""
+        bands = [band.encode(state, initial) for band in self._exact]
+        if self._grid:
+            exact_bytes = sum(len(segment.body) for segments in bands for segment in segments)
+            room_bytes = self.sizes.contribution_bytes - self.sizes.framing_bytes - exact_bytes
+            # Large integer buffers are planned as unchanged. If they have changed, the weights must not starve.
+            room_bytes = max(room_bytes, self.sizes.grid_bytes // 2)
+            grid_weight = max(weight, LIGHT_SITE * typical_weight)
+            bands.append(self._grid.encode(state, initial, weight, grid_weight, room_bytes, seed))
+        return [_ENCODER.encode([segments[piece] for segments in bands]) for piece in range(self.pieces)]
+
+    def add_parts(self, piece: int, parts: Sequence[bytes], weights: Sequence[int]) -> bytes:
+        """A cell's sum of one piece of its contributions, given in the manifest's order. There may be none."""
+        return _ENCODER.encode([band.add_parts(segments, weights) for band, segments in self._by_band(parts)])
+
+    def add_sums(self, piece: int, sums: Sequence[bytes], total_weight: int) -> bytes:
+        """The finished piece, from every cell's sum of it in the cells' order."""
+        return _ENCODER.encode([band.add_sums(segments, total_weight) for band, segments in self._by_band(sums)])
+
+    def assemble(self, totals: Sequence[bytes], total_weight: int, initial: State) -> State:
+        if len(totals) != self.pieces:
+            raise MalformedPiece(f"expected {self.pieces} pieces, not {len(totals)}")
+        state = dict(initial)
+        for band, segments in self._by_band(totals):
+            state |= band.assemble(segments, total_weight, initial)
+        return {tensor.name: state[tensor.name] for tensor in self.layout.tensors}
+
+    def _by_band(self, pieces: Sequence[bytes]) -> list[tuple[Band, list[Segment]]]:
+        try:
+            decoded = [_DECODER.decode(piece) for piece in pieces]
+        except msgspec.DecodeError as error:
+            raise MalformedPiece(str(error)) from error
+        if any(len(segments) != len(self._bands) for segments in decoded):
+            raise MalformedPiece(f"expected {len(self._bands)} segments")
+        return [(band, [segments[index] for segments in decoded]) for index, band in enumerate(self._bands)]

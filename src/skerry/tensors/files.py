@@ -1,0 +1,67 @@
+"""Model files: plain safetensors, with the manifest as the one metadata key."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import ml_dtypes  # noqa: F401 (teaches NumPy the name "bfloat16")
+import msgspec
+import numpy as np
+import safetensors
+import safetensors.numpy
+
+from skerry.errors import BadInput
+from skerry.formats.layout import Layout
+from skerry.formats.manifest import MANIFEST_VERSION, METADATA_KEY, Manifest
+from skerry.storage.files import replacing
+from skerry.tensors.state import State
+
+
+class _Versioned(msgspec.Struct):
+    version: int
+
+
+def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | None = None) -> None:
+    """Write durably, and the same bytes on every machine. A tied tensor is written under each of its names."""
+    arrays = {
+        name: np.asarray(state[tensor.name], order="C")
+        for tensor in layout.tensors
+        for name in (tensor.name, *tensor.aliases)
+    }
+    metadata = None if manifest is None else {METADATA_KEY: msgspec.json.encode(manifest).decode()}
+    with replacing(path) as draft:
+        try:
+            safetensors.numpy.save_file(arrays, draft, metadata)
+        except safetensors.SafetensorError as error:
+            raise OSError(f"{path}: {error}") from error
+
+
+def read_state(path: Path) -> State:
+    with _opened(path) as file:
+        return {name: file.get_tensor(name) for name in file.offset_keys()}
+
+
+def read_manifest(path: Path) -> Manifest | None:
+    """None for a model file that is not the result of a run."""
+    with _opened(path) as file:
+        text = (file.metadata() or {}).get(METADATA_KEY)
+    if text is None:
+        return None
+    try:
+        if msgspec.json.decode(text, type=_Versioned).version > MANIFEST_VERSION:
+            raise BadInput(f"{path}: written by a newer skerry. Upgrade skerry to read it.")
+        return msgspec.json.decode(text, type=Manifest)
+    except msgspec.DecodeError as error:
+        raise BadInput(f"{path}: its manifest is damaged ({error}). Take another site's copy.") from error
+
+
+@contextmanager
+def _opened(path: Path) -> Iterator[Any]:
+    try:
+        with safetensors.safe_open(path, framework="numpy") as file:
+            yield file
+    except FileNotFoundError as error:
+        raise BadInput(f"{path}: no such file.") from error
+    except (OSError, safetensors.SafetensorError) as error:
+        raise BadInput(f"{path}: not a readable safetensors file ({error}).") from error
