@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
+import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
@@ -54,6 +55,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bits: float | None
     contributors: tuple[Contributor, ...]
     excluded: tuple[Excluded, ...]
+    seal: str = ""  # a checksum of the other fields
+
+    def sealed(self) -> "Manifest":
+        unsealed = msgspec.json.encode(msgspec.structs.replace(self, seal=""))
+        return msgspec.structs.replace(self, seal=blake3(unsealed).hexdigest())
 
 
 def contribution_digest(pieces: Iterable[bytes]) -> bytes:
@@ -78,4 +84,4 @@ def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str)
             if isinstance(d, Record)
         ),
         excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
-    )
+    ).sealed()

@@ -13,7 +13,13 @@ State = Mapping[str, NDArray[Any]]
 
 
 def state_digest(layout: Layout, state: State) -> str:
+    return tensors_digest({name: state[spec.name] for spec in layout.tensors for name in (spec.name, *spec.aliases)})
+
+
+def tensors_digest(tensors: State) -> str:
+    """Of every tensor under each of its names, as a model file holds them. So a file can be checked on its own."""
     digest = blake3()
-    for tensor in layout.tensors:
-        digest.update(np.ascontiguousarray(state[tensor.name]).reshape(-1).view(np.uint8).data)
+    for name, values in sorted(tensors.items()):
+        digest.update(f"{name} {values.dtype.name} {list(values.shape)}\0".encode())
+        digest.update(np.ascontiguousarray(values).reshape(-1).view(np.uint8).data)
     return digest.hexdigest()
