@@ -57,11 +57,13 @@ class Sizes:
         padded += math.ceil(self._changes / pieces) * 8
         self.contribution_bytes = self.framing_bytes + self.grid_bytes + padded * pieces
 
+    def largest_contribution_bytes(self) -> int:
+        """A rounded contribution fills its limit. A lossless one compresses to less."""
+        return self.contribution_bytes if self._bits else self._expected_bytes(0, self._coded_values_bytes())
+
     def mean_contribution_bytes(self) -> int:
-        """Over a fleet, in which light sites need fewer bits, and exact values compress."""
-        if not self._bits:
-            return self._expected_bytes(0, self._coded_values_bytes())
-        return self.contribution_bytes - round(self._rounded * _LIGHT_SITES_SAVE_BITS / 8)
+        """Over a fleet, in which light sites need fewer bits."""
+        return self.largest_contribution_bytes() - round(self._rounded * _LIGHT_SITES_SAVE_BITS / 8)
 
     def cell_sum_bytes(self, members: int) -> int:
         return self._expected_bytes(self._sum_bits(members), 8 * _CODED_SUM_SHARE * sum(self._values.values()))

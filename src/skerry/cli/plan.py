@@ -1,0 +1,139 @@
+"""`skerry plan`: what a run will cost and survive, before any byte is spent."""
+
+import dataclasses
+from pathlib import Path
+
+import click
+import msgspec
+
+from skerry.cli.output import console, fleet_argument, json_option, print_json, print_table
+from skerry.errors import BadInput
+from skerry.fleet.cells import KEEPERS
+from skerry.fleet.config import Fleet, load_fleet
+from skerry.fleet.units import Price, format_bytes, format_duration, parse_budget
+from skerry.formats.plan import Plan
+from skerry.planning.forecast import Forecast, forecast
+from skerry.planning.planner import make_plan
+
+
+@click.command()
+@fleet_argument
+@click.option("--sites", type=int, help="Plan for this many sites.")
+@click.option("--budget", help='Plan for this budget at every site, such as "800 MB" or "3 models".')
+@json_option
+def command(fleet_path: Path, sites: int | None, budget: str | None, as_json: bool) -> None:
+    """Show bytes by purpose, the timeline, the precision and the failures survived."""
+    fleet = load_fleet(fleet_path, sites=sites)
+    if budget is not None:
+        fleet = _with_budget(fleet, budget)
+    from skerry.tasks.model import describe  # importing torch takes seconds, so check the file first
+
+    plan = make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, fleet.training.init_from))
+    expected = forecast(plan)
+    if as_json:
+        print_json(_summary(plan, expected, fleet.link.price))
+        return
+    cells = f"{len(plan.cells)} cells" if len(plan.cells) > 1 else "one cell"
+    console().print(
+        f"{plan.name}: {len(plan.sites):,} sites in {cells}. The model has {plan.layout.size:,} values:"
+        f" M = {format_bytes(expected.model_bytes)}, sent in T = {format_duration(expected.model_time_s)}.\n"
+    )
+    print_table(_bytes_rows(expected), header=("Bytes for each site", "Sent", "Received", "Sent, in M"))
+    console().print()
+    print_table(_facts(plan, expected, fleet.link.price))
+    for note in _notes(fleet, plan, expected):
+        console().print(f"\n{note}")
+
+
+def _with_budget(fleet: Fleet, text: str) -> Fleet:
+    try:
+        budget = parse_budget(text)
+    except ValueError as error:
+        raise BadInput(f"--budget: {error}") from None
+    return dataclasses.replace(fleet, sites=tuple(dataclasses.replace(site, budget=budget) for site in fleet.sites))
+
+
+def _bill(plan: Plan, expected: Forecast, price: Price) -> tuple[float, float]:
+    """For the bytes sent: as forecast, and if every site used up its budget."""
+    most_bytes = sum(site.budget_bytes for site in plan.sites)
+    return price.per_byte * expected.sent_bytes * len(plan.sites), price.per_byte * most_bytes
+
+
+def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, object]:
+    bill = None
+    if price:
+        likely, most = _bill(plan, expected, price)
+        bill = {"currency": price.currency, "expected": likely, "at_most": most}
+    return {
+        "run": plan.name,
+        "sites": len(plan.sites),
+        "cells": [len(cell) for cell in plan.cells],
+        "bits": plan.merge.bits,
+        "cutoff_s": plan.cutoff_s,
+        "duration_s": plan.duration_s,
+        **dataclasses.asdict(expected),
+        "received_bytes": expected.sent_bytes,
+        "merge_floor_T": expected.floor_s / expected.model_time_s,
+        "merge_window_T": expected.window_s / expected.model_time_s,
+        "bill": bill,
+        **{part: msgspec.to_builtins(getattr(plan, part)) for part in ("training", "gossip", "merge", "budget")},
+    }
+
+
+def _bytes_rows(expected: Forecast) -> list[tuple[str, ...]]:
+    def row(label: str, amount_bytes: int, *, moves: bool = True) -> tuple[str, ...]:
+        amount = format_bytes(amount_bytes)
+        return label, amount, amount if moves else "", f"{amount_bytes / expected.model_bytes:.2f}"
+
+    slack_bytes = expected.repair_bytes + expected.busiest_merge_bytes - expected.merge_bytes
+    return [
+        *(row(f"  {purpose}", amount_bytes) for purpose, amount_bytes in expected.bytes_by_purpose.items()),
+        row(f"Expected, {expected.merge_share_of_bytes:.0%} of it in the merge", expected.sent_bytes),
+        row("  held back for repairs", slack_bytes, moves=False),
+        row("  held back for restarts, the result and the observer", expected.reserve_bytes, moves=False),
+        row("  left unspent", expected.unspent_bytes, moves=False),
+        row("Budget", expected.budget_bytes, moves=False),
+    ]
+
+
+def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[str, str]]:
+    def span(duration_s: float) -> str:
+        return f"{format_duration(duration_s)} ({duration_s / expected.model_time_s:.2f} T)"
+
+    steps = f"{plan.training.steps:,} steps" if plan.training.steps else "flat out"
+    gossip = f"{plan.gossip.rounds:,} exchanges of {format_bytes(plan.gossip.round_bytes)} ({plan.gossip.method})"
+    precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
+    deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
+    facts = [
+        ("Training", f"{steps}, until the cutoff at {format_duration(plan.cutoff_s)}"),
+        ("Gossip", gossip if plan.gossip.rounds else "none"),
+        ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),
+        ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
+        ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence past the cutoff"),
+        ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers"),
+        ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),
+        ("Survives", f"{expected.failures_survived} down in each cell"),
+        ("", f"{expected.lost_disks_survived} in each cell back with a lost disk at once"),
+        ("", f"the loss of any {KEEPERS} of a saved contribution's {KEEPERS + 1} holders"),
+        ("Disk", f"{format_bytes(expected.disk_bytes)} a site, besides its data"),
+    ]
+    if price:
+        likely, most = (f"{amount:,.2f} {price.currency}".strip() for amount in _bill(plan, expected, price))
+        facts.append(("Bill", f"about {likely} for the bytes that the fleet sends, and at most {most}"))
+    return facts
+
+
+def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
+    notes = []
+    if not plan.gossip.rounds and fleet.gossip.method != "none":
+        notes.append(
+            "No gossip fits, so expect a poor model if the sites' data differ. Raise the budget or the duration."
+        )
+    elif fleet.gossip.budget is None and expected.unspent_bytes > expected.budget_bytes / 10:
+        notes.append(
+            "Gossip is kept below the merge's share, and to what the training time and the steps allow."
+            " To give it more of what is left unspent, set budget under [gossip]."
+        )
+    if len({(site.budget_bytes, site.up_bytes_s, site.down_bytes_s) for site in plan.sites}) > 1:
+        notes.append("All sites follow one plan, made for the smallest budget and the slowest link.")
+    return notes

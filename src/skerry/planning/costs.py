@@ -1,0 +1,110 @@
+"""What each part of the protocol costs one site, in bytes as billed and in time.
+
+Over the fleet, every site receives about as much as it sends. So one figure serves for both directions, and the
+acknowledgements that a site sends are counted against its own payload.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from skerry.budget.meter import Purpose
+from skerry.fleet.cells import KEEPERS, Cells, majority
+from skerry.formats.plan import SitePlan
+from skerry.tensors.sizes import Sizes
+
+SEGMENT_BYTES = 1448
+HEADER_BYTES = 52  # IP and TCP, with timestamps
+ACKS_A_SEGMENT = 0.8
+TLS_SHARE = 0.005
+CALL_BYTES, CALL_PACKETS = 350, 3  # a small request and its answer
+HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
+CALLS_A_MEMBER = 7  # to announce, decide and learn
+DECISION_BYTES = 60
+REPAIR_CONTRIBUTIONS, REPAIR_TOTALS = 1.5, 0.25  # what standing in for failed peers can cost one site
+WINDOW_OVER_FLOOR = 1.08
+WINDOW_ROUND_TRIPS = 20
+PIECE_WORK_S = 0.002  # of arithmetic, hashing and syncing that the link does not hide
+
+
+@dataclass(frozen=True)
+class Costs:
+    sites: int
+    cells: int
+    members: int  # of the largest cell
+    columns: int  # members of the smallest
+    rate_bytes_s: float  # of the slowest link, in either direction
+    round_trip_s: float
+    packet_overhead_bytes: int
+
+    @staticmethod
+    def of(sites: Sequence[SitePlan], cells: Cells, round_trip_s: float, packet_overhead_bytes: int) -> "Costs":
+        rate_bytes_s = min(min(site.up_bytes_s, site.down_bytes_s) for site in sites)
+        sizes = [len(cell) for cell in cells]
+        return Costs(len(sites), len(cells), max(sizes), min(sizes), rate_bytes_s, round_trip_s, packet_overhead_bytes)
+
+    @property
+    def neighbours(self) -> int:
+        return self.members - 1 + self.cells - 1
+
+    @property
+    def call_bytes(self) -> int:
+        return CALL_BYTES + CALL_PACKETS * self.packet_overhead_bytes
+
+    @property
+    def handshake_bytes(self) -> int:
+        return HANDSHAKE_BYTES + HANDSHAKE_PACKETS * self.packet_overhead_bytes
+
+    @property
+    def catch_up_bytes(self) -> int:
+        """What one start costs a site: meeting its cell."""
+        return (self.members - 1) * (self.handshake_bytes + self.call_bytes)
+
+    @property
+    def witness_bytes(self) -> int:
+        """What it costs to have one tranche recorded."""
+        return min(self.members - 1, majority(self.members) + 2) * self.call_bytes
+
+    def download_bytes(self, payload_bytes: float) -> int:
+        """What a site sends in order to receive this much."""
+        return math.ceil(payload_bytes * ACKS_A_SEGMENT * self._header_share)
+
+    def bulk_bytes(self, payload_bytes: float, batch_bytes: int) -> int:
+        packets_bytes = payload_bytes * (1 + TLS_SHARE + self._header_share) + self.download_bytes(payload_bytes)
+        return math.ceil(packets_bytes + payload_bytes / batch_bytes * self.call_bytes)
+
+    def upkeep_bytes(self, spent_bytes: int, tranche_bytes: int) -> int:
+        tranches = math.ceil(spent_bytes / tranche_bytes)
+        return self.catch_up_bytes + (self.cells - 1) * self.handshake_bytes + tranches * self.witness_bytes
+
+    def merge_bytes(self, sizes: Sizes, batch_bytes: int, *, busiest: bool) -> dict[Purpose, int]:
+        """Without faults. The busiest site stores only contributions of the full size; the mean site does not."""
+        mean_bytes = sizes.mean_contribution_bytes()
+        stored_bytes = KEEPERS * (sizes.largest_contribution_bytes() if busiest else mean_bytes)
+        slices_bytes = mean_bytes * (self.members - KEEPERS - 1) / self.members
+        sums_bytes = 2 * sizes.cell_sum_bytes(self.members) / self.columns * (1 - 1 / self.cells)
+        total_bytes = sizes.total_bytes(self.sites) * (1 - 1 / self.sites)
+        decisions_bytes = (self.cells - 1) * (self.members * DECISION_BYTES + self.call_bytes)
+        pulls_bytes = self.neighbours * self.call_bytes
+        return {
+            Purpose.STORE: self.bulk_bytes(stored_bytes, batch_bytes),
+            Purpose.DECIDE: CALLS_A_MEMBER * (self.members - 1) * self.call_bytes + decisions_bytes,
+            Purpose.SUM: self.bulk_bytes(slices_bytes + sums_bytes, batch_bytes) + pulls_bytes,
+            Purpose.SPREAD: self.bulk_bytes(total_bytes, batch_bytes) + pulls_bytes,
+        }
+
+    def repair_bytes(self, sizes: Sizes, batch_bytes: int) -> int:
+        payload_bytes = REPAIR_CONTRIBUTIONS * sizes.contribution_bytes + REPAIR_TOTALS * sizes.total_bytes(self.sites)
+        return self.bulk_bytes(payload_bytes, batch_bytes)
+
+    def floor_s(self, sizes: Sizes, batch_bytes: int) -> float:
+        """The least that the merge can take: the busiest site's bytes over the slowest link."""
+        return sum(self.merge_bytes(sizes, batch_bytes, busiest=True).values()) / self.rate_bytes_s
+
+    def window_s(self, floor_s: float, pieces: int) -> float:
+        """What the merge should take without faults."""
+        return WINDOW_OVER_FLOOR * floor_s + WINDOW_ROUND_TRIPS * self.round_trip_s + pieces * PIECE_WORK_S
+
+    @property
+    def _header_share(self) -> float:
+        return (HEADER_BYTES + self.packet_overhead_bytes) / SEGMENT_BYTES

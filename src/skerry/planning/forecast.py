@@ -1,0 +1,79 @@
+"""What a plan should cost and how long it should take, if nothing fails."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from skerry.budget.meter import Purpose
+from skerry.fleet.cells import KEEPERS, lost_disks_survived, majority
+from skerry.formats.plan import Plan
+from skerry.gossip.schedule import gossip_bytes
+from skerry.planning.costs import Costs
+from skerry.tensors.sizes import Sizes
+
+SPARE_COPIES = 2  # that a keeper may take on for failed peers
+STATES_ON_DISK = 10  # the initial and final models, and two checkpoints with their optimizer and gossip state
+DATABASE_OVERHEAD = 1.25
+
+
+@dataclass(frozen=True)
+class Forecast:
+    """Bytes are for one site, as billed."""
+
+    model_bytes: int
+    budget_bytes: int  # the smallest
+    bytes_by_purpose: dict[str, int]  # that the mean site sends; it receives as much
+    sent_bytes: int
+    merge_bytes: int
+    merge_share_of_bytes: float
+    busiest_merge_bytes: int
+    repair_bytes: int  # held back beyond the busiest site's merge
+    reserve_bytes: int  # the margin, the last reserve and the observer's allowance
+    unspent_bytes: int  # of the smallest budget: neither planned nor held back
+    model_time_s: float  # T: the time to send one model on the slowest uplink
+    floor_s: float
+    window_s: float
+    disk_bytes: int
+    quorum: int  # in the smallest cell, as are the next two
+    failures_survived: int
+    lost_disks_survived: int
+
+
+def forecast(plan: Plan) -> Forecast:
+    costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
+    sizes = Sizes(plan.layout, plan.merge.bits, plan.merge.pieces)
+    merge = costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=False)
+    merge_bytes = sum(merge.values())
+    busiest_bytes = sum(costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=True).values())
+    gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
+    upkeep_bytes = costs.upkeep_bytes(gossiped_bytes + merge_bytes, plan.budget.tranche_bytes)
+    by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **merge}
+    budget_bytes = min(site.budget_bytes for site in plan.sites)
+    reserve_bytes = plan.budget.margin_bytes + plan.budget.last_reserve_bytes + plan.budget.observer_bytes
+    floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
+    return Forecast(
+        model_bytes=plan.layout.model_bytes,
+        budget_bytes=budget_bytes,
+        bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in by_purpose.items()},
+        sent_bytes=sum(by_purpose.values()),
+        merge_bytes=merge_bytes,
+        merge_share_of_bytes=merge_bytes / sum(by_purpose.values()),
+        busiest_merge_bytes=busiest_bytes,
+        repair_bytes=plan.budget.merge_bytes - busiest_bytes,
+        reserve_bytes=reserve_bytes,
+        unspent_bytes=max(0, budget_bytes - reserve_bytes - plan.budget.merge_bytes - gossiped_bytes - upkeep_bytes),
+        model_time_s=plan.layout.model_bytes / min(site.up_bytes_s for site in plan.sites),
+        floor_s=floor_s,
+        window_s=costs.window_s(floor_s, plan.merge.pieces),
+        disk_bytes=_disk_bytes(plan, sizes.cell_sum_bytes(costs.members)),
+        quorum=majority(costs.columns),
+        failures_survived=costs.columns - majority(costs.columns),
+        lost_disks_survived=lost_disks_survived(costs.columns),
+    )
+
+
+def _disk_bytes(plan: Plan, cell_sum_bytes: int) -> int:
+    state_bytes = sum(tensor.size * np.dtype(tensor.dtype).itemsize for tensor in plan.layout.tensors)
+    copies = 1 + KEEPERS + SPARE_COPIES
+    shelf_bytes = copies * plan.merge.contribution_bytes + cell_sum_bytes + plan.merge.total_bytes
+    return round(STATES_ON_DISK * max(state_bytes, plan.layout.model_bytes) + DATABASE_OVERHEAD * shelf_bytes)

@@ -1,0 +1,143 @@
+"""The plan that follows from one precision: the merge is set aside first, and gossip gets what is left.
+
+From the top of the budget down: the margin, the last reserve, the merge with its slack, the observer, upkeep, gossip.
+All sites follow one plan, so it is made for the smallest budget and the slowest link.
+"""
+
+import math
+from dataclasses import dataclass
+
+from skerry.budget.meter import Purpose
+from skerry.fleet.cells import Topology
+from skerry.formats.gossip import GossipPlan
+from skerry.formats.plan import BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
+from skerry.gossip.schedule import gossip_bytes, plan_gossip
+from skerry.planning.costs import Costs
+from skerry.planning.request import PlanRequest
+from skerry.tensors.sizes import Sizes
+
+PIECES_A_COLUMN = 8
+MOST_VALUES_A_PIECE = 65536
+GOSSIP_OVER_MERGE = 0.97  # gossip and upkeep stay this far below the merge, in case it is cheaper than forecast
+LEAST_TRAINING_SHARE = 0.2  # of the duration
+KERNEL_BYTES = 32_000  # that sockets may send after the meter has said stop
+
+
+@dataclass(frozen=True)
+class Option:
+    plan: Plan
+    gossip_bytes: int
+    merge_is_larger: bool  # than everything else together
+    spare_bytes: int  # negative if the budget is too small
+    least_duration_s: float
+
+    @property
+    def fits(self) -> bool:
+        return self.spare_bytes >= 0 and self.least_duration_s <= self.plan.duration_s
+
+
+class Options:
+    def __init__(self, request: PlanRequest, budget_bytes: int) -> None:
+        self._request = request
+        self._budget_bytes = budget_bytes
+        self._costs = costs = Costs.of(
+            request.sites, request.cells, request.round_trip_s, request.packet_overhead_bytes
+        )
+        fewest = max(PIECES_A_COLUMN * costs.columns, math.ceil(request.layout.size / MOST_VALUES_A_PIECE))
+        self._pieces = Topology(request.cells).piece_count(fewest)
+        self._batch_bytes = round(min(max(costs.rate_bytes_s, 32_000), 1_000_000))
+        patience_s = 4 * costs.round_trip_s + 3 + 200_000 / costs.rate_bytes_s
+        self._link = LinkPlan(request.round_trip_s, request.packet_overhead_bytes, patience_s, request.congestion)
+        self._grace_s = request.grace_s or max(2.5 * patience_s, 0.2 * request.layout.model_bytes / costs.rate_bytes_s)
+
+    def at(self, bits: float | None) -> Option:
+        request, costs = self._request, self._costs
+        sizes = Sizes(request.layout, bits, self._pieces)
+        budget = self._budget(sizes)
+        window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
+        closing_s = 2 * window_s + self._grace_s + self._link.patience_s
+        cutoff_s = request.duration_s - closing_s
+
+        held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
+        merge_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
+        most_bytes = 2 * merge_bytes if request.gossip_bytes is None else merge_bytes + request.gossip_bytes
+        upkeep_bytes = costs.upkeep_bytes(min(self._budget_bytes, most_bytes), budget.tranche_bytes)
+        left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
+        smaller_share_bytes = round(GOSSIP_OVER_MERGE * merge_bytes) - upkeep_bytes
+        allowance_bytes = request.gossip_bytes or max(0, min(left_bytes, smaller_share_bytes))
+        gossip = self._gossip(allowance_bytes, cutoff_s)
+        spent_bytes = gossip_bytes(gossip, request.packet_overhead_bytes)
+        return Option(
+            self._plan(cutoff_s, gossip, self._merge(bits, sizes), budget),
+            gossip_bytes=spent_bytes,
+            merge_is_larger=spent_bytes <= smaller_share_bytes,
+            spare_bytes=left_bytes - spent_bytes,
+            least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
+        )
+
+    def _budget(self, sizes: Sizes) -> BudgetPlan:
+        costs = self._costs
+        fault_free_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
+        redial_bytes = costs.neighbours * costs.handshake_bytes
+        # A restart forfeits the open tranche, and each tranche costs a round of calls: the root balances the two.
+        balanced_bytes = math.sqrt(2 * min(self._budget_bytes, 4 * fault_free_bytes) * costs.witness_bytes)
+        in_flight_bytes = min(3 * costs.rate_bytes_s * costs.round_trip_s, self._budget_bytes / 16)
+        return BudgetPlan(
+            margin_bytes=KERNEL_BYTES + 2 * costs.catch_up_bytes,
+            last_reserve_bytes=2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes,
+            merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
+            observer_bytes=max(20_000, self._budget_bytes // 200),
+            tranche_bytes=round(max(in_flight_bytes, 12 * costs.witness_bytes, balanced_bytes)),
+        )
+
+    def _merge(self, bits: float | None, sizes: Sizes) -> MergePlan:
+        request, costs = self._request, self._costs
+        store_bytes = costs.merge_bytes(sizes, self._batch_bytes, busiest=True)[Purpose.STORE]
+        store_s = store_bytes / costs.rate_bytes_s + 4 * costs.round_trip_s
+        return MergePlan(
+            bits=bits,
+            pieces=self._pieces,
+            contribution_bytes=sizes.contribution_bytes,
+            total_bytes=sizes.total_bytes(costs.sites),
+            batch_bytes=self._batch_bytes,
+            store_s=store_s,
+            grace_s=self._grace_s,
+            store_deadline_s=6 * store_s + 4 * self._grace_s,
+            linger_s=max(30.0, request.duration_s / 3) if request.linger_s is None else request.linger_s,
+        )
+
+    def _gossip(self, allowance_bytes: int, cutoff_s: float) -> GossipPlan:
+        request = self._request
+        if cutoff_s <= 0:
+            return GossipPlan()
+        return plan_gossip(
+            request.layout,
+            request.gossip_method,
+            allowance_bytes,
+            training_s=cutoff_s,
+            steps=request.steps,
+            round_trip_s=request.round_trip_s,
+            up_bytes_s=self._costs.rate_bytes_s,
+            packet_overhead_bytes=request.packet_overhead_bytes,
+        )
+
+    def _plan(self, cutoff_s: float, gossip: GossipPlan, merge: MergePlan, budget: BudgetPlan) -> Plan:
+        request = self._request
+        checkpoint_every_s = request.checkpoint_every_s or min(max(cutoff_s / 30, 2.0), 600.0)
+        return Plan(
+            name=request.name,
+            seed=request.seed,
+            start_unix_s=float(request.start_unix_s),
+            cutoff_s=cutoff_s,
+            duration_s=float(request.duration_s),
+            sites=request.sites,
+            cells=request.cells,
+            layout=request.layout,
+            initial_digest=request.initial_digest,
+            parent=request.parent,
+            link=self._link,
+            training=TrainingPlan(request.steps, request.batch_size, checkpoint_every_s),
+            gossip=gossip,
+            merge=merge,
+            budget=budget,
+        )
