@@ -14,6 +14,7 @@ from skerry.errors import BadInput
 
 Data = Dataset[Any]
 MOST_CLASSES = 2**24
+IGNORED = -100  # the label that torch's losses skip
 
 
 class Table(Dataset[tuple[Tensor, Tensor]]):
@@ -132,16 +133,16 @@ def shuffled(data: Data, size: int, seed: Sequence[int], start: int = 0) -> Iter
 
 
 def labels_of(batch: Any) -> Tensor | None:
-    """The labels of a (features, labels) batch, or None for any other form."""
-    is_pair = isinstance(batch, tuple | list) and len(batch) == 2 and isinstance(batch[1], Tensor)
-    return batch[1] if is_pair else None
+    """The labels of a batch that is the model's arguments followed by labels, or None for any other form."""
+    is_labelled = isinstance(batch, tuple | list) and len(batch) >= 2 and isinstance(batch[-1], Tensor)
+    return batch[-1] if is_labelled else None
 
 
 def count_classes(labels: Tensor) -> Tensor | None:
     """How often each class from 0 to the highest occurs, or None if the labels are not class numbers."""
     if labels.is_floating_point():
         return None
-    classes = labels[labels != nn.CrossEntropyLoss().ignore_index].long()
+    classes = labels[labels != IGNORED].long()
     if len(classes) and not 0 <= classes.min() <= classes.max() < MOST_CLASSES:
         return None
     return torch.bincount(classes)

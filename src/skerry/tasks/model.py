@@ -17,6 +17,7 @@ from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.portable import PortableArithmetic
+from skerry.tensors.files import read_manifest
 from skerry.tensors.state import State, state_digest
 
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
@@ -136,4 +137,5 @@ def _read_parent(path: Path, model: nn.Module) -> dict[str, Tensor]:
 
 
 def _parent_name(path: Path) -> str:
-    return path.name
+    manifest = read_manifest(path)
+    return path.name if manifest is None else manifest.run

@@ -8,11 +8,10 @@ import torch
 from torch import Tensor, nn
 
 from skerry.errors import BadInput
-from skerry.tasks.data import Data, Rows, add_counts, for_model, in_order, label_counts, labels_of, row_count
+from skerry.tasks.data import IGNORED, Data, Rows, add_counts, for_model, in_order, label_counts, labels_of, row_count
 from skerry.tasks.loading import Task
 
 BATCH_ROWS = 256
-IGNORED = nn.CrossEntropyLoss().ignore_index
 
 
 def score(task: Task, model: nn.Module, data: Data) -> dict[str, Any]:
@@ -45,7 +44,7 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> None:
         elif labels is None:
             raise BadInput(f"{task.name}: a row of {place} is not (features, label). Define loss(model, batch).")
         else:
-            output = model(batch[0])
+            output = model(*batch[:-1])
             if not isinstance(output, Tensor):
                 raise BadInput(f"{task.name}: the model returns {type(output).__name__}. Define loss(model, batch).")
             _check_labels(output, labels, data, f"{task.name}: {place}")
@@ -82,7 +81,7 @@ def _classification(model: nn.Module, data: Data) -> dict[str, Any]:
     right = rows = torch.zeros(0, dtype=torch.int64)
     for batch in in_order(data, BATCH_ROWS):
         batch = for_model(batch, model)
-        if (labels := labels_of(batch)) is None or (axis := class_axis(output := model(batch[0]), labels)) is None:
+        if (labels := labels_of(batch)) is None or (axis := class_axis(output := model(*batch[:-1]), labels)) is None:
             return {}
         counted = labels != IGNORED
         guesses, labels = output.argmax(axis)[counted].cpu(), labels[counted].long().cpu()

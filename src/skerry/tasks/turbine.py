@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from torch import nn
 
 from skerry.tasks.loading import FleetInfo, SiteInfo
-from skerry.tasks.synthetic import Arrays, Labels, pool_heldout
+from skerry.tasks.workload import Arrays, Labels, pool_heldout
 
 FEATURES, CLASSES = 96, 12
 LATENT, LIFTED, SIGNATURES, FAMILIES, VENDORS = 16, 128, 4, 4, 3

@@ -1,11 +1,15 @@
-"""What the generated workloads have in common."""
+"""What the built-in workloads have in common."""
 
+import importlib.util
 import math
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
+
+from skerry.errors import BadInput
 
 Labels = NDArray[np.int64]
 Arrays = tuple[NDArray[Any], Labels]
@@ -24,3 +28,16 @@ def pool_heldout(sources: Sequence[Source], rows: int) -> Arrays:
     total = sum(source.size for source in sources)
     parts = [source.heldout_rows(math.ceil(rows * source.size / total)) for source in sources]
     return np.concatenate([features for features, _ in parts]), np.concatenate([labels for _, labels in parts])
+
+
+def giant_count(sites: int) -> int:
+    """How many sites, from index 0, together hold a third of all rows in the workloads that have giants."""
+    return min(5, max(1, sites // 32))
+
+
+def package_file(package: str, path: str) -> Path:
+    """A data file of an optional package, found without importing the package's code."""
+    spec = importlib.util.find_spec(package)
+    if spec is None or spec.origin is None:
+        raise BadInput(f"This workload's data is in the package {package}. Run: pip install 'skerry[workloads]'")
+    return Path(spec.origin).parent / path
