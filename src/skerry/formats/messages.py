@@ -10,7 +10,7 @@ Count = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 
 
-class Message(Struct, frozen=True, array_like=True):
+class Message(Struct, frozen=True, array_like=True, omit_defaults=True):
     pass
 
 
@@ -112,17 +112,19 @@ class Opinion(Message, frozen=True):
 
 
 class Keep(Message, frozen=True, tag=8):
-    """Fetch a whole copy, sharing the work with `record.keepers`. The answer may be held for `hold_s`."""
+    """Fetch a whole copy, sharing the work with `keepers`; or stop, if not among them. May be held for `hold_s`."""
 
     record: Record
     decided: bool  # the record is the slot's decision, and an acknowledgement is wanted
+    keepers: tuple[int, ...]
     hold_s: Seconds
 
 
 class Kept(Message, frozen=True):
     willing: bool
-    whole: bool  # every piece is on disk
-    acknowledged: bool  # and so is the decision
+    pieces_held: int = 0
+    whole: bool = False  # every piece is on disk, and they match the digest
+    decided: Decision | None = None  # as it is on disk: with `whole`, an acknowledgement
 
 
 class Pull(Message, frozen=True, tag=9):
@@ -131,6 +133,7 @@ class Pull(Message, frozen=True, tag=9):
     series: str
     pieces: list[Count]
     hold_s: Seconds
+    keeping: bool = False  # the pieces of a contribution are wanted for keeping, not for adding
 
 
 class Pieces(Message, frozen=True):

@@ -1,17 +1,40 @@
-"""The names of the series of pieces that sites keep on their shelves and pull from each other."""
+"""The names of the series of pieces that sites keep on their shelves and pull from each other.
 
-TOTALS = "total"  # the whole fleet's sum, piece by piece
-DECISIONS = "decisions"  # piece c is cell c's list of decisions
+A name includes a digest of whatever its pieces depend on, so two sites can never mean different bytes by it.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+from blake3 import blake3
+
+from skerry.formats.manifest import Decision
+
+DECISIONS = "decisions"  # piece c is cell c's list of decisions in MessagePack, in the order of the cell's members
 
 
 def copy_series(site: int, digest: bytes) -> str:
-    """One contribution. Half of its digest is plenty to tell two contributions of one site apart."""
-    return f"copy/{site}/{digest[:16].hex()}"
+    """One contribution."""
+    return f"copy/{site}/{digest[:8].hex()}"
 
 
-def cell_sum_series(cell: int) -> str:
-    return f"sum/{cell}"
+def cell_sum_series(cell: int, decisions: Sequence[Decision]) -> str:
+    """The sum of one cell's contributions, given that cell's decisions."""
+    return f"sum/{cell}/{_fingerprint(decisions)}"
+
+
+def totals_series(decisions: Sequence[Decision]) -> str:
+    """The whole fleet's sum, given all decisions, cell after cell."""
+    return f"total/{_fingerprint(decisions)}"
 
 
 def piece_key(series: str, piece: int) -> str:
     return f"{series}#{piece}"
+
+
+def decode_decisions(piece: bytes) -> list[Decision]:
+    return msgspec.msgpack.decode(piece, type=list[Decision])
+
+
+def _fingerprint(decisions: Sequence[Decision]) -> str:
+    return blake3(msgspec.msgpack.encode(decisions)).hexdigest(length=8)

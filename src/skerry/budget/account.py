@@ -1,0 +1,75 @@
+"""The meter that transports charge: a ledger, with its marks kept ahead on disk and in the cell."""
+
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from skerry.budget.ledger import Ledger
+from skerry.budget.meter import OverBudget, Purpose
+from skerry.storage.disk import Disk
+from skerry.waiting import Backoff, Signal, change, until
+
+KEY = "ledger"
+
+
+class Account:
+    def __init__(self, ledger: Ledger, books: Disk) -> None:
+        self.book = ledger
+        self._books = books
+        self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
+        self._due = Signal()
+        self._moved = Signal()
+
+    async def open(self) -> None:
+        (stored,) = await self._books.get([KEY])
+        if stored:
+            self.book.open(*msgspec.msgpack.decode(stored, type=tuple[int, dict[Purpose, int]]))
+
+    async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
+        while self.affords(amount, purpose, bulk=bulk):
+            if self.book.covers(amount, bulk=bulk):
+                return self.record(amount, purpose)
+            self._waiting_bytes[bulk] += amount
+            self._due.fire()
+            try:
+                await change(self._moved)
+            finally:
+                self._waiting_bytes[bulk] -= amount
+        raise OverBudget(f"no budget is left for {purpose.name.lower()}")
+
+    def record(self, amount: int, purpose: Purpose) -> None:
+        self.book.charge(amount, purpose)
+        if self._next_reservation() or self._next_tranche():
+            self._due.fire()
+
+    def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
+        return self.book.affords(amount, purpose, bulk=bulk)
+
+    def review(self) -> None:
+        """Call after changing the ledger directly."""
+        self._due.fire()
+        self._moved.fire()
+
+    async def keep_reserving(self, retries: Backoff) -> None:
+        while await until(self._next_reservation, self._due):
+            mark = self._next_reservation() or 0
+            try:
+                await self._books.put({KEY: msgspec.msgpack.encode((mark, dict(self.book.by_purpose())))})
+            except OSError:
+                await retries.sleep()
+            else:
+                retries.reset()
+                self.book.reserved = mark
+                self._moved.fire()
+
+    async def keep_witnessing(self, witness: Callable[[Callable[[], int]], Awaitable[int]]) -> None:
+        """`witness` has the cell record a mark, which it reads only once the site has caught up, and returns it."""
+        while await until(self._next_tranche, self._due):
+            self.book.witnessed = await witness(lambda: self._next_tranche() or self.book.witnessed)
+            self._moved.fire()
+
+    def _next_reservation(self) -> int | None:
+        return self.book.next_reservation(self._waiting_bytes[False])
+
+    def _next_tranche(self) -> int | None:
+        return self.book.next_tranche(self._waiting_bytes[True])

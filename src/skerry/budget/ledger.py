@@ -1,0 +1,107 @@
+"""The arithmetic of the byte cap, with no I/O.
+
+`spent` is an upper bound on what the site has sent in all of its lives. Two marks run ahead of it: `reserved` is on the
+site's own disk, and `witnessed` is recorded by a majority of its cell. A new life starts from the higher mark, so a
+restart forfeits what was open, and no empty or old disk resets the count.
+
+Bulk bytes never pass the witnessed mark. Control bytes may, because asking for a tranche takes some; they stay under
+the reserved mark, and the plan's margin covers those that a lost disk forgets.
+
+From the top, the budget is: the margin, the last reserve, the merge, the observer's share, and the rest for gossip.
+"""
+
+from collections import Counter
+
+from skerry.budget.meter import Purpose
+from skerry.formats.plan import BudgetPlan
+
+STRANGERS_SHARE = 0.01
+SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
+
+
+class Ledger:
+    def __init__(self, plan: BudgetPlan, budget_bytes: int) -> None:
+        self._plan = plan
+        self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
+        self._control_limit = budget_bytes - plan.margin_bytes
+        self._bulk_limit = self._control_limit - plan.last_reserve_bytes
+        self._inherited = 0  # the part of `spent` that earlier lives account for
+        self._earlier: Counter[Purpose] = Counter()
+        self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
+        self._finished = False
+        self.spent = self.reserved = self.witnessed = 0
+        self.this_life: Counter[Purpose] = Counter()
+        self.set_aside_bytes = 0  # for serving the copies that the site keeps; storing may not use them
+
+    def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
+        """Start from what the disk says."""
+        self.spent = self.reserved = self._inherited = reserved
+        self._earlier = Counter(earlier)
+
+    def catch_up(self, witnessed: int) -> None:
+        """Take in the cell's mark. If another life put it there, that life may have sent everything below it."""
+        known = max(self._inherited, self.witnessed)
+        if witnessed > known:
+            self.spent = witnessed + max(0, self.spent - known)
+            self._inherited = witnessed
+
+    def charge(self, amount: int, purpose: Purpose) -> None:
+        self.spent += amount
+        self.this_life[purpose] += amount
+
+    def by_purpose(self) -> Counter[Purpose]:
+        """Over all the lives that the disk remembers, without what they forfeited."""
+        return self._earlier + self.this_life
+
+    def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
+        return amount <= self._room(purpose, bulk)
+
+    def covers(self, amount: int, *, bulk: bool) -> bool:
+        """Whether a later life would count these bytes, were the site to crash right after sending them."""
+        return self.spent + amount <= (self.witnessed if bulk else max(self.reserved, self.witnessed))
+
+    def start_merge(self) -> None:
+        self._least_tranche = self._plan.tranche_bytes
+
+    def finish(self) -> None:
+        """Open half of what is left, so that the site can serve latecomers after its cell has gone."""
+        self._finished = True
+        self._least_tranche = max(self._plan.tranche_bytes, (self._bulk_limit - self.spent) // 2)
+        self.set_aside_bytes = 0
+
+    def next_reservation(self, waiting_bytes: int) -> int | None:
+        """The mark to write to disk now, if one is due."""
+        return self._next_mark(max(self.reserved, self.witnessed), self._step, waiting_bytes)
+
+    def next_tranche(self, waiting_bytes: int) -> int | None:
+        """The mark to ask the cell for now, if one is due.
+
+        Tranches start small and grow with the life's traffic, so that a site that keeps crashing forfeits little.
+        """
+        size = max(self._least_tranche, min(self._plan.tranche_bytes, (self.spent - self._inherited) // 2))
+        return self._next_mark(self.witnessed, size, waiting_bytes)
+
+    def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:
+        needed = self.spent + waiting_bytes
+        small = min(size, self._plan.last_reserve_bytes // 8)  # no restart may forfeit much of the last reserve
+        size = max(small, min(size, self._bulk_limit - needed))
+        wanted = min(needed + size, self._control_limit)
+        return wanted if mark < min(needed + size // 2, wanted) else None
+
+    def _room(self, purpose: Purpose, bulk: bool) -> int:
+        bulk_room = self._bulk_limit - self.spent
+        match purpose:
+            case Purpose.GOSSIP:
+                return bulk_room - self._plan.merge_bytes - max(0, self._unused(Purpose.OBSERVER))
+            case Purpose.OBSERVER if self._finished:
+                return bulk_room
+            case Purpose.OBSERVER | Purpose.STRANGERS:
+                return min(bulk_room, self._unused(purpose))
+            case Purpose.STORE if bulk:
+                return bulk_room - self.set_aside_bytes
+            case _:
+                return bulk_room if bulk else self._control_limit - self.spent
+
+    def _unused(self, purpose: Purpose) -> int:
+        cap = self._plan.observer_bytes if purpose is Purpose.OBSERVER else self._strangers_cap
+        return cap - self._earlier[purpose] - self.this_life[purpose]

@@ -1,0 +1,39 @@
+"""The run's clock: the median of the cell's wall clocks, carried forward on this machine's monotonic one."""
+
+from collections.abc import Callable, Sequence
+from statistics import median_low
+
+from skerry.formats.plan import Plan
+from skerry.waiting import Signal, change, now
+
+
+class RunClock:
+    def __init__(self, plan: Plan, wall_clock: Callable[[], float]) -> None:
+        self.wall_clock = wall_clock
+        self._start_unix_s = plan.start_unix_s
+        self._tolerance_s = plan.link.patience_s / 2
+        self._offset_s: float | None = None  # from monotonic to Unix time
+        self._moved = Signal()
+
+    def elapsed_s(self) -> float:
+        """Since the run's start. Until the site has caught up, by its own wall clock."""
+        return self._unix_s() - self._start_unix_s
+
+    def error_s(self) -> float:
+        return self.wall_clock() - self._unix_s()
+
+    async def until(self, elapsed_s: float) -> None:
+        while (remaining_s := elapsed_s - self.elapsed_s()) > 0:
+            await change(self._moved, deadline=now() + remaining_s)
+
+    def set(self, offsets_s: Sequence[float]) -> None:
+        """Take members' wall clocks, each less our monotonic one. A small difference is only the network's delay."""
+        agreed_s = median_low(offsets_s)
+        if self._offset_s is None:
+            self._offset_s = self.wall_clock() - now()
+        if abs(agreed_s - self._offset_s) > self._tolerance_s:
+            self._offset_s = agreed_s
+        self._moved.fire()
+
+    def _unix_s(self) -> float:
+        return self.wall_clock() if self._offset_s is None else now() + self._offset_s

@@ -1,0 +1,42 @@
+"""What every protocol of one site works with."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from random import Random
+
+from skerry.budget.account import Account
+from skerry.fleet.cells import Topology
+from skerry.formats.events import Emit
+from skerry.formats.plan import Plan
+from skerry.net.peers import Peers
+from skerry.waiting import Background, Backoff
+
+
+@dataclass(frozen=True)
+class Context:
+    plan: Plan
+    me: int
+    topology: Topology
+    peers: Peers
+    account: Account
+    random: Random
+    tasks: Background
+    emit: Emit
+
+    @property
+    def members(self) -> tuple[int, ...]:
+        """This site's cell, itself included."""
+        return self.topology.members(self.me)
+
+    @property
+    def patience_s(self) -> float:
+        return self.plan.link.patience_s
+
+    def backoff(self, patiences: float, growth: float = 2.0) -> Backoff:
+        return Backoff(patiences * self.patience_s, self.random, growth)
+
+    def name(self, site: int) -> str:
+        return self.plan.sites[site].name
+
+    def names(self, sites: Iterable[int]) -> tuple[str, ...]:
+        return tuple(map(self.name, sites))

@@ -1,0 +1,131 @@
+"""A site's own business with its cell: catching up, byte tranches and proposals.
+
+A site cannot tell an empty or old disk from a sound one, so it catches up at every start, and does not vote until then.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
+from skerry.cell.context import Context
+from skerry.cell.poll import Poll
+from skerry.cell.voter import Motion, Voter
+from skerry.errors import RunFailed
+from skerry.fleet.cells import majority
+from skerry.formats.manifest import Decision
+from skerry.formats.messages import Accept, Ballot, Join, Learn, Life, Prepare, Witness
+from skerry.net.transport import Refusal
+from skerry.waiting import until
+
+LIVES_BEFORE_YIELDING = 3  # a stray message of a dead life can supersede a site too, but not again and again
+
+
+class Member:
+    def __init__(self, context: Context, voter: Voter, clock: RunClock) -> None:
+        self._context, self._voter, self._clock = context, voter, clock
+        self._round = 0
+        self.caught_up = asyncio.Event()
+
+    def reaches_quorum(self) -> bool:
+        members = self._context.members
+        return sum(map(self._context.peers.is_up, members)) >= majority(len(members))
+
+    async def stay_caught_up(self) -> None:
+        for _ in range(LIVES_BEFORE_YIELDING):
+            await self._catch_up()
+            await until(lambda: not self._voter.life, self._voter.changed)
+        raise RunFailed("another copy of this site is running, so this one has stopped")
+
+    async def witness(self, ceiling_bytes: Callable[[], int]) -> int:
+        """Have a majority record how many bytes this site may have sent. Also sets the run's clock."""
+        while True:
+            life = await self._life()
+            motion = Witness(ceiling_bytes())
+            poll = await self._poll(motion, Purpose.UPKEEP, life, thrifty=True)
+            if self._voter.life == life:
+                self._set_clock(poll)
+                return motion.ceiling_bytes
+
+    async def propose(self, value: Decision) -> None:
+        """Single-decree Paxos on the slot of `value.site`. Returns once it is decided, perhaps as something else."""
+        context, voter, site = self._context, self._voter, value.site
+        retries = context.backoff(0.25, growth=1.5)
+        while True:
+            life = await self._life()
+            if voter.decided(site):
+                return
+            promised = voter.memory.slot(site).promised
+            self._round = max(self._round, promised.round if promised else 0) + 1
+            if decision := await self._try_ballot(Ballot(self._round, context.me, life), value):
+                voter.learn(decision)
+                context.peers.tell(context.members, Learn(decision), Purpose.DECIDE)
+                return
+            await retries.sleep()
+
+    async def _try_ballot(self, ballot: Ballot, value: Decision) -> Decision | None:
+        poll = await self._poll(Prepare(value.site, ballot), Purpose.DECIDE, ballot.life)
+        if not poll.refusal:
+            accepted = [vote.slot.accepted for vote in poll.tally.votes.values() if vote.slot and vote.slot.accepted]
+            if accepted:
+                _, value = max(accepted, key=lambda vote: vote[0])
+            poll = await self._poll(Accept(ballot, value), Purpose.DECIDE, ballot.life)
+        if not poll.refusal:
+            return value
+        rival = poll.refusal.slot
+        assert rival and rival.promised
+        self._round = max(self._round, rival.promised.round)
+        return rival.decided
+
+    async def _life(self) -> int:
+        await until(lambda: self._voter.life, self._voter.changed)
+        return self._voter.life
+
+    async def _poll(self, motion: Motion, purpose: Purpose, life: int, *, thrifty: bool = False) -> Poll:
+        poll = Poll(self._context, motion, purpose)
+
+        def has_majority() -> bool:
+            if self._voter.life == life < poll.tally.newest.get(self._context.me, 1):
+                self._context.emit("superseded", life=life)
+                self._voter.life = 0
+                self._voter.changed.fire()
+            return poll.tally.has_majority()
+
+        await poll.run(has_majority, thrifty=thrifty)
+        return poll
+
+    async def _catch_up(self) -> None:
+        context, memory = self._context, self._voter.memory
+        retries = context.backoff(0.05)
+        while True:
+            last = memory.lives.get(context.me, Life(0, 0))
+            life = Life(last.number + 1, context.random.getrandbits(32))
+            if await self._join(life):
+                break
+            await retries.sleep()
+        with suppress(Refusal):  # a member that cannot write grants nothing, but can still use its peers' votes
+            await self._voter.write(*context.members)
+        context.account.book.catch_up(memory.ceilings.get(context.me, 0))
+        context.account.review()
+        self._voter.life = life.number
+        self._voter.changed.fire()
+        self.caught_up.set()
+        context.emit("caught_up", life=life.number, bytes_spent=context.account.book.spent)
+
+    async def _join(self, life: Life) -> bool:
+        poll = Poll(self._context, Join(life), Purpose.UPKEEP)
+        tally = poll.tally
+        joined = await poll.run(
+            lambda: tally.meets_every_majority() or (poll.is_exhausted() and tally.likely_meets_every_majority())
+        )
+        for vote in (*tally.votes.values(), poll.refusal):
+            if vote and vote.memory:
+                self._voter.memory.absorb(vote.memory)
+        if joined:
+            self._set_clock(poll)
+        return joined
+
+    def _set_clock(self, poll: Poll) -> None:
+        if len(poll.clock_offsets_s) >= majority(len(self._context.members)):
+            self._clock.set(poll.clock_offsets_s)

@@ -1,0 +1,63 @@
+"""Putting one motion to the cell, for as long as it takes to get enough votes."""
+
+from collections.abc import Callable
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.tally import Tally
+from skerry.cell.voter import Motion
+from skerry.fleet.cells import majority
+from skerry.formats.messages import Vote
+from skerry.waiting import Signal, change, now
+
+SPARE_VOTERS = 2
+
+
+class Poll:
+    def __init__(self, context: Context, motion: Motion, purpose: Purpose) -> None:
+        self._context, self._motion, self._purpose = context, motion, purpose
+        self._asking: set[int] = set()
+        self._retry_at = dict.fromkeys(context.members, 0.0)
+        self._began = now()
+        self._answered = Signal()
+        self.tally = Tally(context.members)
+        self.refusal: Vote | None = None
+        self.clock_offsets_s: list[float] = []
+
+    def is_exhausted(self) -> bool:
+        """Every member has voted, or has had its chance to."""
+        return len(self.tally.votes) == len(self._retry_at) or now() >= self._began + self._context.patience_s
+
+    async def run(self, enough: Callable[[], bool], *, thrifty: bool = False) -> bool:
+        """Returns False as soon as a member refuses. A thrifty poll asks few more than a majority, at first."""
+        context = self._context
+        seat = context.topology.seat_of(context.me)
+        members = context.peers.fast_first(context.members[seat:] + context.members[:seat])
+        widen_at = self._began + context.patience_s / 2 if thrifty else self._began
+        while not self.refusal and not enough():
+            free = len(members) if now() >= widen_at else majority(len(members)) + SPARE_VOTERS
+            moments = [widen_at, self._began + context.patience_s]
+            for member in [member for member in members if context.peers.is_up(member)][:free]:
+                if member in self._asking or self.tally.is_sound(member):
+                    continue
+                if now() >= self._retry_at[member]:
+                    self._asking.add(member)
+                    context.tasks.spawn(self._ask(member))
+                moments.append(self._retry_at[member])
+            deadline = min((moment for moment in moments if moment > now()), default=None)
+            await change(self._answered, context.peers.changed, deadline=deadline)
+        return not self.refusal
+
+    async def _ask(self, member: int) -> None:
+        context, asked_at = self._context, now()
+        vote = await context.peers.try_ask(member, self._motion, Vote, self._purpose)
+        self._asking.remove(member)
+        if vote and vote.granted:
+            self.tally.add(member, vote)
+            if vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
+                self.clock_offsets_s.append(vote.clock_unix_s - now())
+        elif vote and (vote.life or vote.memory):
+            self.refusal = vote
+        if context.peers.is_up(member):  # otherwise its probes do the backing off
+            self._retry_at[member] = now() + max(context.patience_s / 2, (now() - self._began) / 2)
+        self._answered.fire()

@@ -1,0 +1,150 @@
+"""This site's copies, whole or partial, of its cell's contributions: what a keeper does.
+
+The three keepers of a contribution each pull a third of it from its site and the rest from each other. Every link
+then carries as much as if sites sent three whole copies, but a contribution outlives its site three times sooner, and
+a site on a slow link sends it only once.
+"""
+
+import asyncio
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.voter import Voter
+from skerry.errors import RunFailed
+from skerry.fleet.cells import KEEPERS
+from skerry.formats.manifest import Record, contribution_digest
+from skerry.formats.messages import Keep, Kept
+from skerry.formats.shelf import copy_series
+from skerry.merge.learner import Offload
+from skerry.merge.routes import eligible_keepers, rotated
+from skerry.merge.shelf import Shelf
+from skerry.merge.supply import Supply
+from skerry.waiting import Signal, until
+
+
+class Copy:
+    def __init__(self, context: Context, shelf: Shelf, record: Record) -> None:
+        self._context = context
+        self.record = record
+        self.keepers: tuple[int, ...] = record.keepers or tuple(context.topology.keepers(record.site)[:KEEPERS])
+        self.keeping: asyncio.Task[object] | None = None
+        self.checked = False  # against the digest
+        self.summing: set[int] = set()  # the pieces that this site adds up
+        merge = context.plan.merge
+        self.supply = Supply(
+            context,
+            shelf,
+            copy_series(record.site, record.digest),
+            purpose=Purpose.SUM,
+            piece_bytes=merge.contribution_bytes / merge.pieces,
+            route=self._route,
+        )
+
+    def is_whole(self) -> bool:
+        return self.checked and self.supply.has(range(self._context.plan.merge.pieces))
+
+    def is_arriving(self) -> bool:
+        """Whether a peer does well to wait for pieces here: we can get them from their source."""
+        return bool(self.keeping) and self.record.site != self._context.me and self.supply.can_use(self.record.site)
+
+    def _route(self, piece: int, owed: bool) -> list[int]:
+        context, site = self._context, self.record.site
+        if self.keeping:
+            relay = self.keepers[piece % len(self.keepers)]
+            direct = owed or relay == context.me or context.peers.is_slow(relay)
+            first = [site] if direct else [relay, site]
+            route = [*first, *rotated(self.keepers, piece)]
+        else:
+            route = context.peers.fast_first([site, *rotated(self.keepers, piece)])
+        if self.record.keepers:
+            route += eligible_keepers(context, self.record)
+        return [holder for holder in dict.fromkeys(route) if holder != context.me]
+
+
+class Copies:
+    def __init__(self, context: Context, shelf: Shelf, voter: Voter, offload: Offload) -> None:
+        self._context, self._shelf, self._voter, self._offload = context, shelf, voter, offload
+        self.by_series: dict[str, Copy] = {}
+        self.changed = Signal()
+
+    def of(self, record: Record) -> Copy:
+        series = copy_series(record.site, record.digest)
+        if series not in self.by_series:
+            self.by_series[series] = Copy(self._context, self._shelf, record)
+            self.changed.fire()
+        return self.by_series[series]
+
+    def whole_copy(self, site: int) -> Copy | None:
+        return next((copy for copy in self.by_series.values() if copy.record.site == site and copy.is_whole()), None)
+
+    def settle(self, site: int) -> None:
+        """Act on a slot's decision: drop what lost, and restore our copy if we are named as a holder."""
+        decision = self._voter.decided(site)
+        winner = self.of(decision) if isinstance(decision, Record) else None
+        for copy in self.by_series.values():
+            if copy.record.site == site and copy is not winner:
+                self._release(copy)
+                copy.supply.close()
+        if winner and isinstance(decision, Record):
+            winner.record, winner.keepers = decision, decision.keepers
+            winner.supply.reroute()
+            if self._context.me in decision.keepers and not self._context.peers.finished:
+                self._keep(winner)
+
+    async def answer(self, request: Keep) -> Kept:
+        context, voter, record = self._context, self._voter, request.record
+        if request.decided:
+            voter.learn(record)
+        decision = voter.decided(record.site)
+        lost = decision and not (isinstance(decision, Record) and decision.digest == record.digest)
+        if lost or not await voter.wait_to_catch_up():
+            return Kept(willing=False, decided=decision)
+        copy = self.of(record)
+        if context.me not in request.keepers:
+            if context.me not in copy.record.keepers and not copy.is_whole():
+                self._release(copy)
+            return Kept(willing=False)
+        if not copy.keeping and not self._has_room_for(copy):
+            return Kept(willing=False)
+        copy.keepers = request.keepers
+        self._keep(copy)
+        await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
+        decision = voter.decided(record.site)
+        if decision:
+            await voter.write(record.site)
+        return Kept(True, len(self._shelf.held[copy.supply.series]), copy.is_whole(), decision)
+
+    def _has_room_for(self, copy: Copy) -> bool:
+        context, merge = self._context, self._context.plan.merge
+        if copy.supply.has(range(merge.pieces)):
+            return True
+        return copy.supply.is_open() and context.account.affords(merge.contribution_bytes, Purpose.STORE, bulk=True)
+
+    def _keep(self, copy: Copy) -> None:
+        if not copy.keeping or (copy.keeping.done() and not copy.is_whole()):
+            copy.supply.purpose = Purpose.STORE
+            copy.keeping = self._context.tasks.spawn(self._fetch(copy))
+            self._set_aside()
+            self.changed.fire()
+        copy.supply.reroute()
+
+    async def _fetch(self, copy: Copy) -> None:
+        pieces = await copy.supply.obtain(range(self._context.plan.merge.pieces))
+        if await self._offload(lambda: contribution_digest(pieces)) != copy.record.digest:
+            raise RunFailed(f"the copy of {self._context.name(copy.record.site)} does not match its digest")
+        copy.checked = True
+        self.changed.fire()
+        self._context.emit("holding", of=self._context.name(copy.record.site), digest=copy.record.digest.hex())
+
+    def _release(self, copy: Copy) -> None:
+        if copy.keeping:
+            copy.keeping.cancel()
+            copy.keeping = None
+            copy.supply.purpose = Purpose.SUM
+            copy.supply.keep_wanting_only(sorted(copy.summing))
+            self._set_aside()
+
+    def _set_aside(self) -> None:
+        """Enough for any two of a contribution's four holders to serve it between them."""
+        kept = 1 + sum(bool(copy.keeping) for copy in self.by_series.values())
+        self._context.account.book.set_aside_bytes = kept * self._context.plan.merge.contribution_bytes // 2

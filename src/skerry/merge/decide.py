@@ -1,0 +1,115 @@
+"""Decide: learning each slot of the cell, and closing those of sites that stay silent or never finish storing.
+
+Any value is safe to propose; Paxos sees to that. What is settled here is fairness. A site is excluded only when a
+majority of its cell each find it overdue on their own timers, which start at the cutoff and run only while they reach a
+quorum. So no one member's wrong clock or broken link excludes anybody.
+"""
+
+import asyncio
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.member import Member
+from skerry.cell.voter import Voter
+from skerry.fleet.cells import majority
+from skerry.formats.manifest import Decision, Exclusion
+from skerry.formats.messages import Canvass, Opinion
+from skerry.merge.copies import Copies
+from skerry.waiting import Signal, now, race, until
+
+TICKS_PER_GRACE = 16
+LATE_FACTOR = 3  # however slow the whole cell is, no site is late before this many times the median site's time
+
+
+class Decide:
+    def __init__(self, context: Context, voter: Voter, member: Member, copies: Copies) -> None:
+        self._context, self._voter, self._member, self._copies = context, voter, member, copies
+        self._waited_s = 0.0
+        self._deadline_s = float("inf")
+        self._ticked = Signal()
+
+    def undecided(self) -> list[int]:
+        return [site for site in self._context.members if not self._voter.decided(site)]
+
+    async def decision(self, site: int) -> Decision:
+        await until(lambda: self._voter.decided(site), self._voter.changed)
+        decision = self._voter.decided(site)
+        assert decision
+        return decision
+
+    async def keep_time(self) -> None:
+        """Counts ticks instead of reading a clock, so that time spent paused counts for nothing."""
+        context, merge = self._context, self._context.plan.merge
+        tick_s = merge.grace_s / TICKS_PER_GRACE
+        while undecided := self.undecided():
+            if not self._member.reaches_quorum():
+                self._waited_s = 0
+                await until(self._member.reaches_quorum, context.peers.changed)
+            if len(undecided) <= len(context.members) / 2:
+                self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
+            await asyncio.sleep(tick_s)
+            self._waited_s += tick_s
+            self._ticked.fire()
+
+    def opinion(self, site: int) -> Opinion:
+        holding = not self._is_late() and self._copies.whole_copy(site) is not None
+        return Opinion(self._voter.decided(site), self._why_overdue(site) is not None, holding)
+
+    async def watch(self, site: int) -> None:
+        """See to it that a slot is decided, and that we hear of it. Runs until cancelled."""
+        await race(self._inquire(site), self._close(site))
+
+    async def abstain(self, reason: str) -> None:
+        """Exclude ourselves, unless a keeper still has what an earlier life of ours froze."""
+        context = self._context
+        retries = context.backoff(1, growth=1.5)
+        while any(opinion.holding for opinion in await self._canvass(context.me)):
+            await retries.sleep()
+        await self._member.propose(Exclusion(context.me, reason))
+
+    async def _inquire(self, site: int) -> None:
+        """Once a decision is late, ask the site about it. That also shows whether the site is still there."""
+        context = self._context
+        await asyncio.sleep(context.plan.merge.store_s)
+        retries = context.backoff(0.75, growth=1.3)
+        while True:
+            await retries.sleep()
+            others = [peer for peer in context.members if peer != context.me and context.peers.is_up(peer)]
+            if others:
+                await self._ask(site if site in others else context.random.choice(others), site)
+            else:
+                await until(self._member.reaches_quorum, context.peers.changed)
+                retries.reset()
+
+    async def _close(self, site: int) -> None:
+        context = self._context
+        await until(lambda: self._why_overdue(site), self._ticked)
+        ranked = [peer for peer in (*context.topology.keepers(site), site) if context.peers.is_up(peer)]
+        await asyncio.sleep(ranked.index(context.me) * context.patience_s)  # take turns, so as not to duel
+        retries = context.backoff(0.25, growth=1.5)
+        while await until(lambda: self._why_overdue(site), self._ticked):
+            reason = self._why_overdue(site)
+            opinions = await self._canvass(site)
+            agreed = sum(opinion.overdue for opinion in opinions) >= majority(len(context.members))
+            if reason and agreed and not any(opinion.holding for opinion in opinions):
+                await self._member.propose(Exclusion(site, reason))
+            await retries.sleep()
+
+    async def _canvass(self, site: int) -> list[Opinion]:
+        members = filter(self._context.peers.is_up, self._context.members)
+        return list(filter(None, await asyncio.gather(*(self._ask(member, site) for member in members))))
+
+    async def _ask(self, member: int, site: int) -> Opinion | None:
+        opinion = await self._context.peers.try_ask(member, Canvass(site), Opinion, Purpose.DECIDE)
+        if opinion and opinion.decided:
+            self._voter.learn(opinion.decided)
+        return opinion
+
+    def _why_overdue(self, site: int) -> str | None:
+        silent_s = min(self._waited_s, now() - self._context.peers.down_since.get(site, now()))
+        if silent_s >= self._context.plan.merge.grace_s:
+            return "its cell could not reach it after the cutoff"
+        return "it did not store its contribution in time" if self._is_late() else None
+
+    def _is_late(self) -> bool:
+        return self._waited_s >= self._deadline_s

@@ -1,0 +1,183 @@
+"""One site's way through the merge: when each of store, decide, sum and spread starts, and what it is waiting for."""
+
+import asyncio
+from dataclasses import replace
+
+from skerry.cell.clock import RunClock
+from skerry.cell.context import Context
+from skerry.cell.member import Member
+from skerry.cell.voter import Voter
+from skerry.errors import RunFailed
+from skerry.formats.manifest import Decision, Manifest, Record
+from skerry.formats.messages import Announce
+from skerry.formats.status import Phase, Waiting
+from skerry.merge.copies import Copies
+from skerry.merge.decide import Decide
+from skerry.merge.learner import Learner, NothingToContribute, Offload
+from skerry.merge.serve import Server
+from skerry.merge.shelf import Shelf
+from skerry.merge.spread import Spread, publish, total_weight
+from skerry.merge.store import Store
+from skerry.merge.sum import Sum
+from skerry.merge.supply import Supply
+from skerry.storage.disk import Disk
+from skerry.tensors.codec import Codec
+from skerry.waiting import Background, race, until
+
+PREFETCH_AFTER_SHARE = 0.9  # of the planned time to store: early enough that the link never idles during the votes
+
+
+class Merge:
+    def __init__(
+        self,
+        context: Context,
+        voter: Voter,
+        member: Member,
+        clock: RunClock,
+        disk: Disk,
+        learner: Learner,
+        offload: Offload,
+    ) -> None:
+        self._context = context = replace(context, tasks=Background(context.tasks))
+        self._voter, self._member, self._clock, self._learner, self._offload = voter, member, clock, learner, offload
+        plan = context.plan
+        self._codec = Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
+        self._shelf = shelf = Shelf(context, disk)
+        self._prefetching = self._checking_clock = False
+        self.copies = Copies(context, shelf, voter, offload)
+        self.store = Store(context, shelf, voter, member, self.copies, offload)
+        self.decide = Decide(context, voter, member, self.copies)
+        self.sum = Sum(context, shelf, self.copies, self._codec, offload)
+        self.spread = Spread(context, shelf, self.decide, self.sum)
+        self.server = Server(context, shelf, voter, self.copies, self._supply)
+        self.past_cutoff = asyncio.Event()
+
+    async def open(self) -> None:
+        await self._shelf.open()
+
+    async def run(self) -> Manifest:
+        """Returns once the final model is on disk."""
+        context, cells = self._context, range(len(self._context.topology.cells))
+        context.tasks.spawn(self._take_part())
+        for site in context.members:
+            context.tasks.spawn(self._follow(site))
+        if not self.spread.decisions.has(cells):
+            await race(self._is_storing_nearly_over(), until(lambda: context.peers.finished, context.peers.changed))
+        by_cell = await asyncio.gather(*map(self._open_cell, cells))
+        decisions = [decision for of_cell in by_cell for decision in of_cell]
+        context.emit("manifest", contributors=sum(isinstance(decision, Record) for decision in decisions))
+        if not total_weight(decisions):
+            await asyncio.sleep(context.plan.merge.grace_s)  # for the others to find that out too
+            raise RunFailed("every site was excluded, so there is no model; each site's log says why")
+        supply = self.spread.open_totals(decisions)
+        self.server.opened.fire()
+        totals = await supply.obtain(range(context.plan.merge.pieces))
+        for supply in (*self.sum.by_cell.values(), *(copy.supply for copy in self.copies.by_series.values())):
+            supply.close()
+        return await publish(context, self._codec, self._learner, self._offload, decisions, totals)
+
+    def stop(self) -> None:
+        """End all work but answering."""
+        self._context.tasks.stop()
+
+    def hear(self, notice: Announce) -> None:
+        context, record = self._context, notice.record
+        if not self._voter.decided(record.site):
+            self.copies.of(record)
+            if self._prefetching:
+                self.sum.prefetch(record, self.sum.own_pieces())
+        if context.plan.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
+            context.tasks.spawn(self._check_clock())
+
+    def pieces_held(self) -> int:
+        return len(self._shelf.held[self.spread.totals.series]) if self.spread.totals else 0
+
+    def phase(self) -> Phase:
+        if not self._voter.decided(self._context.me):
+            return "storing"
+        return "spreading" if self.pieces_held() else "summing"
+
+    def waiting(self) -> list[Waiting]:
+        """What this site lacks and can get from nobody that it reaches."""
+        context = self._context
+        supplies = [
+            (f"the contribution of {context.name(copy.record.site)}", copy.supply)
+            for copy in self.copies.by_series.values()
+            if self._voter.decided(copy.record.site)
+        ]
+        supplies += [(f"the sums of cell {cell}", supply) for cell, supply in self.sum.by_cell.items()]
+        supplies += [("other cells' decisions", self.spread.decisions)]
+        supplies += [("the finished sum", self.spread.totals)] if self.spread.totals else []
+        blocked = [(what, supply.blockers()) for what, supply in supplies]
+        waiting = [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
+        if silent := [site for site in self.decide.undecided() if not context.peers.is_up(site)]:
+            waiting.append(Waiting("its cell's decision on silent sites", context.names(silent)))
+        return waiting
+
+    def _supply(self, series: str) -> Supply | None:
+        supplies = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
+        return next((supply for supply in supplies if supply and supply.series == series), None)
+
+    async def _check_clock(self) -> None:
+        """A peer is past the cutoff and we are not. If this machine was suspended, it is we who are wrong."""
+        self._checking_clock = True
+        await self._member.witness(lambda: 0)
+        self._checking_clock = False
+
+    async def _take_part(self) -> None:
+        context = self._context
+        await self._member.caught_up.wait()
+        await self._clock.until(context.plan.cutoff_s)
+        self.past_cutoff.set()
+        context.account.book.start_merge()
+        context.account.review()
+        context.tasks.spawn(self.decide.keep_time())
+        await self._is_storing_nearly_over()
+        self._prefetching = True
+        pieces = [] if context.peers.finished else self.sum.own_pieces()
+        for copy in list(self.copies.by_series.values()):
+            self.sum.prefetch(copy.record, pieces if copy.supply.is_open() else [])
+
+    async def _is_storing_nearly_over(self) -> None:
+        plan = self._context.plan
+        await self.past_cutoff.wait()
+        wait_s = PREFETCH_AFTER_SHARE * plan.merge.store_s - 2 * plan.link.round_trip_s
+        members = len(self._context.members)
+        await until(lambda: len(self.decide.undecided()) <= members / 2, self._voter.changed, timeout_s=wait_s)
+
+    async def _follow(self, site: int) -> None:
+        """Do our part to get one slot of the cell decided, and act on the decision."""
+        context = self._context
+        await race(self.decide.decision(site), self._work_on(site))
+        decision = await self.decide.decision(site)
+        self.copies.settle(site)
+        if isinstance(decision, Record):
+            context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
+            if self._prefetching and not context.peers.finished:
+                self.sum.prefetch(decision, self.sum.own_pieces())
+            if site == context.me:
+                await self.store.collect_acknowledgements(decision)
+        else:
+            context.emit("decided", of=context.name(site), outcome="excluded", reason=decision.reason)
+            if site == context.me:
+                context.emit("excluded", reason=decision.reason)
+
+    async def _work_on(self, site: int) -> None:
+        await self.past_cutoff.wait()
+        saving = self._contribute() if site == self._context.me else self.store.stand_in_for(site)
+        await race(saving, self.decide.watch(site))
+
+    async def _contribute(self) -> None:
+        try:
+            await self.store.contribute(self._learner, self._codec)
+        except NothingToContribute as reason:
+            await self.decide.abstain(str(reason))
+
+    async def _open_cell(self, cell: int) -> list[Decision]:
+        decisions = await self.spread.decisions_of(cell)
+        if cell == self._context.topology.cell_of(self._context.me):
+            for decision in decisions:
+                self._voter.learn(decision)
+        self.sum.open_cell(cell, decisions)
+        self.server.opened.fire()
+        return decisions

@@ -1,0 +1,37 @@
+"""Whom to ask for a piece, in which order."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from skerry.cell.context import Context
+from skerry.fleet.cells import KEEPERS
+from skerry.formats.manifest import Record
+
+
+def workers(context: Context, cell: int, piece: int, owed: bool) -> list[int]:
+    """The members of a cell that may make a piece. A site that owes it goes no further than itself."""
+    ranked = context.topology.workers(cell, piece)
+    if owed and context.me in ranked:
+        ranked = ranked[: ranked.index(context.me) + 1]
+    return context.peers.fast_first(ranked)
+
+
+def via_finished(context: Context, piece: int, route: Iterable[int]) -> Iterator[int]:
+    """Ask the piece's usual source, and then any finished peer, before anybody does work over again."""
+    rest = iter(route)
+    usual = next(rest)
+    if usual != context.me:
+        yield usual
+    yield from context.peers.fast_first(rotated(context.peers.finished, piece))
+    if usual == context.me:
+        yield usual
+    yield from rest
+
+
+def eligible_keepers(context: Context, record: Record) -> list[int]:
+    """The peers that may hold a decided contribution: those it names, and a few spares. Nobody looks further."""
+    return list(dict.fromkeys([*record.keepers, *context.topology.keepers(record.site)[: 2 * KEEPERS]]))
+
+
+def rotated(sites: Sequence[int], turn: int) -> list[int]:
+    turn %= len(sites) or 1
+    return [*sites[turn:], *sites[:turn]]

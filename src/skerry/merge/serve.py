@@ -1,0 +1,94 @@
+"""Answering pulls: from the shelf, and by fetching or making what a peer waits for."""
+
+from collections.abc import Callable
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.voter import Voter
+from skerry.formats.messages import Pieces, Pull
+from skerry.formats.plan import OBSERVER
+from skerry.formats.shelf import DECISIONS
+from skerry.merge.copies import Copies
+from skerry.merge.shelf import Shelf
+from skerry.merge.supply import Supply
+from skerry.net.transport import Refusal
+from skerry.waiting import Signal, now, until
+
+FRAMING_SHARE = 0.1
+
+
+def purpose_of(peer: int, request: Pull) -> Purpose:
+    if peer == OBSERVER:
+        return Purpose.OBSERVER
+    if request.series == DECISIONS:
+        return Purpose.DECIDE
+    if request.series.startswith("total/"):
+        return Purpose.SPREAD
+    return Purpose.STORE if request.keeping else Purpose.SUM
+
+
+class Server:
+    def __init__(
+        self, context: Context, shelf: Shelf, voter: Voter, copies: Copies, supply: Callable[[str], Supply | None]
+    ) -> None:
+        """`supply` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
+        self._context, self._shelf, self._voter, self._copies, self._supply = context, shelf, voter, copies, supply
+        self.opened = Signal()  # fire it when `supply` knows a new name, or when the site has finished
+        self.last_served_at = float("-inf")
+
+    async def answer(self, peer: int, request: Pull) -> Pieces:
+        context, purpose = self._context, purpose_of(peer, request)
+        count = len(context.topology.cells) if request.series == DECISIONS else context.plan.merge.pieces
+        if len(request.pieces) > count or any(piece >= count for piece in request.pieces):
+            raise Refusal("there is no such piece")
+        if not self._is_willing(purpose) or not (purpose is Purpose.DECIDE or await self._voter.wait_to_catch_up()):
+            return Pieces({}, False, context.peers.standing)
+        coming = peer != OBSERVER and await self._wait_for(request)
+        pieces = await self._shelf.get(request.series, request.pieces)
+        cost = int(sum(map(len, pieces.values())) * (1 + FRAMING_SHARE))
+        if pieces and not context.account.affords(cost, purpose, bulk=purpose is not Purpose.DECIDE):
+            return Pieces({}, False, context.peers.standing)
+        if pieces:
+            self.last_served_at = now()
+        return Pieces(pieces, coming, context.peers.standing)
+
+    def _is_willing(self, purpose: Purpose) -> bool:
+        """A finished site spends what it has left on the result itself."""
+        return not self._context.peers.standing.finished or purpose not in (Purpose.STORE, Purpose.SUM)
+
+    async def _wait_for(self, request: Pull) -> bool:
+        """Hold the request until the pieces are here. Returns whether those still missing are on their way."""
+        context, series = self._context, request.series
+        deadline = now() + request.hold_s
+
+        def held() -> int:
+            return len(self._shelf.held.get(series, set()).intersection(request.pieces))
+
+        if held() == len(request.pieces) or context.peers.standing.finished:
+            return False
+        find = self._arriving_copy if series.startswith("copy/") else self._named_supply
+        supply, coming = await find(request)
+        if not supply:
+            return coming
+        supply.want(request.pieces, owed=True)
+        arrived = self._shelf.changed[series]
+        if await until(held, arrived, timeout_s=deadline - now()):  # the rest may be close behind
+            wait_s = min(deadline - now(), context.patience_s / 8)
+            await until(lambda: held() == len(request.pieces), arrived, timeout_s=wait_s)
+        return True
+
+    async def _arriving_copy(self, request: Pull) -> tuple[Supply | None, bool]:
+        copies = self._copies
+
+        def is_kept() -> bool:
+            return request.series in copies.by_series and bool(copies.by_series[request.series].keeping)
+
+        if request.keeping:  # a fellow keeper may have been asked a moment before us
+            await until(is_kept, copies.changed, timeout_s=min(request.hold_s, self._context.patience_s / 4))
+        copy = copies.by_series.get(request.series)
+        return (copy.supply, True) if copy and copy.is_arriving() else (None, False)
+
+    async def _named_supply(self, request: Pull) -> tuple[Supply | None, bool]:
+        """A peer may learn a name before we do, from decisions that are on their way to us too."""
+        await until(lambda: self._supply(request.series), self.opened, timeout_s=request.hold_s)
+        return self._supply(request.series), True

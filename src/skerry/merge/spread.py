@@ -1,0 +1,89 @@
+"""Spread: getting every cell's decisions and the finished sum to this site, and building the final model from them.
+
+A piece of the total is made in its home cell. In each other cell one member pulls it from there, and the rest of that
+cell pull it from that member. None of this needs a quorum: a latecomer can get it all from any finished peer.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.formats.manifest import Decision, Manifest, Record, build_manifest
+from skerry.formats.shelf import DECISIONS, decode_decisions, totals_series
+from skerry.merge import routes
+from skerry.merge.decide import Decide
+from skerry.merge.learner import Learner, Offload
+from skerry.merge.shelf import Shelf
+from skerry.merge.sum import Sum
+from skerry.merge.supply import Supply
+from skerry.tensors.codec import Codec
+from skerry.tensors.state import state_digest
+
+DECISION_BYTES = 60
+
+
+class Spread:
+    def __init__(self, context: Context, shelf: Shelf, decide: Decide, sums: Sum) -> None:
+        self._context, self._shelf, self._decide, self._sums = context, shelf, decide, sums
+        self._cell = context.topology.cell_of(context.me)
+        self.totals: Supply | None = None
+        self.decisions = Supply(
+            context,
+            shelf,
+            DECISIONS,
+            purpose=Purpose.DECIDE,
+            piece_bytes=DECISION_BYTES * len(context.members),
+            route=self._decisions_route,
+            make=self._list_own_decisions,
+        )
+
+    async def decisions_of(self, cell: int) -> list[Decision]:
+        (piece,) = await self.decisions.obtain([cell])
+        return decode_decisions(piece)
+
+    def open_totals(self, decisions: list[Decision]) -> Supply:
+        context, merge, series = self._context, self._context.plan.merge, totals_series(decisions)
+        self.totals = Supply(
+            context,
+            self._shelf,
+            series,
+            purpose=Purpose.SPREAD,
+            piece_bytes=merge.total_bytes / merge.pieces,
+            route=lambda piece, owed: routes.via_finished(context, piece, self._totals_route(piece, owed)),
+            make=lambda pieces: self._sums.add_cells(series, total_weight(decisions), pieces),
+        )
+        return self.totals
+
+    async def _list_own_decisions(self, _: list[int]) -> None:
+        decisions = [await self._decide.decision(site) for site in self._context.members]
+        await self._shelf.put(DECISIONS, {self._cell: msgspec.msgpack.encode(decisions)})
+
+    def _decisions_route(self, cell: int, _: bool) -> Iterator[int]:
+        context = self._context
+        seat = context.topology.seat_of(context.me)
+        members = [context.me] if cell == self._cell else routes.rotated(context.topology.cells[cell], seat)
+        return routes.via_finished(context, cell, members)
+
+    def _totals_route(self, piece: int, owed: bool) -> Iterator[int]:
+        context, home = self._context, self._context.topology.home(piece)
+        for worker in routes.workers(context, self._cell, piece, owed):
+            if worker == context.me and home != self._cell:
+                yield from routes.workers(context, home, piece, owed)
+            else:
+                yield worker
+
+
+def total_weight(decisions: list[Decision]) -> int:
+    return sum(decision.weight for decision in decisions if isinstance(decision, Record))
+
+
+async def publish(
+    context: Context, codec: Codec, learner: Learner, offload: Offload, decisions: list[Decision], totals: list[bytes]
+) -> Manifest:
+    initial = await learner.initial()
+    state = await offload(lambda: codec.assemble(totals, total_weight(decisions), initial))
+    manifest = await offload(lambda: build_manifest(context.plan, decisions, state_digest(context.plan.layout, state)))
+    await learner.publish(state, manifest)
+    return manifest

@@ -1,0 +1,91 @@
+"""Sum: adding up the contributions, first within each cell and then across cells, one piece at a time.
+
+Every sum is a pure function of the decisions and the piece, so any member can redo a dead member's work.
+"""
+
+from collections.abc import Awaitable, Callable, Sequence
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.formats.manifest import Decision, Record
+from skerry.formats.shelf import cell_sum_series
+from skerry.merge import routes
+from skerry.merge.copies import Copies
+from skerry.merge.learner import Offload
+from skerry.merge.shelf import Shelf
+from skerry.merge.supply import Supply
+from skerry.tensors.codec import Codec
+
+
+class Sum:
+    def __init__(self, context: Context, shelf: Shelf, copies: Copies, codec: Codec, offload: Offload) -> None:
+        self._context, self._shelf, self._copies, self._codec, self._offload = context, shelf, copies, codec, offload
+        self._cell = context.topology.cell_of(context.me)
+        self.by_cell: dict[int, Supply] = {}
+
+    def own_pieces(self) -> list[int]:
+        """Those that this site is the first to be asked for. A slow site leaves them to its substitutes."""
+        context, seat = self._context, self._context.topology.seat_of(self._context.me)
+        columns, pieces = context.topology.columns, context.plan.merge.pieces
+        seats = [s for s, site in enumerate(context.members[:columns]) if s == seat or not self._is_working(site)]
+        candidates = sorted(piece for s in seats for piece in range(s, pieces, columns))
+        return [piece for piece in candidates if self._first_worker(piece) == context.me]
+
+    def prefetch(self, record: Record, pieces: Sequence[int]) -> None:
+        """Pull our pieces of a contribution, which need not be decided yet."""
+        copy = self._copies.of(record)
+        copy.summing.update(pieces)
+        copy.supply.want(pieces)
+
+    def open_cell(self, cell: int, decisions: Sequence[Decision]) -> None:
+        """Given a cell's decisions, its sums have a name and can be asked for."""
+        context, merge = self._context, self._context.plan.merge
+        records = [decision for decision in decisions if isinstance(decision, Record)]
+        self.by_cell[cell] = Supply(
+            context,
+            self._shelf,
+            cell_sum_series(cell, decisions),
+            purpose=Purpose.SUM,
+            piece_bytes=merge.total_bytes / merge.pieces,
+            route=lambda piece, owed: routes.workers(context, cell, piece, owed),
+            make=lambda pieces: self._add_contributions(records, pieces),
+        )
+        if cell == self._cell and not context.peers.finished:
+            self.by_cell[cell].want(self.own_pieces())
+
+    async def add_cells(self, series: str, total_weight: int, pieces: list[int]) -> None:
+        sums = [self.by_cell[cell] for cell in range(len(self._context.topology.cells))]
+        await self._add(series, sums, pieces, lambda piece, addends: self._codec.add_sums(piece, addends, total_weight))
+
+    def _add_contributions(self, records: list[Record], pieces: list[int]) -> Awaitable[None]:
+        for record in records:
+            self.prefetch(record, pieces)
+        weights = [record.weight for record in records]
+        return self._add(
+            self.by_cell[self._cell].series,
+            [self._copies.of(record).supply for record in records],
+            pieces,
+            lambda piece, addends: self._codec.add_parts(piece, addends, weights),
+        )
+
+    async def _add(
+        self, series: str, addends: list[Supply], pieces: list[int], add: Callable[[int, list[bytes]], bytes]
+    ) -> None:
+        merge = self._context.plan.merge
+        for supply in addends:
+            supply.want(pieces)
+        size = max(1, merge.batch_bytes * merge.pieces // merge.contribution_bytes)
+        for first in range(0, len(pieces), size):
+            batch = pieces[first : first + size]
+            rows = [await supply.obtain(batch) for supply in addends]
+
+            def add_batch(batch: list[int] = batch, rows: list[list[bytes]] = rows) -> dict[int, bytes]:
+                return {piece: add(piece, [row[place] for row in rows]) for place, piece in enumerate(batch)}
+
+            await self._shelf.put(series, await self._offload(add_batch))
+
+    def _is_working(self, site: int) -> bool:
+        return self._context.peers.is_up(site) and not self._context.peers.is_slow(site)
+
+    def _first_worker(self, piece: int) -> int:
+        return next(filter(self._context.peers.is_up, routes.workers(self._context, self._cell, piece, owed=False)))

@@ -1,0 +1,181 @@
+"""Getting the pieces of one series onto the shelf, from whoever has them. Every transfer of the merge is one of these.
+
+Each piece has a route: the sites to try, in order. The first that is up and has not lately turned us down is asked,
+and may hold the request while it gets the piece itself. Where the route reaches this site, it makes the piece. Pieces
+are pure functions of their names, so sites need not agree on who is dead, and making one twice is harmless.
+
+A piece is *owed* once a peer waits for it here. The route of an owed piece leads only to sites that rank before this
+one in a fixed order, so sites never wait for each other in a circle.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.formats.messages import Pieces, Pull
+from skerry.merge.shelf import Shelf
+from skerry.net.transport import Unreachable
+from skerry.waiting import Background, Backoff, Signal, change, now, until
+
+Route = Callable[[int, bool], Iterable[int]]  # takes a piece, and whether it is owed
+Make = Callable[[list[int]], Awaitable[None]]  # puts the pieces on the shelf
+
+PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip
+
+
+@dataclass
+class _Flight:
+    source: int
+    pieces: list[int]
+    task: asyncio.Task[object]
+
+
+class Supply:
+    def __init__(
+        self,
+        context: Context,
+        shelf: Shelf,
+        series: str,
+        *,
+        purpose: Purpose,
+        piece_bytes: float,
+        route: Route,
+        make: Make | None = None,
+    ) -> None:
+        self._context, self._shelf, self._route, self._make = context, shelf, route, make
+        self._piece_bytes = piece_bytes
+        self._held = shelf.held[series]
+        self._wanted: dict[int, bool] = {}  # whether each is owed
+        self._making: set[int] = set()
+        self._flights: list[_Flight] = []
+        self._refused_until: dict[int, float] = {}
+        self._refusals: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5))
+        self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, growth=1.3))
+        self._pumping = False
+        self._changed = Signal()
+        self._tasks = Background(context.tasks)
+        self.series, self.purpose = series, purpose
+
+    def want(self, pieces: Iterable[int], *, owed: bool = False) -> None:
+        for piece in pieces:
+            if piece not in self._held:
+                self._wanted[piece] = owed or self._wanted.get(piece, False)
+        self.reroute()
+        if self._wanted and not self._pumping:
+            self._pumping = True
+            self._tasks.spawn(self._pump())
+
+    async def obtain(self, pieces: Sequence[int]) -> list[bytes]:
+        while len(found := await self._shelf.get(self.series, pieces if self.has(pieces) else ())) < len(pieces):
+            self.want(pieces)
+            await until(lambda: self.has(pieces), self._shelf.changed[self.series])
+        return [found[piece] for piece in pieces]
+
+    def has(self, pieces: Iterable[int]) -> bool:
+        return self._held.issuperset(pieces)
+
+    def keep_wanting_only(self, pieces: Iterable[int]) -> None:
+        self._wanted = {piece: self._wanted[piece] for piece in pieces if piece in self._wanted}
+        for flight in self._flights:
+            if not any(piece in self._wanted for piece in flight.pieces):
+                flight.task.cancel()
+        self.reroute()
+
+    def reroute(self) -> None:
+        self._changed.fire()
+
+    def close(self) -> None:
+        self._wanted.clear()
+        self._tasks.stop()
+
+    def is_open(self) -> bool:
+        return not self._tasks.stopped
+
+    def can_use(self, source: int) -> bool:
+        return self._context.peers.is_up(source) and self._refused_until.get(source, 0) <= now()
+
+    def blockers(self) -> list[int] | None:
+        """The unreachable sites on the routes of pieces that nobody else can supply. None if there is no such piece."""
+        stuck = [piece for piece in self._wanted if piece not in self._held and self._source(piece) is None]
+        routes = (site for piece in stuck for site in self._route(piece, self._wanted[piece]))
+        return [site for site in dict.fromkeys(routes) if not self._context.peers.is_up(site)] if stuck else None
+
+    def _source(self, piece: int) -> int | None:
+        return next(filter(self.can_use, self._route(piece, self._wanted.get(piece, False))), None)
+
+    async def _pump(self) -> None:
+        while True:
+            self._wanted = {piece: owed for piece, owed in self._wanted.items() if piece not in self._held}
+            if not self._wanted:
+                break
+            self._dispatch()
+            expiry = min((moment for moment in self._refused_until.values() if moment > now()), default=None)
+            await change(self._changed, self._context.peers.changed, deadline=expiry)
+        self._pumping = False
+
+    def _dispatch(self) -> None:
+        context = self._context
+        for flight in self._flights:
+            if context.peers.is_slow(flight.source) and self._source(flight.pieces[0]) not in (flight.source, None):
+                flight.task.cancel()
+        flying = {piece for flight in self._flights for piece in flight.pieces}
+        queues: dict[int | None, list[int]] = defaultdict(list)
+        for piece in self._wanted:
+            if piece not in flying:
+                queues[self._source(piece)].append(piece)
+        for source, queue in queues.items():
+            if source == context.me:
+                self._start_making([piece for piece in queue if piece not in self._making])
+            elif source is not None:
+                free = PULLS_PER_SOURCE - sum(flight.source == source for flight in self._flights)
+                for _, batch in zip(range(free), self._batches(queue), strict=False):
+                    self._start_pulling(source, batch)
+
+    def _batches(self, pieces: list[int]) -> Iterator[list[int]]:
+        size = max(1, int(self._context.plan.merge.batch_bytes / self._piece_bytes))
+        return (pieces[first : first + size] for first in range(0, len(pieces), size))
+
+    def _start_making(self, pieces: list[int]) -> None:
+        async def make_them(make: Make) -> None:
+            await make(pieces)
+            self._making.difference_update(pieces)
+            self.reroute()
+
+        if pieces and self._make:
+            self._making.update(pieces)
+            self._tasks.spawn(make_them(self._make))
+
+    def _start_pulling(self, source: int, pieces: list[int]) -> None:
+        def land(_: object) -> None:
+            self._flights.remove(flight)
+            self.reroute()
+
+        flight = _Flight(source, pieces, self._tasks.spawn(self._pull(source, pieces)))
+        flight.task.add_done_callback(land)
+        self._flights.append(flight)
+
+    async def _pull(self, source: int, pieces: list[int]) -> None:
+        peers, hold_s = self._context.peers, round(self._holds[source].delay_s(), 3)
+        request = Pull(self.series, pieces, hold_s, keeping=self.purpose is Purpose.STORE)
+        expect_bytes = int(len(pieces) * self._piece_bytes)
+        try:
+            answer = await peers.ask(source, request, Pieces, self.purpose, hold_s=hold_s, expect_bytes=expect_bytes)
+        except Unreachable:
+            self._holds[source].reset()
+            if peers.is_up(source):  # our own budget refused
+                self._pass_over(source)
+            return
+        peers.note(source, answer.standing)
+        if answer.pieces:
+            self._holds[source].reset()
+            self._refusals[source].reset()
+            await self._shelf.put(self.series, answer.pieces)
+        elif not answer.coming or any(map(self.can_use, peers.finished)):  # why wait, if a peer has everything?
+            self._pass_over(source)
+
+    def _pass_over(self, source: int) -> None:
+        if self._refused_until.get(source, 0) <= now():
+            self._refused_until[source] = now() + self._refusals[source].delay_s()

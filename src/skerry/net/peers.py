@@ -1,0 +1,172 @@
+"""Typed calls to other sites, and what those calls have taught us about who is reachable, slow or finished.
+
+There are no heartbeats. A peer counts as up until a call to it fails. It is then probed at growing intervals, and
+at once when we hear from it.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import cache
+from random import Random
+from statistics import median
+from typing import Any, TypeVar, overload
+
+import msgspec
+
+from skerry.budget.meter import OverBudget, Purpose
+from skerry.formats.messages import Hello, Request, Standing
+from skerry.formats.plan import Plan
+from skerry.net.transport import Parcel, Refusal, Transport, Unreachable
+from skerry.waiting import Background, Backoff, Signal, now
+
+T = TypeVar("T")
+STEADY_PATIENCES = 4  # a peer that was up or down for this long is no longer just flickering
+
+
+@cache
+def _decoder(answer_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(answer_type)
+
+
+class Peers:
+    def __init__(
+        self,
+        plan: Plan,
+        me: int,
+        neighbours: Sequence[int],
+        transport: Transport,
+        answer: Callable[[int, Request], Awaitable[object]],
+        random: Random,
+        tasks: Background,
+    ) -> None:
+        self._me, self._neighbours = me, neighbours
+        self._transport, self._answer, self._tasks = transport, answer, tasks
+        self._patience_s = plan.link.patience_s
+        self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(self._patience_s / 8, random))
+        self._nudges: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
+        self._up_since: dict[int, float] = {}
+        self._next_sweep = 0.0
+        rates = [min(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
+        usual = median(rates)
+        self._slow = {site for site in (me, *neighbours) if rates[site] < usual / 2}
+        self.finished: list[int] = []
+        self.down_since: dict[int, float] = {}
+        self.standing = Standing(slow=me in self._slow)  # our own
+        self.changed = Signal()
+
+    def is_up(self, peer: int) -> bool:
+        return peer not in self.down_since
+
+    def is_slow(self, site: int) -> bool:
+        """Worth working around. When many are slow, the others could not carry their share."""
+        return site in self._slow and len(self._slow) <= max(1, len(self._neighbours) // 4)
+
+    def fast_first(self, sites: Iterable[int]) -> list[int]:
+        return sorted(sites, key=self.is_slow) if self._slow else list(sites)
+
+    @overload
+    async def ask(
+        self, peer: int, request: Request, answer_type: type[T], purpose: Purpose,
+        *, bulk: bool = ..., hold_s: float = ..., expect_bytes: int = ...,
+    ) -> T: ...  # fmt: skip
+
+    @overload
+    async def ask(
+        self, peer: int, request: Request, answer_type: object, purpose: Purpose,
+        *, bulk: bool = ..., hold_s: float = ..., expect_bytes: int = ...,
+    ) -> Any: ...  # fmt: skip
+
+    async def ask(
+        self, peer: int, request: Request, answer_type: object, purpose: Purpose,
+        *, bulk: bool = False, hold_s: float = 0, expect_bytes: int = 0,
+    ) -> Any:  # fmt: skip
+        """One call, to a peer or to ourselves. `hold_s` is how long the peer may take to start its answer."""
+        try:
+            if peer == self._me:
+                return await self._answer(peer, request)
+            parcel = Parcel(msgspec.msgpack.encode(request), purpose, bulk)
+            patience_s = self._patience_s + hold_s
+            payload = await self._transport.call(peer, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
+            answer = _decoder(answer_type).decode(payload)
+        except (OverBudget, Refusal) as error:  # our own doing, so it says nothing about the peer
+            raise Unreachable(str(error)) from error
+        except (Unreachable, msgspec.DecodeError) as error:
+            self._lost(peer)
+            raise Unreachable(str(error)) from error
+        self._found(peer)
+        return answer
+
+    async def try_ask(
+        self, peer: int, request: Request, answer_type: type[T], purpose: Purpose, *, hold_s: float = 0
+    ) -> T | None:
+        try:
+            return await self.ask(peer, request, answer_type, purpose, hold_s=hold_s)
+        except Unreachable:
+            return None
+
+    def tell(self, peers: Iterable[int], notice: Request, purpose: Purpose) -> None:
+        """Send a notice to those of the peers that are up. It may be lost."""
+        for peer in peers:
+            if peer != self._me and self.is_up(peer):
+                self._tasks.spawn(self.try_ask(peer, notice, object, purpose))
+
+    def greet(self, standing: Standing, purpose: Purpose) -> None:
+        """Trade standings with all neighbours that are up."""
+        self.standing = standing
+        self.note(self._me, Standing(slow=standing.slow))
+        for peer in filter(self.is_up, self._neighbours):
+            self._tasks.spawn(self._hello(peer, purpose))
+
+    def note(self, peer: int, standing: Standing) -> None:
+        news = standing.slow and peer not in self._slow
+        if news:
+            self._slow.add(peer)
+        if standing.finished != (peer in self.finished):
+            (self.finished.append if standing.finished else self.finished.remove)(peer)
+            news = True
+        if news:
+            self.changed.fire()
+
+    def heard_from(self, peer: int) -> None:
+        """It can reach us. Only a probe shows whether we can reach it."""
+        if not self.is_up(peer):
+            self._nudges[peer].set()
+
+    async def _hello(self, peer: int, purpose: Purpose) -> None:
+        if standing := await self.try_ask(peer, Hello(self.standing), Standing, purpose):
+            self.note(peer, standing)
+
+    def _lost(self, peer: int) -> None:
+        if self.is_up(peer):
+            self.down_since[peer] = now()
+            if now() - self._up_since.get(peer, now()) > STEADY_PATIENCES * self._patience_s:
+                self._retries[peer].reset()
+            if peer not in self._nudges:
+                self._nudges[peer] = asyncio.Event()
+                self._tasks.spawn(self._probe(peer))
+            self.changed.fire()
+
+    def _found(self, peer: int) -> None:
+        if self.is_up(peer):
+            self._up_since.setdefault(peer, now())
+            return
+        outage_s = now() - self.down_since.pop(peer)
+        self._up_since[peer] = now()
+        self._nudges[peer].set()
+        self.changed.fire()
+        if outage_s > self._patience_s and now() >= self._next_sweep:  # whatever cut it off may have cut off others
+            self._next_sweep = now() + self._patience_s + outage_s / 8
+            for other in self.down_since:
+                self._nudges[other].set()
+
+    async def _probe(self, peer: int) -> None:
+        nudge = self._nudges[peer]
+        while not self.is_up(peer):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(nudge.wait(), self._retries[peer].delay_s())
+            nudge.clear()
+            if not self.is_up(peer):
+                await self._hello(peer, Purpose.UPKEEP)
+        del self._nudges[peer]

@@ -1,0 +1,123 @@
+"""Ways to wait that cost nothing, and that run the same on a real and on a virtual clock."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from random import Random
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+def now() -> float:
+    """Monotonic seconds."""
+    return asyncio.get_running_loop().time()
+
+
+class Signal:
+    """Wakes whoever waits for some state to change. Waiters look at the state again themselves."""
+
+    def __init__(self) -> None:
+        self.waiters: dict[asyncio.Future[bool], None] = {}  # a set that keeps its order
+
+    def fire(self) -> None:
+        for waiter in self.waiters:
+            _wake(waiter, True)
+
+
+def _wake(waiter: asyncio.Future[bool], fired: bool) -> None:
+    if not waiter.done():
+        waiter.set_result(fired)
+
+
+async def change(*signals: Signal, deadline: float | None = None) -> bool:
+    """Wait for any of the signals. Returns False if the deadline came first."""
+    loop = asyncio.get_running_loop()
+    waiter: asyncio.Future[bool] = loop.create_future()
+    timer = None if deadline is None else loop.call_later(max(deadline - loop.time(), 0.001), _wake, waiter, False)
+    for signal in signals:
+        signal.waiters[waiter] = None
+    try:
+        return await waiter
+    finally:
+        for signal in signals:
+            signal.waiters.pop(waiter, None)
+        if timer:
+            timer.cancel()
+
+
+async def until(holds: Callable[[], object], *signals: Signal, timeout_s: float | None = None) -> bool:
+    """Wait until a condition holds, which only the signals can bring about. Returns whether it does."""
+    deadline = None if timeout_s is None else now() + timeout_s
+    while not holds() and await change(*signals, deadline=deadline):
+        pass
+    return bool(holds())
+
+
+async def race(*rivals: Coroutine[Any, Any, object]) -> None:
+    """Run coroutines until one ends, and cancel the others."""
+    tasks = [asyncio.create_task(rival) for rival in rivals]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        ended = [task for task in tasks if not task.cancel()]
+    for task in ended:
+        task.result()
+
+
+class Backoff:
+    """Delays that grow without limit, so that the cost of retrying is logarithmic in the length of an outage."""
+
+    def __init__(self, first_s: float, random: Random, growth: float = 2.0) -> None:
+        self._first_s = self._next_s = first_s
+        self._random = random
+        self._growth = growth
+
+    def delay_s(self) -> float:
+        delay_s = self._next_s * self._random.uniform(0.7, 1.3)
+        self._next_s = min(self._next_s * self._growth, 1e8)
+        return delay_s
+
+    async def sleep(self) -> None:
+        await asyncio.sleep(self.delay_s())
+
+    def reset(self) -> None:
+        self._next_s = self._first_s
+
+
+class Background:
+    """Tasks that are stopped together. An exception in any of them is a broken invariant, and stops the site."""
+
+    def __init__(self, parent: "Background | None" = None) -> None:
+        self._tasks: dict[asyncio.Task[object], None] = {}
+        self._children: list[Background] = []
+        self._errors: list[BaseException] = parent._errors if parent else []
+        self._failed: Signal = parent._failed if parent else Signal()
+        self.stopped: bool = parent.stopped if parent else False
+        if parent:
+            parent._children.append(self)
+
+    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[object]:
+        task = asyncio.create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(self._ended)
+        if self.stopped:
+            task.cancel()
+        return task
+
+    def stop(self) -> None:
+        self.stopped = True
+        for task in self._tasks:
+            task.cancel()
+        for child in self._children:
+            child.stop()
+
+    async def failure(self) -> None:
+        """Raise the first exception of any task in this family."""
+        await until(lambda: self._errors, self._failed)
+        raise self._errors[0]
+
+    def _ended(self, task: asyncio.Task[object]) -> None:
+        del self._tasks[task]
+        if not task.cancelled() and (error := task.exception()):
+            self._errors.append(error)
+            self._failed.fire()
