@@ -6,6 +6,7 @@ import msgspec
 
 from skerry.budget.ledger import Ledger
 from skerry.budget.meter import OverBudget, Purpose
+from skerry.formats.events import Emit
 from skerry.storage.disk import Disk
 from skerry.waiting import Backoff, Signal, change, until
 
@@ -13,9 +14,9 @@ KEY = "ledger"
 
 
 class Account:
-    def __init__(self, ledger: Ledger, books: Disk) -> None:
+    def __init__(self, ledger: Ledger, books: Disk, emit: Emit) -> None:
         self.book = ledger
-        self._books = books
+        self._books, self._emit = books, emit
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._due = Signal()
         self._moved = Signal()
@@ -50,6 +51,13 @@ class Account:
         self._due.fire()
         self._moved.fire()
 
+    def report(self, *, final: bool = False) -> None:
+        """Log this life's bytes. Until the next report, `spent` stays under `ceiling`."""
+        book = self.book
+        by_purpose = {purpose.name.lower(): amount for purpose, amount in book.this_life.items()}
+        ceiling = max(book.spent, book.reserved, book.witnessed)
+        self._emit("bytes", spent=book.spent, ceiling=ceiling, by_purpose=by_purpose, final=final)
+
     async def keep_reserving(self, retries: Backoff) -> None:
         while await until(self._next_reservation, self._due):
             mark = self._next_reservation() or 0
@@ -60,12 +68,14 @@ class Account:
             else:
                 retries.reset()
                 self.book.reserved = mark
+                self.report()
                 self._moved.fire()
 
     async def keep_witnessing(self, witness: Callable[[Callable[[], int]], Awaitable[int]]) -> None:
         """`witness` has the cell record a mark, which it reads only once the site has caught up, and returns it."""
         while await until(self._next_tranche, self._due):
             self.book.witnessed = await witness(lambda: self._next_tranche() or self.book.witnessed)
+            self.report()
             self._moved.fire()
 
     def _next_reservation(self) -> int | None:

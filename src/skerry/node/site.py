@@ -33,7 +33,7 @@ class Site:
     def __init__(self, plan: Plan, index: int, host: Host) -> None:
         self.plan, self.index, self._host = plan, index, host
         topology, self._tasks = Topology(plan.cells), Background()
-        self.ledger = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.books)
+        self.ledger = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.books, host.emit)
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer, host.random, self._tasks
         )
@@ -63,7 +63,7 @@ class Site:
         finally:
             self._tasks.stop()
             await self._host.transport.close()
-            self._emit_bytes()
+            self.ledger.report(final=True)
         assert self.manifest
         return self.manifest
 
@@ -99,7 +99,7 @@ class Site:
         self.ledger.review()
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
-        self._emit_bytes()
+        self.ledger.report()
         self.peers.greet(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
         await self._linger()
 
@@ -155,11 +155,6 @@ class Site:
             down = [site for site in self._context.members if not self.peers.is_up(site)]
             return (Waiting("a quorum of its cell", self._context.names(down)),)
         return tuple(self._merge.waiting()) if self._merge.past_cutoff.is_set() else ()
-
-    def _emit_bytes(self) -> None:
-        book = self.ledger.book
-        by_purpose = {purpose.name.lower(): amount for purpose, amount in book.this_life.items()}
-        self._host.emit("bytes", spent=book.spent, by_purpose=by_purpose)
 
     async def _receive(self, peer: int, payload: bytes) -> Parcel:
         try:
