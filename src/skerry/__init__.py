@@ -1,1 +1,20 @@
 """Train one model across many sites over slow, metered links, with no server."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from skerry.tasks.files import read_rows
+    from skerry.training.joining import join
+    from skerry.training.run import Run
+
+__all__ = ["Run", "join", "read_rows"]
+
+_HOMES = {"Run": "skerry.training.run", "join": "skerry.training.joining", "read_rows": "skerry.tasks.files"}
+
+
+def __getattr__(name: str) -> object:
+    """These need torch, which the daemon and most commands must not import."""
+    if name not in _HOMES:
+        raise AttributeError(f"module 'skerry' has no attribute {name!r}")
+    return getattr(importlib.import_module(_HOMES[name]), name)

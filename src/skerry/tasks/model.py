@@ -89,20 +89,20 @@ def layout_of(model: nn.Module) -> Layout:
 def state_of(model: nn.Module) -> State:
     """A copy, which later steps do not change."""
     tensors = model.state_dict()
-    return {spec.name: _to_numpy(tensors[spec.name]) for spec in layout_of(model).tensors}
+    return {spec.name: to_numpy(tensors[spec.name]) for spec in layout_of(model).tensors}
 
 
 def load_state(model: nn.Module, state: State) -> None:
     specs = layout_of(model).tensors
-    model.load_state_dict({name: _to_torch(state[spec.name]) for spec in specs for name in (spec.name, *spec.aliases)})
+    model.load_state_dict({name: to_torch(state[spec.name]) for spec in specs for name in (spec.name, *spec.aliases)})
 
 
-def _to_numpy(tensor: Tensor) -> NDArray[Any]:
+def to_numpy(tensor: Tensor) -> NDArray[Any]:
     copy = tensor.to("cpu", copy=True, memory_format=torch.contiguous_format)
     return copy.view(torch.int16).numpy().view(ml_dtypes.bfloat16) if copy.dtype == torch.bfloat16 else copy.numpy()
 
 
-def _to_torch(values: NDArray[Any]) -> Tensor:
+def to_torch(values: NDArray[Any]) -> Tensor:
     values = np.require(values, requirements="CW")
     if values.dtype == ml_dtypes.bfloat16:
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)

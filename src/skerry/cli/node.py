@@ -1,0 +1,40 @@
+"""`skerry node`."""
+
+from pathlib import Path
+
+import click
+
+from skerry.cli.output import bundle_argument, json_option, print_json
+from skerry.fleet.bundle import Bundle
+from skerry.node.snapshot import Snapshot, read_snapshot
+from skerry.training.runner import run_site
+
+
+@click.command()
+@bundle_argument
+@json_option
+@click.pass_context
+def command(context: click.Context, bundle_path: Path, as_json: bool) -> None:
+    """Run one site, and resume if it ran before.
+
+    The site trains, merges, and then stays for a while to serve latecomers. SIGTERM or Ctrl-C writes a checkpoint and
+    stops it. The exit status is 3 if it holds the final model but was excluded from it.
+    """
+    bundle = Bundle.open(bundle_path)
+    if not as_json:
+        click.echo(f"Running {bundle.name}. Its history is in {bundle.events_path}.", err=True)
+    exit_status = run_site(bundle)
+    if (snapshot := read_snapshot(bundle.status_path)) is not None:
+        if as_json:
+            print_json(snapshot)
+        else:
+            click.echo(_conclusion(bundle, snapshot))
+    context.exit(exit_status)
+
+
+def _conclusion(bundle: Bundle, snapshot: Snapshot) -> str:
+    site = snapshot.site
+    if site.model_digest is None:
+        return f"{site.site} stopped before the merge ended, with its outcome {site.outcome}. Run it again to resume."
+    part = f"was excluded: {site.reason}" if site.outcome == "excluded" else "contributed"
+    return f"{site.site} {part}. The final model is {bundle.final_path}."

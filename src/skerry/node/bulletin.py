@@ -1,0 +1,74 @@
+"""Keeps a site's status and history current, at little cost: a thousand sites may share one machine."""
+
+import asyncio
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from skerry.fleet.bundle import Bundle
+from skerry.formats.status import SiteStatus
+from skerry.node.event_log import EventLog
+from skerry.node.folder import StateFolder
+from skerry.node.snapshot import Progress, Snapshot, TrainerStatus, read_snapshot, write_snapshot
+
+REFRESH_S = 4.0
+SOONEST_REFRESH_S = 0.5  # after an event
+HISTORY_POINTS = 48
+
+
+class Bulletin:
+    def __init__(self, bundle: Bundle, log: EventLog) -> None:
+        self._bundle, self._log = bundle, log
+        self._score_path = StateFolder(bundle.state_dir).score
+        earlier = read_snapshot(bundle.status_path)
+        self.earlier_trainer = earlier.trainer if earlier else TrainerStatus()
+        self._history = list(earlier.history) if earlier else []
+        self._score: dict[str, Any] | None = None
+        self._scored = False
+        self._news = asyncio.Event()
+
+    def emit(self, event: str, /, **fields: object) -> None:
+        """Call it on the event loop."""
+        self._log.emit(event, **fields)
+        self._news.set()
+
+    def note_progress(self, elapsed_s: float, trainer: TrainerStatus) -> None:
+        point_s = self._bundle.plan.cutoff_s / HISTORY_POINTS
+        last_s = self._history[-1].elapsed_s if self._history else 0.0
+        if trainer.state == "training" and elapsed_s // point_s > last_s // point_s:
+            self._history.append(Progress(elapsed_s, trainer.steps, trainer.loss, trainer.drift))
+            self._log.emit("progress", **msgspec.structs.asdict(self._history[-1]), exchanges=trainer.exchanges)
+
+    def look_for_score(self) -> None:
+        if not self._scored and self._score_path.exists():
+            self._scored = True
+            self._score = msgspec.json.decode(self._score_path.read_bytes())
+            self.emit("scored", score=self._score)
+
+    def snapshot(self, site: SiteStatus, trainer: TrainerStatus, *, running: bool) -> Snapshot:
+        return Snapshot(
+            time=time.time(),
+            pid=os.getpid(),
+            running=running,
+            site=site,
+            trainer=trainer,
+            history=tuple(self._history),
+            score=self._score,
+        )
+
+    async def keep_current(self, snapshot: Callable[[], Snapshot]) -> None:
+        while True:
+            self.look_for_score()
+            self._news.clear()
+            await asyncio.to_thread(self.post, snapshot())
+            await asyncio.sleep(SOONEST_REFRESH_S)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._news.wait(), REFRESH_S)
+
+    def post(self, snapshot: Snapshot) -> None:
+        with suppress(OSError):  # a full disk must not stop a site from serving what it holds
+            write_snapshot(self._bundle.status_path, snapshot)

@@ -1,0 +1,107 @@
+"""Checkpoints on disk, readable without torch so that a daemon can contribute one when its trainer is gone.
+
+Each is one safetensors file, renamed into place once it is synced. The weights and the rest have a checksum each, so a
+daemon reads only the weights. The one before is kept too, in case the newest goes bad on the disk.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import ml_dtypes  # noqa: F401  (teaches NumPy bfloat16)
+import msgspec
+import numpy as np
+from blake3 import blake3
+from msgspec import Struct
+from safetensors import SafetensorError, safe_open
+from safetensors.numpy import save_file
+
+from skerry.formats.events import Emit
+from skerry.storage.files import make_folder, replacing
+from skerry.tensors.state import State
+
+CHECKPOINT_VERSION = 1
+KEPT = 2
+
+
+class Label(Struct, frozen=True, kw_only=True):
+    """What a daemon must know of a checkpoint to contribute it."""
+
+    steps: int
+    weight: int
+    typical_weight: float
+    behind: bool  # the site had not yet caught up with its peers' model
+    version: int = CHECKPOINT_VERSION
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    label: Label
+    weights: State
+    rest: State  # everything else that training resumes from; empty in the checkpoint made at the cutoff
+
+
+class Damaged(Exception):
+    pass
+
+
+class Checkpoints:
+    def __init__(self, folder: Path, emit: Emit) -> None:
+        self._folder = folder
+        self._emit = emit
+
+    def write(self, checkpoint: Checkpoint) -> None:
+        """Returns once the checkpoint would survive a power cut. Raises `OSError` on a full disk."""
+        make_folder(self._folder)
+        older = self._newest_first()
+        self._keep_only(older[:KEPT])  # clears what a crash left half written
+        path = self._folder / f"{int(older[0].stem) + 1 if older else 1:08}.safetensors"
+        label = msgspec.json.encode(checkpoint.label).decode()
+        parts = {"weights": checkpoint.weights, "rest": checkpoint.rest}
+        tensors = {f"{part}/{name}": array for part, arrays in parts.items() for name, array in arrays.items()}
+        checksums = {part: _checksum(label, arrays) for part, arrays in parts.items()}
+        with replacing(path) as draft:
+            try:
+                save_file(tensors, draft, metadata={"label": label, **checksums})
+            except SafetensorError as error:
+                raise OSError(f"{path}: {error}") from error
+        self._keep_only([path, *older][:KEPT])
+
+    def last(self, *, weights_only: bool = False) -> Checkpoint | None:
+        for path in self._newest_first():
+            try:
+                return _read(path, weights_only)
+            except (Damaged, SafetensorError, OSError) as error:
+                self._emit("checkpoint_damaged", file=path.name, problem=str(error))
+        return None
+
+    def _newest_first(self) -> list[Path]:
+        return sorted(self._folder.glob("[0-9]" * 8 + ".safetensors"), reverse=True)
+
+    def _keep_only(self, kept: list[Path]) -> None:
+        for path in set(self._folder.iterdir()) - set(kept):
+            path.unlink()
+
+
+def _read(path: Path, weights_only: bool) -> Checkpoint:
+    with safe_open(path, "np") as file:
+        metadata, keys = file.metadata() or {}, file.keys()
+
+        def read_part(part: str) -> State:
+            prefix = f"{part}/"
+            arrays = {key.removeprefix(prefix): file.get_tensor(key) for key in keys if key.startswith(prefix)}
+            if metadata.get(part) != _checksum(metadata.get("label", ""), arrays):
+                raise Damaged(f"the checksum of its {part} is wrong")
+            return arrays
+
+        weights, rest = read_part("weights"), {} if weights_only else read_part("rest")
+    if (version := msgspec.json.decode(metadata["label"])["version"]) != CHECKPOINT_VERSION:
+        raise Damaged(f"it has version {version}, and this skerry reads version {CHECKPOINT_VERSION}")
+    return Checkpoint(msgspec.json.decode(metadata["label"], type=Label), weights, rest)
+
+
+def _checksum(label: str, arrays: State) -> str:
+    digest = blake3(label.encode())
+    for name, array in sorted(arrays.items()):
+        digest.update(f"{name} {array.dtype} {array.shape}".encode())
+        digest.update(array.reshape(-1).view(np.uint8).data)
+    return digest.hexdigest()

@@ -1,0 +1,165 @@
+"""The daemon: a `Site` on a real clock, network and disk, with a desk for its trainer. It never imports torch."""
+
+import asyncio
+import signal
+import socket
+import time
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from random import Random
+from typing import Any
+
+import uvloop
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.formats.messages import Gossip, Inspect
+from skerry.formats.plan import OBSERVER
+from skerry.gossip.courier import Courier
+from skerry.net.identity import Identity
+from skerry.net.link import EmulatedLink
+from skerry.net.tcp import TcpTransport
+from skerry.node import trainer_messages as messages
+from skerry.node.bulletin import Bulletin
+from skerry.node.desk import Desk
+from skerry.node.event_log import EventLog
+from skerry.node.folder import StateFolder
+from skerry.node.host import Host
+from skerry.node.inspection import answer_inspection
+from skerry.node.learner import FolderLearner
+from skerry.node.site import Site
+from skerry.node.snapshot import Snapshot
+from skerry.storage.sqlite import SqliteDisk
+from skerry.waiting import Background, race
+
+EXCLUDED_STATUS = 3
+WORKER_THREADS = 3
+PARTING_S = 60.0  # how long the companion may hold up a site that has lingered long enough
+
+Companion = Callable[["Daemon"], Coroutine[Any, Any, None]]
+
+
+def run_daemon(
+    bundle: Bundle,
+    companion: Companion,
+    wall_clock: Callable[[], float] = time.time,
+    link: EmulatedLink | None = None,
+) -> int:
+    """Run a site until it has finished and lingered, or is told to stop, and return its exit status.
+
+    The companion runs alongside, to look after the trainer. If it raises, the daemon ends with that error.
+    """
+    if bundle.index == OBSERVER:
+        raise BadInput(f"{bundle.path} is the observer's bundle, which is for `status` and `fetch`. Give a site's.")
+
+    async def main(stack: ExitStack) -> int:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(WORKER_THREADS, "skerry-work"))
+        daemon = Daemon(bundle, stack, wall_clock, link)
+        await daemon.run(companion)
+        return EXCLUDED_STATUS if daemon.site.manifest and daemon.site.status().outcome == "excluded" else 0
+
+    with bundle.occupy(), ExitStack() as stack:
+        return uvloop.run(main(stack))
+
+
+class Daemon:
+    def __init__(
+        self, bundle: Bundle, stack: ExitStack, wall_clock: Callable[[], float], link: EmulatedLink | None
+    ) -> None:
+        """What must outlast the event loop and its worker threads is left to `stack` to close."""
+        self.bundle, self.folder = bundle, StateFolder(bundle.state_dir)
+        plan, index, folder = bundle.plan, bundle.index, self.folder
+        log = stack.enter_context(closing(EventLog(bundle.events_path, bundle.name)))
+        self._bulletin = Bulletin(bundle, log)
+        self.emit = self._bulletin.emit
+        self.desk = Desk(plan, self.emit, self._bulletin.earlier_trainer, self._on_report)
+        books, shelf = (stack.enter_context(closing(SqliteDisk(path))) for path in (folder.books, folder.shelf))
+        for damaged in filter(None, (books.set_aside, shelf.set_aside)):
+            self.emit("disk_damaged", set_aside=damaged.name)
+        identity = Identity.load(bundle.identity_dir)
+        host = Host(
+            transport=TcpTransport(
+                plan, index, bundle.addresses, identity, self.emit, generations_path=folder.generations, link=link
+            ),
+            books=books,
+            shelf=shelf,
+            learner=FolderLearner(bundle, self.desk, log.emit),
+            wall_clock=wall_clock,
+            random=Random(),
+            offload=asyncio.to_thread,
+            emit=self.emit,
+        )
+        self.site = site = Site(plan, index, host)
+        self._courier = Courier(plan, index, self.desk, site.peers, site.clock, site.ledger, host.random)
+        site.route(Gossip, self._courier.follow)
+        site.route(Inspect, self._answer_inspection)
+        self._running = True
+        stack.callback(self._post_last_snapshot)
+
+    def snapshot(self) -> Snapshot:
+        return self._bulletin.snapshot(self.site.status(), self.desk.status, running=self._running)
+
+    def note_score(self) -> None:
+        self._bulletin.look_for_score()
+
+    async def run(self, companion: Companion) -> None:
+        told_to_stop = asyncio.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, told_to_stop.set)
+        server = await asyncio.start_unix_server(self.desk.serve, sock=self._trainer_socket())
+        tasks = Background()
+        site, helper = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
+        for chore in (self._bulletin.keep_current(self.snapshot), self._start_trainer(), self._announce_end()):
+            tasks.spawn(chore)
+        try:
+            await race(self._outlast(site, helper), self._obey(told_to_stop), tasks.failure())
+        except Exception as error:
+            self.emit("failed", problem=str(error))
+            self.desk.announce(messages.Failed(str(error)))
+            raise
+        finally:
+            tasks.stop()
+            await asyncio.wait([site, helper])
+            server.close()
+            self.desk.hang_up()
+
+    async def _outlast(self, site: asyncio.Task[object], helper: asyncio.Task[object]) -> None:
+        await asyncio.shield(site)
+        await asyncio.wait([helper], timeout=PARTING_S)
+
+    async def _obey(self, told_to_stop: asyncio.Event) -> None:
+        await told_to_stop.wait()
+        await self.desk.dismiss()
+        self.emit("stopped")
+
+    async def _start_trainer(self) -> None:
+        await self.site.caught_up.wait()
+        self.desk.set_clock(self.site.clock.elapsed_s())
+        await self._courier.run()
+
+    async def _announce_end(self) -> None:
+        await self.site.finished.wait()
+        self.desk.announce(messages.Finished())
+
+    def _on_report(self) -> None:
+        if self.site.caught_up.is_set():
+            self.desk.set_clock(elapsed_s := self.site.clock.elapsed_s())
+            self._bulletin.note_progress(elapsed_s, self.desk.status)
+
+    async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
+        self.note_score()
+        return answer_inspection(question, self.snapshot)
+
+    def _trainer_socket(self) -> socket.socket:
+        listener = socket.socket(socket.AF_UNIX)
+        self.folder.trainer_socket.unlink(missing_ok=True)
+        with self.folder.socket_address() as address:
+            listener.bind(address)
+        self.folder.trainer_socket.chmod(0o600)
+        return listener
+
+    def _post_last_snapshot(self) -> None:
+        self._running = False
+        self.note_score()
+        self._bulletin.post(self.snapshot())

@@ -1,0 +1,42 @@
+"""What a daemon and its trainer keep in a site's state folder."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan
+from skerry.tensors.files import read_state
+from skerry.tensors.state import State, state_digest
+
+
+class StateFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.books = path / "books.db"
+        self.shelf = path / "shelf.db"
+        self.generations = path / "generations.json"
+        self.checkpoints = path / "checkpoints"
+        self.initial = path / "initial.safetensors"
+        self.score = path / "score.json"
+        self.trainer_lock = path / "trainer.lock"
+        self.trainer_socket = path / "trainer.sock"
+        self.joined = path / "joined"  # exists once a trainer has passed its checks here
+
+    def initial_weights(self, plan: Plan) -> State | None:
+        """None if they are not there yet, or have gone bad."""
+        try:
+            state = read_state(self.initial)
+            return state if state_digest(plan.layout, state) == plan.initial_digest else None
+        except (BadInput, KeyError):
+            return None
+
+    @contextmanager
+    def socket_address(self) -> Iterator[str]:
+        """A short name for `trainer_socket`. An address has at most 107 bytes, and the folder may lie deeper."""
+        folder = os.open(self.path, os.O_PATH)
+        try:
+            yield f"/proc/self/fd/{folder}/{self.trainer_socket.name}"
+        finally:
+            os.close(folder)

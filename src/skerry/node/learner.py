@@ -1,0 +1,44 @@
+"""The merge's view of a real site: it contributes a checkpoint, and the final model goes into the bundle."""
+
+import asyncio
+
+from skerry.fleet.bundle import Bundle
+from skerry.formats.events import Emit
+from skerry.formats.manifest import Manifest
+from skerry.merge.learner import NothingToContribute, Trained
+from skerry.node.checkpoints import Checkpoints
+from skerry.node.desk import ACTIVE, WRITING, Desk
+from skerry.node.folder import StateFolder
+from skerry.tensors.files import write_state
+from skerry.tensors.state import State
+
+INITIAL_POLL_S = 0.5
+
+
+class FolderLearner:
+    def __init__(self, bundle: Bundle, desk: Desk, emit: Emit) -> None:
+        self._bundle, self._desk = bundle, desk
+        self._folder = StateFolder(bundle.state_dir)
+        self._checkpoints = Checkpoints(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).checkpoints, emit)
+
+    async def freeze(self) -> Trained:
+        """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
+        desk, merge = self._desk, self._bundle.plan.merge
+        await desk.wait_for(lambda: desk.status.state not in ACTIVE, merge.grace_s / 2)
+        await desk.wait_for(lambda: desk.status.state not in WRITING, merge.store_deadline_s / 2)
+        checkpoint = await asyncio.to_thread(self._checkpoints.last, weights_only=True)
+        if checkpoint is None or checkpoint.label.steps == 0:
+            raise NothingToContribute(f"it had no sound checkpoint at the cutoff (its trainer: {desk.status.state})")
+        label = checkpoint.label
+        if label.behind:
+            raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
+        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight)
+
+    async def initial(self) -> State:
+        """Only a trainer can derive them, so a site with an empty disk waits for its trainer to start."""
+        while (state := await asyncio.to_thread(self._folder.initial_weights, self._bundle.plan)) is None:
+            await asyncio.sleep(INITIAL_POLL_S)
+        return state
+
+    async def publish(self, state: State, manifest: Manifest) -> None:
+        await asyncio.to_thread(write_state, self._bundle.final_path, self._bundle.plan.layout, state, manifest)

@@ -1,0 +1,70 @@
+"""`status.json`: all that a site says about itself at one moment."""
+
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct
+
+from skerry.formats.status import SiteStatus
+
+SNAPSHOT_VERSION = 1
+
+TrainerState = Literal[
+    "absent",  # not started yet
+    "waiting",  # for the run's clock to start
+    "catching_up",  # with its peers' model, after a late start or a lost disk
+    "training",
+    "stalled",  # attached, but silent for far longer than a step takes
+    "failed",
+    "stopping",  # writing a checkpoint before it leaves
+    "stopped",  # left before the cutoff
+    "freezing",  # writing its last checkpoint
+    "done",
+]
+
+
+class TrainerStatus(Struct, frozen=True, kw_only=True):
+    state: TrainerState = "absent"
+    problem: str | None = None  # the last thing that went wrong, kept after training resumes
+    warning: str | None = None  # set while the drift is too large, and names the remedy
+    steps: int = 0
+    checkpoint_steps: int = 0
+    step_s: float = 0.0  # how long the last step took
+    loss: float | None = None
+    drift: float | None = None
+    exchanges: int = 0
+    rollbacks: int = 0
+
+
+class Progress(Struct, frozen=True):
+    elapsed_s: float
+    steps: int
+    loss: float | None
+    drift: float | None
+
+
+class Snapshot(Struct, frozen=True, kw_only=True):
+    version: int = SNAPSHOT_VERSION
+    time: float  # Unix time of writing; an old one with `running` set means that the daemon was killed
+    pid: int
+    running: bool
+    site: SiteStatus
+    trainer: TrainerStatus
+    history: tuple[Progress, ...]
+    score: dict[str, Any] | None  # of the final model, on this site's own held-out rows
+
+
+def read_snapshot(path: Path) -> Snapshot | None:
+    """None if the site has never run, or if a power cut tore the file."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Snapshot)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
+def write_snapshot(path: Path, snapshot: Snapshot) -> None:
+    """Atomic but not synced: nothing depends on this file, and a thousand sites may share one disk."""
+    scratch = path.with_suffix(".tmp")
+    scratch.write_bytes(msgspec.json.encode(snapshot))
+    scratch.replace(path)

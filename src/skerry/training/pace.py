@@ -1,0 +1,41 @@
+"""When each step is due on the run's clock, and when training is over."""
+
+from skerry.formats.plan import Plan
+
+CATCH_UP_SPEED = 2  # a gossiping site makes up for lost time no faster than this, or it would drift from its peers
+BURST_SHARE = 1 / 64  # of the steps; a backlog this small is made up at once
+NEARLY_DONE = 0.98
+OVERTIME_S = 1.0
+
+
+class Pace:
+    def __init__(self, plan: Plan) -> None:
+        self._steps, self._cutoff_s = plan.training.steps, plan.cutoff_s
+        self._gossips = plan.gossip.rounds > 0
+        self._overtime_s = min(OVERTIME_S, plan.merge.grace_s / 4)
+        self._not_before_s = 0.0
+
+    def progress(self, drawn: int, elapsed_s: float) -> float:
+        """Without gossip this depends on the steps alone, so that a restart cannot change the weights."""
+        by_clock = min(1.0, max(0.0, elapsed_s / self._cutoff_s))
+        if self._steps is None:
+            return by_clock
+        return max(drawn / self._steps, by_clock if self._gossips else 0.0)
+
+    def due_s(self, drawn: int) -> float:
+        """When to draw the next batch."""
+        if self._steps is None:
+            return 0.0
+        return min(self._cutoff_s, max(drawn / self._steps * self._cutoff_s, self._not_before_s))
+
+    def note_step(self, elapsed_s: float) -> None:
+        if self._steps is not None and self._gossips:
+            earliest_s = max(self._not_before_s, elapsed_s - BURST_SHARE * self._cutoff_s)
+            self._not_before_s = earliest_s + self._cutoff_s / self._steps / CATCH_UP_SPEED
+
+    def is_over(self, drawn: int, elapsed_s: float) -> bool:
+        """A site that is all but done gets a moment more, so that a hiccup does not decide how many steps it took."""
+        if self._steps is None:
+            return elapsed_s >= self._cutoff_s
+        overtime_s = self._overtime_s if drawn >= NEARLY_DONE * self._steps - 1 else 0.0
+        return drawn >= self._steps or elapsed_s >= self._cutoff_s + overtime_s

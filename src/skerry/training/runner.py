@@ -1,0 +1,60 @@
+"""Runs a whole site: the daemon in this process, and beside it a trainer for the bundle's task."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Literal
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.net.link import EmulatedLink
+from skerry.node.daemon import Daemon, run_daemon
+from skerry.training.workers import Failure, Job, in_process, in_thread
+from skerry.waiting import race
+
+FIRST_RETRY_S = 1.0
+LONGEST_RETRY_S = 1800.0
+
+Worker = Callable[[Job, Bundle], Awaitable[Failure | None]]
+
+
+def run_site(
+    bundle: Bundle,
+    trainer: Literal["process", "thread"] = "process",
+    wall_clock: Callable[[], float] = time.time,
+    link: EmulatedLink | None = None,
+) -> int:
+    """Returns the exit status: 3 if the site holds a final model that it was excluded from, and otherwise 0.
+
+    Call it on the main thread, which takes SIGTERM. `wall_clock` and `link` let a rehearsal inject faults.
+    """
+    worker = in_process if trainer == "process" else in_thread
+    return run_daemon(bundle, partial(_supervise, worker), wall_clock, link)
+
+
+async def _supervise(worker: Worker, daemon: Daemon) -> None:
+    await race(_keep_training(worker, daemon), daemon.site.finished.wait())
+    await daemon.site.finished.wait()
+    if not daemon.folder.score.exists() and (failure := await worker("score", daemon.bundle)):
+        daemon.emit("score_failed", problem=failure.problem)
+    daemon.note_score()
+
+
+async def _keep_training(worker: Worker, daemon: Daemon) -> None:
+    """Nobody is there to restart a trainer that failed. After the cutoff, one is needed only for initial weights."""
+    plan, site, desk = daemon.bundle.plan, daemon.site, daemon.desk
+    retry_s = FIRST_RETRY_S
+    while True:
+        began_s = time.monotonic()
+        if failure := await worker("train", daemon.bundle):
+            if failure.bad_input and not daemon.folder.joined.exists():
+                raise BadInput(failure.problem)
+            desk.record_failure(failure.problem)
+        if time.monotonic() - began_s > LONGEST_RETRY_S:
+            retry_s = FIRST_RETRY_S
+        await asyncio.sleep(retry_s)
+        retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+        past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
+        if desk.dismissed or ((past_cutoff or desk.status.state == "done") and daemon.folder.initial.exists()):
+            return

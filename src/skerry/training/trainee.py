@@ -1,0 +1,127 @@
+"""Everything that training changes, and its way into a checkpoint and back."""
+
+import gc
+from collections.abc import Callable, Mapping
+from typing import Any, Protocol
+
+from torch import nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan
+from skerry.gossip.mixer import Mixer
+from skerry.node.checkpoints import Checkpoint, Label
+from skerry.tasks.model import load_state, state_of
+from skerry.tensors.state import State
+from skerry.training.feed import Feed, random_state, set_random_state
+from skerry.training.tree import flatten, unflatten
+
+
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+
+    def load_state_dict(self, state: Any, /) -> object: ...
+
+
+class Trainee:
+    """`steps` counts the steps that are in the weights, so it goes back whenever they do."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        model: nn.Module,
+        optimizer: Optimizer,
+        rows: int,
+        extra: Mapping[str, Stateful],
+        initial: Callable[[], State],
+    ) -> None:
+        self.model, self.feed = model, Feed()
+        self._plan, self._optimizer, self._rows, self._initial = plan, optimizer, rows, initial
+        self._extra = dict(extra)
+        self._loop_state: dict[str, Any] | None = None
+        self._reset()
+        tensors = model.state_dict()
+        self._finite_buffers = [  # an attention mask may hold infinities by design
+            spec.name for spec in plan.layout.tensors if not spec.trainable and tensors[spec.name].isfinite().all()
+        ]
+
+    def is_sound(self) -> bool:
+        tensors = self.model.state_dict() if self._finite_buffers else {}
+        return self.mixer.is_sound() and all(tensors[name].isfinite().all() for name in self._finite_buffers)
+
+    def capture(self, *, weights_only: bool = False) -> Checkpoint:
+        """A copy. Call it between steps."""
+        mixer = self.mixer
+        label = Label(
+            steps=self.steps, weight=self._rows, typical_weight=mixer.typical_weight, behind=not mixer.may_contribute
+        )
+        if weights_only:
+            return Checkpoint(label, state_of(self.model), {})
+        loop = {"random": random_state(), "extra": self._extra_state()}
+        rest = {"optimizer": self._optimizer.state_dict(), "mixer": mixer.state_dict(), "feed": self.feed.state_dict()}
+        return Checkpoint(label, state_of(self.model), flatten({**rest, "loop": loop}))
+
+    def resume(self, checkpoint: Checkpoint) -> None:
+        if rest := self._load(checkpoint):
+            self.feed.load_state_dict(rest["feed"])
+            self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
+
+    def enter_loop(self) -> None:
+        """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots."""
+        self._extra |= _schedulers_of(self._optimizer)
+        flatten(self._extra_state())  # refuse now what a checkpoint could not hold
+        if (saved := self._loop_state) is not None:
+            self._loop_state = None
+            for name in self._extra.keys() & saved["extra"].keys():
+                self._extra[name].load_state_dict(saved["extra"][name])
+            _apply(saved["settings"], self._optimizer)
+            set_random_state(saved["random"])
+
+    def roll_back(self, checkpoint: Checkpoint | None) -> None:
+        """The data, the random state and the rate go on, or the same steps would only go wrong in the same way."""
+        settings = _settings(self._optimizer)
+        self._optimizer.state.clear()
+        self._optimizer.zero_grad()
+        self._reset()
+        if checkpoint is not None:
+            self._load(checkpoint)
+        _apply(settings, self._optimizer)
+
+    def _reset(self) -> None:
+        load_state(self.model, self._initial())
+        self.steps = 0
+        self.mixer = Mixer(self._plan.gossip, self._plan.seed, self.model, self._optimizer, self._rows)
+
+    def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
+        load_state(self.model, checkpoint.weights)
+        self.steps = checkpoint.label.steps
+        if not checkpoint.rest:
+            return {}
+        rest: dict[str, Any] = unflatten(checkpoint.rest)
+        try:
+            self._optimizer.load_state_dict(rest["optimizer"])
+        except (ValueError, KeyError) as error:
+            raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
+        self.mixer.load_state_dict(rest["mixer"])
+        return rest
+
+    def _extra_state(self) -> dict[str, Any]:
+        return {name: item.state_dict() for name, item in self._extra.items()}
+
+
+def _settings(optimizer: Optimizer) -> list[dict[str, Any]]:
+    return [{key: value for key, value in group.items() if key != "params"} for group in optimizer.param_groups]
+
+
+def _apply(settings: list[dict[str, Any]], optimizer: Optimizer) -> None:
+    for group, values in zip(optimizer.param_groups, settings, strict=True):
+        group.update(values)
+
+
+def _schedulers_of(optimizer: Optimizer) -> dict[str, Stateful]:
+    """An optimizer does not know its schedulers, and one left out of a checkpoint would silently start over."""
+    found = [item for item in gc.get_objects() if issubclass(type(item), LRScheduler)]
+    ours = [scheduler for scheduler in found if getattr(scheduler, "optimizer", None) is optimizer]
+    nested = [child for scheduler in ours for child in getattr(scheduler, "_schedulers", ())]
+    return {type(scheduler).__name__: scheduler for scheduler in ours if scheduler not in nested}
