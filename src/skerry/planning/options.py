@@ -71,7 +71,7 @@ class Options:
             self._plan(cutoff_s, gossip, self._merge(bits, sizes), budget),
             gossip_bytes=spent_bytes,
             merge_is_larger=spent_bytes <= smaller_share_bytes,
-            spare_bytes=left_bytes - spent_bytes,
+            spare_bytes=left_bytes - allowance_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
 

@@ -1,10 +1,13 @@
 """Files that are either whole or absent after a power cut."""
 
+import glob
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+_ABANDONED_AFTER_S = 600
 
 
 def write_atomically(path: Path, content: bytes, *, mode: int = 0o666) -> None:
@@ -19,10 +22,11 @@ def replacing(path: Path, *, mode: int = 0o666) -> Iterator[Path]:
     make_folder(path.parent)
     draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
     draft.touch(mode, exist_ok=False)
-    permissions = draft.stat().st_mode
+    created = draft.stat()
+    _remove_drafts(path, before_unix_s=created.st_mtime - _ABANDONED_AFTER_S)
     try:
         yield draft
-        draft.chmod(permissions)  # a writer may have put a file of its own in the draft's place
+        draft.chmod(created.st_mode)  # a writer may have put a file of its own in the draft's place
         sync(draft)
         draft.replace(path)
     finally:
@@ -45,3 +49,11 @@ def sync(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def _remove_drafts(path: Path, before_unix_s: float) -> None:
+    """Killed writers leave their drafts behind."""
+    for draft in path.parent.glob(f".{glob.escape(path.name)}.*.tmp"):
+        with suppress(FileNotFoundError):
+            if draft.stat().st_mtime < before_unix_s:
+                draft.unlink()

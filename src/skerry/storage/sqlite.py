@@ -17,6 +17,7 @@ import sqlite3
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -167,7 +168,8 @@ def _open(path: Path) -> sqlite3.Connection:
                 f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
             )
         # A killed process can leave a commit in the log that it never synced. It is about to be read as durable.
-        connection.execute("PRAGMA wal_checkpoint(FULL)")
+        with suppress(FileNotFoundError):
+            sync(Path(f"{path}-wal"))  # never the database itself: closing it here would drop SQLite's locks
     except BaseException:
         connection.close()
         raise

@@ -1,0 +1,46 @@
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from skerry.cli.main import main
+
+FLEET = """
+[run]
+name = "[red]gearbox"
+task = "skerry.tasks.turbine"
+duration = "2h"
+budget = "5 models"
+[link]
+up = "500 kbit/s"
+down = "500 kbit/s"
+round_trip = "1.2s"
+price = "4 EUR per GB"
+[sites]
+count = 96
+"""
+
+
+@pytest.fixture
+def plan(tmp_path):
+    (tmp_path / "fleet.toml").write_text(FLEET)
+    return lambda *options: CliRunner().invoke(main, ["plan", str(tmp_path / "fleet.toml"), *options])
+
+
+def test_options_replace_the_sites_and_the_budget(plan):
+    result = json.loads(plan("--json", "--sites", "1000", "--budget", "12 MB").output)
+    assert result["sites"] == sum(result["cells"]) == 1000
+    assert sum(result["bytes_by_purpose"].values()) == result["sent_bytes"] < result["budget_bytes"] == 12_000_000
+    assert result["bill"]["at_most"] == pytest.approx(48)
+
+
+def test_the_text_gives_the_quorum_and_the_bill_and_keeps_names_as_text(plan):
+    text = plan().output
+    assert all(words in text for words in ("[red]gearbox: 96 sites in 3 cells", "17 of 32", "EUR"))
+
+
+@pytest.mark.parametrize(("budget", "words"), [("1 model", "Make it at least"), ("800 Mb", "--budget: ")])
+def test_a_bad_budget_is_refused_with_the_fix(plan, budget, words):
+    result = plan("--budget", budget)
+    assert result.exit_code == 2
+    assert words in result.output

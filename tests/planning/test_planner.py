@@ -1,0 +1,89 @@
+import dataclasses
+import re
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.errors import BadInput
+from skerry.fleet.units import parse_budget, parse_duration
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.plan import Plan, SitePlan
+from skerry.planning.forecast import forecast
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest
+
+SHAPES = [(1024, 96), (1024,), (896, 1024), (896,), (12, 896), (12,)]
+LAYOUT = Layout(tuple(TensorSpec(f"t{index}", shape, "float32") for index, shape in enumerate(SHAPES)))
+M = LAYOUT.model_bytes
+
+
+def request(sites=600, models=5.0, **changes):
+    roster = tuple(SitePlan(f"s{index}", "", round(models * M), 62_500, 62_500) for index in range(sites))
+    fields = {"duration_s": 7200, "round_trip_s": 0.1, "steps": 2048} | changes
+    return PlanRequest(name="run", sites=roster, layout=LAYOUT, initial_digest="", **fields)
+
+
+@settings(derandomize=True, deadline=None, max_examples=60, database=None)
+@given(st.integers(4, 1000), st.floats(2, 60), st.integers(0, 80), st.sampled_from(["sketch", "whole", "none"]))
+def test_every_plan_fits_its_budget_and_deadline_with_the_merge_as_the_larger_share(sites, models, overhead, method):
+    plan = plan_for(request(sites, models, packet_overhead_bytes=overhead, gossip_method=method))
+    expected, held = forecast(plan), plan.budget
+    before_cutoff = expected.bytes_by_purpose["gossip"] + expected.bytes_by_purpose["upkeep"] + held.observer_bytes
+    assert before_cutoff + held.merge_bytes + held.last_reserve_bytes + held.margin_bytes <= round(models * M)
+    assert held.merge_bytes > expected.busiest_merge_bytes >= expected.merge_bytes
+    assert expected.merge_share_of_bytes > 0.5
+    assert 0 < plan.cutoff_s < plan.duration_s - expected.window_s - plan.merge.grace_s
+    assert plan.merge.pieces % (len(plan.cells) * min(map(len, plan.cells))) == 0
+    assert msgspec.json.decode(msgspec.json.encode(plan), type=Plan).digest == plan.digest
+
+
+def test_the_reference_budget_goes_nearly_all_to_gossip_and_the_merge():
+    expected = forecast(plan_for(request()))
+    assert expected.floor_s <= 2.2 * expected.model_time_s
+    assert expected.bytes_by_purpose["gossip"] >= 1.85 * M
+
+
+def test_no_other_precision_allows_much_more_gossip():
+    def gossip_bytes(**changes):
+        return forecast(plan_for(request(**changes))).bytes_by_purpose["gossip"]
+
+    assert gossip_bytes() >= 0.99 * max(gossip_bytes(precision=float(bits)) for bits in range(3, 16))
+
+
+def test_precision_follows_the_budget_and_the_fleet():
+    assert plan_for(request(models=30)).merge.bits is None
+    assert plan_for(request(16, models=2)).merge.bits > plan_for(request(600, models=2)).merge.bits
+    assert plan_for(request(models=2)).gossip.rounds > 0
+
+
+def test_gossip_passes_the_merge_only_when_told_to():
+    assert forecast(plan_for(request(models=30))).unspent_bytes > 15 * M
+    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole")))
+    assert told.bytes_by_purpose["gossip"] > 18 * M
+
+
+def test_the_poorest_and_the_slowest_site_shape_the_plan():
+    plain = request(16)
+    sites = (SitePlan("poor", "", 3 * M, 62_500, 62_500), SitePlan("slow", "", 9 * M, 1e6, 31_250), *plain.sites[2:])
+    mixed, poor = forecast(plan_for(dataclasses.replace(plain, sites=sites))), forecast(plan_for(request(16, 3)))
+    assert mixed.sent_bytes == pytest.approx(poor.sent_bytes, rel=0.02)
+    assert mixed.floor_s == pytest.approx(2 * poor.floor_s, rel=0.03)
+    with pytest.raises(BadInput, match="the budget of poor"):
+        plan_for(dataclasses.replace(plain, sites=sites, precision="lossless"))
+
+
+@pytest.mark.parametrize("changes", [{}, {"precision": "lossless"}, {"precision": 16.0}, {"gossip_bytes": 3 * M}])
+@pytest.mark.parametrize("sites", [4, 600])
+def test_a_refusal_names_a_budget_and_a_duration_that_just_fit(sites, changes):
+    with pytest.raises(BadInput) as refusal:
+        plan_for(request(sites, 0.5, duration_s=20, **changes))
+    in_bytes, in_models, duration = re.search(r"least (.+?) \((.+?)\)\..+least (.+)\.$", str(refusal.value)).groups()
+    for budget in (in_bytes, in_models):
+        models = parse_budget(budget).to_bytes(M) / M
+        plan_for(request(sites, models, duration_s=parse_duration(duration), **changes))
+        with pytest.raises(BadInput, match=r"run\.budget"):
+            plan_for(request(sites, 0.9 * models, **changes))
+    with pytest.raises(BadInput, match=r"run\.duration"):
+        plan_for(request(sites, 50, duration_s=0.9 * parse_duration(duration), **changes))
