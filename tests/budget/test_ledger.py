@@ -1,0 +1,59 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.budget.ledger import Ledger
+from skerry.budget.meter import Purpose
+from skerry.formats.plan import BudgetPlan
+
+BUDGET = 100_000
+PLAN = BudgetPlan(
+    margin_bytes=2000, last_reserve_bytes=4000, merge_bytes=50_000, observer_bytes=1000, tranche_bytes=5000
+)
+
+
+def spend_all(ledger, purpose, bulk):
+    while ledger.affords(10, purpose, bulk=bulk):
+        ledger.charge(10, purpose)
+
+
+def test_gossip_strangers_and_the_observer_cannot_touch_the_merge():
+    ledger = Ledger(PLAN, BUDGET)
+    for purpose in (Purpose.STRANGERS, Purpose.GOSSIP, Purpose.OBSERVER):
+        spend_all(ledger, purpose, bulk=False)
+    assert ledger.this_life[Purpose.OBSERVER] == PLAN.observer_bytes
+    assert ledger.affords(PLAN.merge_bytes, Purpose.SUM, bulk=True)
+
+
+def test_a_site_out_of_bulk_bytes_can_still_vote():
+    ledger = Ledger(PLAN, BUDGET)
+    spend_all(ledger, Purpose.SPREAD, bulk=True)
+    assert ledger.affords(PLAN.last_reserve_bytes, Purpose.DECIDE, bulk=False)
+    assert not ledger.affords(PLAN.last_reserve_bytes + 1, Purpose.DECIDE, bulk=False)
+
+
+def test_storing_leaves_what_is_set_aside_for_serving():
+    ledger = Ledger(PLAN, BUDGET)
+    ledger.set_aside_bytes = 7000
+    spend_all(ledger, Purpose.STORE, bulk=True)
+    assert ledger.affords(7000, Purpose.SUM, bulk=True)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.one_of(st.integers(1, 9000), st.sampled_from(["intact", "empty", "old"])), max_size=80))
+def test_no_history_of_restarts_forgets_bulk_bytes(history):
+    ledger, disks, cell, sent = Ledger(PLAN, BUDGET), [0], 0, 0
+    for step in history:
+        if isinstance(step, str):
+            ledger = Ledger(PLAN, BUDGET)
+            ledger.open({"intact": disks[-1], "empty": 0, "old": disks[len(disks) // 2]}[step], {})
+            ledger.catch_up(cell)
+        elif ledger.affords(step, Purpose.SUM, bulk=True):
+            if mark := ledger.next_reservation(0):
+                ledger.reserved = mark
+                disks.append(mark)
+            if mark := ledger.next_tranche(step):
+                cell = ledger.witnessed = mark
+            assert ledger.covers(step, bulk=True)
+            ledger.charge(step, Purpose.SUM)
+            sent += step
+        assert sent <= ledger.spent <= BUDGET - PLAN.margin_bytes
