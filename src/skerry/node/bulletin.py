@@ -21,6 +21,8 @@ HISTORY_POINTS = 48
 
 
 class Bulletin:
+    latest: Snapshot  # a few seconds old at most, and safe to read from any thread
+
     def __init__(self, bundle: Bundle, log: EventLog) -> None:
         self._bundle, self._log = bundle, log
         self._score_path = StateFolder(bundle.state_dir).score
@@ -49,8 +51,8 @@ class Bulletin:
             self._score = msgspec.json.decode(self._score_path.read_bytes())
             self.emit("scored", score=self._score)
 
-    def snapshot(self, site: SiteStatus, trainer: TrainerStatus, *, running: bool) -> Snapshot:
-        return Snapshot(
+    def renew(self, site: SiteStatus, trainer: TrainerStatus, *, running: bool) -> Snapshot:
+        self.latest = Snapshot(
             time=time.time(),
             pid=os.getpid(),
             running=running,
@@ -59,16 +61,17 @@ class Bulletin:
             history=tuple(self._history),
             score=self._score,
         )
+        return self.latest
 
-    async def keep_current(self, snapshot: Callable[[], Snapshot]) -> None:
+    async def keep_current(self, renew: Callable[[], Snapshot]) -> None:
         while True:
-            self.look_for_score()
+            renew()
             self._news.clear()
-            await asyncio.to_thread(self.post, snapshot())
+            await asyncio.to_thread(self.post)
             await asyncio.sleep(SOONEST_REFRESH_S)
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._news.wait(), REFRESH_S)
 
-    def post(self, snapshot: Snapshot) -> None:
+    def post(self) -> None:
         with suppress(OSError):  # a full disk must not stop a site from serving what it holds
-            write_snapshot(self._bundle.status_path, snapshot)
+            write_snapshot(self._bundle.status_path, self.latest)

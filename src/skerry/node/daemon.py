@@ -28,8 +28,10 @@ from skerry.node.folder import StateFolder
 from skerry.node.host import Host
 from skerry.node.inspection import answer_inspection
 from skerry.node.learner import FolderLearner
+from skerry.node.metrics import serve_metrics
 from skerry.node.site import Site
 from skerry.node.snapshot import Snapshot
+from skerry.node.tab import Tab
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, race
 
@@ -94,11 +96,12 @@ class Daemon:
         self._courier = Courier(plan, index, self.desk, site.peers, site.clock, site.ledger, host.random)
         site.route(Gossip, self._courier.follow)
         site.route(Inspect, self._answer_inspection)
-        self._running = True
-        stack.callback(self._post_last_snapshot)
+        self.snapshot()
+        stack.callback(self._bulletin.post)
 
-    def snapshot(self) -> Snapshot:
-        return self._bulletin.snapshot(self.site.status(), self.desk.status, running=self._running)
+    def snapshot(self, *, running: bool = True) -> Snapshot:
+        self.note_score()
+        return self._bulletin.renew(self.site.status(), self.desk.status, running=running)
 
     def note_score(self) -> None:
         self._bulletin.look_for_score()
@@ -112,6 +115,9 @@ class Daemon:
         site, helper = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._bulletin.keep_current(self.snapshot), self._start_trainer(), self._announce_end()):
             tasks.spawn(chore)
+        tasks.spawn(Tab(self.bundle.path).keep_settling(self.site.ledger, self.site.caught_up))
+        if self.bundle.settings.metrics:
+            tasks.spawn(serve_metrics(self.bundle, self.snapshot, self.emit))
         try:
             await race(self._outlast(site, helper), self._obey(told_to_stop), tasks.failure())
         except Exception as error:
@@ -123,6 +129,7 @@ class Daemon:
             await asyncio.wait([site, helper])
             server.close()
             self.desk.hang_up()
+            self.snapshot(running=False)
 
     async def _outlast(self, site: asyncio.Task[object], helper: asyncio.Task[object]) -> None:
         await asyncio.shield(site)
@@ -148,7 +155,6 @@ class Daemon:
             self._bulletin.note_progress(elapsed_s, self.desk.status)
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
-        self.note_score()
         return answer_inspection(question, self.snapshot)
 
     def _trainer_socket(self) -> socket.socket:
@@ -158,8 +164,3 @@ class Daemon:
             listener.bind(address)
         self.folder.trainer_socket.chmod(0o600)
         return listener
-
-    def _post_last_snapshot(self) -> None:
-        self._running = False
-        self.note_score()
-        self._bulletin.post(self.snapshot())

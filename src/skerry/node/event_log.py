@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 import structlog
+from structlog.typing import EventDict
 
 
 class EventLog:
@@ -16,24 +17,28 @@ class EventLog:
         self._file = path.open("a+b", buffering=0)
         self._log = structlog.wrap_logger(
             structlog.BytesLogger(self._file),
-            processors=[structlog.processors.JSONRenderer(lambda line, **_: msgspec.json.encode(line))],
+            processors=[_render],
             wrapper_class=structlog.BoundLogger,
         ).bind(site=site)
-        self._end_torn_line()
+        self._drop_torn_line()
 
     def emit(self, event: str, /, **fields: object) -> None:
         with suppress(OSError):  # a full disk must not stop a site from voting and serving what it holds
-            self._log.msg(event, time=time.time(), **fields)
+            self._log.msg(event, **fields)
 
     def close(self) -> None:
         self._file.close()
 
-    def _end_torn_line(self) -> None:
+    def _drop_torn_line(self) -> None:
         """Cut off what a crash left of its last line, so that every line of the file parses."""
         size = self._file.seek(0, os.SEEK_END)
         if size and os.pread(self._file.fileno(), 1, size - 1) != b"\n":
             self._file.seek(0)
             self._file.truncate(self._file.read().rfind(b"\n") + 1)
+
+
+def _render(logger: object, level: str, line: EventDict) -> bytes:
+    return msgspec.json.encode({"time": time.time(), "event": line.pop("event"), **line})
 
 
 def read_events(path: Path) -> Iterator[dict[str, Any]]:

@@ -18,20 +18,28 @@ from skerry.training.feed import random_state, set_random_state
 def build_model(bundle: Bundle, task: Task) -> nn.Module:
     """The task's model. Afterwards the state folder holds the initial weights, which the daemon needs as well."""
     plan, folder = bundle.plan, StateFolder(bundle.state_dir)
-    kept = folder.initial_weights(plan) is not None
     users_random_state = random_state()
-    model = initial_model(task, plan.seed, None if kept else bundle.init_from)
+    if folder.initial_weights(plan) is None:
+        model = planned_model(bundle, task)
+        write_state(folder.initial, plan.layout, state_of(model))
+    else:
+        model = initial_model(task, plan.seed)
+        check_layout(model, plan.layout, f"{task.name}: the model")
     set_random_state(users_random_state)
+    return model
+
+
+def planned_model(bundle: Bundle, task: Task) -> nn.Module:
+    """The task's model with the run's initial weights, checked against the plan."""
+    plan = bundle.plan
+    model = initial_model(task, plan.seed, bundle.init_from)
     check_layout(model, plan.layout, f"{task.name}: the model")
-    if not kept:
-        state = state_of(model)
-        if state_digest(plan.layout, state) != plan.initial_digest:
-            source = bundle.init_from or f"build_model() in {task.name}"
-            raise BadInput(
-                f"{source} gives other initial weights than this run was planned with. "
-                "Restore the planned version, or provision the run again."
-            )
-        write_state(folder.initial, plan.layout, state)
+    if state_digest(plan.layout, state_of(model)) != plan.initial_digest:
+        source = bundle.init_from or f"build_model() in {task.name}"
+        raise BadInput(
+            f"{source} gives other initial weights than this run was planned with. "
+            "Restore the planned version, or provision the run again."
+        )
     return model
 
 
