@@ -1,0 +1,303 @@
+"""Calls in both directions over one stream whose peer has proved who it is.
+
+    caller                         answerer
+    REQUEST ...  ------------->
+                 <-------------    ANSWER ...  or  REFUSAL
+
+    PULL         ------------->
+                 <-------------    OFFER                       (see `skerry.net.downlink`)
+    GRANT ...    <------------>    ANSWER ...
+
+Either may end early with the caller's CANCEL. Frames of a call that has ended are ignored.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+from skerry.budget.meter import OverBudget, Purpose
+from skerry.formats.plan import OBSERVER
+from skerry.net.downlink import Downlink, Inflow
+from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, Malformed, pack_sizes, unpack_sizes
+from skerry.net.stream import Stream
+from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
+
+_MOST_CALLS = 4096  # that one connection may have us answer at a time
+_MOST_REASON_BYTES = 300
+_MOST_OBSERVER_BYTES = 2**20  # the observer only asks questions
+_CALL_NUMBERS = 2**32
+
+
+@dataclass(frozen=True, slots=True)
+class Terms:
+    """What all of a site's connections have in common."""
+
+    handler: Handler
+    downlink: Downlink
+    most_payload_bytes: int
+    patience_s: float  # once an answer has begun, the time for which it may be held is over
+
+
+@dataclass(slots=True)
+class _Call:
+    """One of ours."""
+
+    purpose: Purpose
+    patience_s: float
+    outcome: asyncio.Future[bytes]
+    sending: asyncio.Task[None] | None = None
+    timer: asyncio.TimerHandle | None = None
+    since_s: float = field(default_factory=time.monotonic)  # when we last did something that the peer must follow
+    answer: bytearray = field(default_factory=bytearray)
+    inflow: Inflow | None = None
+    answered: bool = False
+
+    def fail(self, error: Exception) -> None:
+        if not self.outcome.done():
+            self.outcome.set_exception(error)
+
+
+@dataclass(slots=True)
+class _Answer:
+    """One of the peer's calls, from the first frame of its request."""
+
+    request: bytearray = field(default_factory=bytearray)
+    task: asyncio.Task[None] | None = None
+    granted_bytes: int = 0
+    granted: asyncio.Event | None = None
+
+
+class Connection:
+    def __init__(self, stream: Stream, peer: int, name: str, process: int | None, terms: Terms) -> None:
+        self.stream, self.peer, self.name, self.process, self._terms = stream, peer, name, process, terms
+        self.retired = False  # we make no new calls here
+        self._when_idle: Callable[[], None] | None = None
+        self._calls: dict[int, _Call] = {}
+        self._answers: dict[int, _Answer] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._last_call = 0
+        self._unfinished_bytes = 0  # of requests
+        self._most_request_bytes = _MOST_OBSERVER_BYTES if peer == OBSERVER else terms.most_payload_bytes
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._calls and not self._answers
+
+    async def run(self, first_frames: Iterable[Frame]) -> None:
+        """Serve the connection until it fails. Raises `OSError` or `Malformed`; the caller must then `close` it."""
+        frames = first_frames
+        while True:
+            for frame in frames:
+                self._receive(frame)
+            frames = await self.stream.receive()
+
+    def close(self, reason: str) -> None:
+        self.retired, self._when_idle = True, None
+        self.stream.close(reason)
+        self.fail_calls(reason)
+        for task in self._tasks:
+            task.cancel()
+
+    def fail_calls(self, reason: str) -> None:
+        for call in self._calls.values():
+            call.fail(Unreachable(f"{self.name}: {reason}"))
+
+    def probe(self) -> None:
+        self._notify(Frame(Kind.PROBE, Purpose.UPKEEP))
+
+    def retire(self) -> None:
+        """Once our calls here have ended, tell the peer. It closes the connection when its own have too."""
+        self.retired, self._when_idle = True, partial(self._notify, Frame(Kind.RETIRE, Purpose.UPKEEP))
+        self._note_ending()
+
+    async def call(self, request: Parcel, patience_s: float, expect_bytes: int) -> bytes:
+        number = self._last_call = (self._last_call + 1) % _CALL_NUMBERS
+        call = self._calls[number] = _Call(request.purpose, patience_s, asyncio.get_running_loop().create_future())
+        try:
+            with self._terms.downlink.expecting(expect_bytes) as must_offer:
+                call.sending = self._spawn(self._request(Kind.PULL if must_offer else Kind.REQUEST, number, request))
+                self._watch(call)
+                return await call.outcome
+        finally:
+            del self._calls[number]
+            for pending in call.sending, call.timer:
+                if pending:
+                    pending.cancel()
+            if call.inflow:
+                self._terms.downlink.remove(call.inflow)
+            if not call.answered:
+                self._notify(Frame(Kind.CANCEL, request.purpose, number))
+            self._note_ending()
+
+    async def _request(self, kind: Kind, number: int, request: Parcel) -> None:
+        call = self._calls[number]
+        try:
+            for frame in self._cut(kind, number, request, self.stream.part_bytes):
+                await self.stream.send(frame, bulk=request.bulk)
+                call.since_s = time.monotonic()
+        except OverBudget as error:
+            call.fail(error)
+        call.sending = None
+
+    def _watch(self, call: _Call) -> None:
+        """Time counts against the peer only while the next move is its own."""
+        now_s = time.monotonic()
+        is_our_move = (call.sending and not self.stream.is_blocked) or (call.inflow and not call.inflow.owed_bytes)
+        if is_our_move:
+            call.since_s = now_s
+        left_s = max(call.since_s, self.stream.heard_s) + call.patience_s - now_s
+        if call.timer:
+            call.timer.cancel()
+        if left_s > 0:
+            call.timer = asyncio.get_running_loop().call_later(left_s + 0.001, self._watch_after_reading, call)
+        else:
+            call.fail(Unreachable(f"{self.name}: it sent nothing for {call.patience_s:.3g} s"))
+
+    def _watch_after_reading(self, call: _Call) -> None:
+        """After a stall of our own, timers fire before the sockets are read."""
+        call.timer = asyncio.get_running_loop().call_later(0.01, self._watch, call)
+
+    def _receive(self, frame: Frame) -> None:
+        if self.peer == OBSERVER:
+            frame = frame._replace(purpose=Purpose.OBSERVER)
+        self.stream.bill.acknowledge(len(frame.body) + 1, frame.purpose)
+        match frame.kind:
+            case Kind.REQUEST | Kind.PULL:
+                self._receive_request(frame)
+            case Kind.ANSWER | Kind.OFFER | Kind.REFUSAL:
+                if (call := self._calls.get(frame.call)) and not call.outcome.done():
+                    self._receive_answer(frame, call)
+            case Kind.GRANT:
+                (granted_bytes,) = unpack_sizes(frame, 1)
+                if (answer := self._answers.get(frame.call)) and answer.granted:
+                    answer.granted_bytes = max(answer.granted_bytes, granted_bytes)
+                    answer.granted.set()
+            case Kind.CANCEL:
+                if answer := self._answers.pop(frame.call, None):
+                    self._unfinished_bytes -= len(answer.request)
+                    if answer.task:
+                        answer.task.cancel()
+            case Kind.RETIRE:
+                self.retired, self._when_idle = True, self._spawn_closing
+                self._note_ending()
+            case Kind.GREETING:
+                raise Malformed("a second greeting")
+
+    def _receive_answer(self, frame: Frame, call: _Call) -> None:
+        if frame.kind == Kind.REFUSAL:
+            call.answered = True
+            call.fail(Unreachable(f"{self.name}: {frame.body[:_MOST_REASON_BYTES].decode(errors='replace')}"))
+            return
+        if frame.kind == Kind.OFFER:
+            size_bytes, part_bytes = unpack_sizes(frame, 2)
+            if call.inflow or size_bytes > self._terms.most_payload_bytes or not 0 < part_bytes <= MOST_BODY_BYTES:
+                raise Malformed(f"an offer of {size_bytes} bytes in parts of {part_bytes}")
+            cost_bytes = self.stream.part_cost_bytes(part_bytes)
+            call.inflow = Inflow(self.peer, size_bytes, part_bytes, cost_bytes, partial(self._grant, frame.call))
+            self._terms.downlink.add(call.inflow)
+        else:
+            call.answer += frame.body
+            if len(call.answer) > self._terms.most_payload_bytes:
+                raise Malformed(f"an answer of more than {self._terms.most_payload_bytes} bytes")
+            if call.inflow:
+                self._terms.downlink.received(call.inflow, len(frame.body))
+            if not frame.more:
+                call.answered = True
+                call.outcome.set_result(bytes(call.answer))
+                return
+        if call.patience_s > self._terms.patience_s:
+            call.patience_s = self._terms.patience_s
+            self._watch(call)
+
+    def _grant(self, number: int, granted_bytes: int) -> None:
+        call = self._calls[number]
+
+        async def send() -> None:
+            try:
+                await self.stream.send(Frame(Kind.GRANT, call.purpose, number, pack_sizes(granted_bytes)))
+            except OverBudget as error:
+                call.fail(error)
+
+        call.since_s = time.monotonic()
+        self._spawn(send())
+
+    def _receive_request(self, frame: Frame) -> None:
+        answer = self._answers.setdefault(frame.call, _Answer())
+        answer.request += frame.body
+        self._unfinished_bytes += len(frame.body)
+        if answer.task:
+            raise Malformed("two calls with one number")
+        if len(self._answers) > _MOST_CALLS or self._unfinished_bytes > self._most_request_bytes:
+            raise Malformed(f"{len(self._answers)} calls at once, with {self._unfinished_bytes} bytes of requests")
+        if not frame.more:
+            request, answer.request = bytes(answer.request), bytearray()
+            self._unfinished_bytes -= len(request)
+            answer.task = self._spawn(self._answer(frame, request, answer))
+
+    async def _answer(self, last: Frame, request: bytes, answer: _Answer) -> None:
+        reason = None
+        try:
+            await self._send_answer(last, await self._terms.handler(self.peer, request), answer)
+        except Refusal as refusal:
+            reason = str(refusal)
+        except OverBudget:
+            reason = "its budget has no room for the answer"
+        except ConnectionError:
+            pass
+        except Exception as error:
+            asyncio.get_running_loop().call_exception_handler({"message": "A handler failed", "exception": error})
+            reason = f"it failed to answer ({type(error).__name__})"
+        if reason is not None:
+            body = reason.encode(errors="replace")[:_MOST_REASON_BYTES]
+            with suppress(OverBudget):
+                await self.stream.send(Frame(Kind.REFUSAL, last.purpose, last.call, body))
+        self._answers.pop(last.call, None)
+        self._note_ending()
+
+    async def _send_answer(self, last: Frame, parcel: Parcel, answer: _Answer) -> None:
+        part_bytes, size_bytes = self.stream.part_bytes, len(parcel.payload)
+        if last.kind == Kind.PULL and parcel.bulk and size_bytes > self.stream.bill.segment_bytes:
+            answer.granted = asyncio.Event()
+            await self.stream.send(Frame(Kind.OFFER, parcel.purpose, last.call, pack_sizes(size_bytes, part_bytes)))
+        for part, frame in enumerate(self._cut(Kind.ANSWER, last.call, parcel, part_bytes)):
+            while answer.granted and answer.granted_bytes <= part * part_bytes:
+                answer.granted.clear()
+                await answer.granted.wait()
+            await self.stream.send(frame, bulk=parcel.bulk)
+
+    @staticmethod
+    def _cut(kind: Kind, number: int, parcel: Parcel, part_bytes: int) -> Iterable[Frame]:
+        payload = parcel.payload
+        for start in range(0, len(payload) or 1, part_bytes):
+            end = start + part_bytes
+            yield Frame(kind, parcel.purpose, number, payload[start:end], more=end < len(payload))
+
+    def _note_ending(self) -> None:
+        if self._when_idle and self.is_idle:
+            when_idle, self._when_idle = self._when_idle, None
+            when_idle()
+
+    def _spawn_closing(self) -> None:
+        async def close() -> None:
+            await self.stream.delivered()
+            self.stream.close("a newer connection took over")
+
+        self._spawn(close())
+
+    def _notify(self, frame: Frame) -> None:
+        self._spawn(self.stream.send(frame))
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+        return task
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        """A failed stream is reported by `run`, and a notice that the budget refuses is simply not sent."""
+        self._tasks.discard(task)
+        with suppress(asyncio.CancelledError, ConnectionError, OverBudget):
+            task.result()

@@ -1,0 +1,59 @@
+"""What the two ends of a new connection tell each other first, and the reasons for going no further."""
+
+import secrets
+from typing import Self
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+from skerry.formats.plan import Plan
+from skerry.net.frames import Malformed
+
+WIRE_VERSION = 1
+_DIGEST_BYTES = 8
+
+
+class Mismatch(Exception):
+    """The peer may not take part in this run. The message names the cause and the fix."""
+
+
+class _Versioned(Struct, array_like=True):
+    version: int
+
+
+class Greeting(Struct, frozen=True, array_like=True):
+    version: int  # first, in every wire version
+    model: bytes
+    plan: bytes
+    process: int | None  # drawn at each start; None from a visitor, which makes calls but takes none
+    retired: bool = False  # the receiver's key has been replaced
+
+    @classmethod
+    def of(cls, plan: Plan, *, listening: bool) -> Self:
+        model = blake3(msgspec.json.encode((plan.layout, plan.initial_digest))).digest(_DIGEST_BYTES)
+        process = secrets.randbits(63) if listening else None
+        return cls(WIRE_VERSION, model, bytes.fromhex(plan.digest)[:_DIGEST_BYTES], process)
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    def check(self, body: bytes) -> "Greeting":
+        """Decode the peer's greeting, and raise `Mismatch` unless it agrees with ours."""
+        try:
+            version = msgspec.msgpack.decode(body, type=_Versioned).version
+            if version != self.version:
+                raise Mismatch(
+                    f"it speaks wire version {version}, and this site {self.version}; "
+                    "install the same release of skerry on both"
+                )
+            theirs = msgspec.msgpack.decode(body, type=Greeting)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise Malformed(f"a greeting that cannot be read ({error})") from None
+        if theirs.retired:
+            raise Mismatch("this site's key was retired when its machine was replaced; use the site's newest bundle")
+        if theirs.model != self.model:
+            raise Mismatch("it has another model or other initial weights; give both bundles from one `provision`")
+        if theirs.plan != self.plan:
+            raise Mismatch("it has another plan; give both bundles from one `provision`")
+        return theirs

@@ -1,0 +1,57 @@
+"""What the transport asks of Linux's TCP: its settings, and its counters (tcp(7), linux/tcp.h)."""
+
+import socket
+import struct
+from contextlib import suppress
+from typing import NamedTuple
+
+from skerry.formats.plan import LinkPlan
+
+Address = tuple[str, int]
+
+_ETHERNET_MSS = 1460
+_UNSENT_BYTES = 4096  # the most that waits in the kernel, ahead of the next control message
+_LEAST_GIVE_UP_S = 10
+_TCP_INFO = struct.Struct("=B15xI80xI16xQ8xI4xI52xQQ8xI")
+_TCP_HEADER_BYTES = 32  # with timestamps
+
+
+class Counters(NamedTuple):
+    state: int
+    segment_bytes: int  # the payload of a full packet
+    packets_resent: int
+    bytes_acked: int
+    packets_sent: int  # of every kind, resent ones included
+    bytes_unsent: int
+    bytes_sent: int  # payload, resent bytes included
+    bytes_resent: int
+    packets_out_of_order: int  # received
+
+
+def counters(sock: socket.socket) -> Counters:
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return Counters._make(_TCP_INFO.unpack(info))
+
+
+def header_bytes(sock: socket.socket) -> int:
+    return _TCP_HEADER_BYTES + (40 if sock.family == socket.AF_INET6 else 20)
+
+
+def new_socket(family: int, link: LinkPlan) -> socket.socket:
+    """Sockets that a listener accepts inherit all of these settings."""
+    sock = socket.socket(family)
+    sock.setblocking(False)
+    # Also when dialling, or a borrowed port could keep a restarted site on this machine from listening.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    # Closing sends one reset and drops the rest, so a killed process's kernel does not go on sending.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    for option, value in (
+        (socket.TCP_NODELAY, 1),
+        (socket.TCP_MAXSEG, _ETHERNET_MSS),  # so that a rehearsal on loopback pays for as many headers
+        (socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES),
+        (socket.TCP_USER_TIMEOUT, round(1000 * max(_LEAST_GIVE_UP_S, 2 * link.patience_s))),
+    ):
+        sock.setsockopt(socket.IPPROTO_TCP, option, value)
+    with suppress(PermissionError, FileNotFoundError):  # a kernel that lacks or forbids it keeps its default
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, link.congestion.encode())
+    return sock

@@ -1,0 +1,286 @@
+"""Frames over TLS over one socket, with every byte paid for and paced before the kernel gets it.
+
+TLS runs in memory and we drive the socket ourselves. The event loop's own TLS would write handshakes unasked, hide
+how much waits in its buffers, and take far more memory a connection.
+"""
+
+import asyncio
+import errno
+import os
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+
+from skerry.budget.meter import Purpose
+from skerry.net.bill import Bill
+from skerry.net.frames import HEADER_BYTES, MOST_BODY_BYTES, Decoder, Frame, Malformed
+from skerry.net.sockets import Address, counters
+from skerry.net.wire import Reading, Wire
+
+_RECORD_BYTES = 22  # what TLS 1.3 adds to each record
+_READ_BYTES = 2**14
+_MOST_UNREAD_BYTES = 2**22  # beyond this, TCP's window holds the peer back
+_MOST_UNPROVEN_BYTES = 2**13  # a handshake and a greeting take under 2 kB
+_PART_S = 0.03
+_TCP_FASTOPEN_NO_COOKIE = 34
+
+
+class Stream:
+    """Every method but `close` raises `OSError` once the stream has failed."""
+
+    def __init__(self, sock: socket.socket, wire: Wire) -> None:
+        self._sock, self._descriptor, self._wire = sock, sock.fileno(), wire
+        self._loop = asyncio.get_running_loop()
+        self.bill = Bill(sock, wire.plan.packet_overhead_bytes, wire.record)
+        self.proven = False
+        self.heard_s = time.monotonic()
+        self._failure: str | None = None
+
+        self._tls: ssl.SSLObject
+        self._from_peer, self._to_peer = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._decoder = Decoder()
+        self._arrived: deque[bytes | str] = deque()  # ends with the reason why nothing more will
+        self._unread_bytes = self._received_bytes = 0
+        self._reading = False
+        self._readable = asyncio.Event()
+
+        self._gathered: list[bytes] = []  # frames that will share a record
+        self._unwritten = b""
+        self._waiting_bytes = 0  # encrypted, and not yet taken by the kernel
+        self._written_bytes = 0
+        self._flowing = asyncio.Event()
+        self._flowing.set()
+        self._bulk_turn = asyncio.Lock()
+        self._counted = (0, 0, 0)  # bytes written, acknowledged and received, at the last reading
+        self._delivered_s = 0.0
+
+    async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
+        """Dial with `first_bytes` inside the SYN (RFC 7413), where a peer's shut door looks for them."""
+        await self._pay(len(first_bytes), purpose, bulk=False)
+        if self._wire.link:
+            await self._wire.link.dial()
+        self._check()
+        self._sock.setsockopt(socket.IPPROTO_TCP, _TCP_FASTOPEN_NO_COOKIE, 1)
+        try:
+            self._written_bytes = self._sock.sendto(first_bytes, socket.MSG_FASTOPEN, address)
+        except OSError as error:
+            outcome = self._sock.connect_ex(address) if error.errno == errno.EOPNOTSUPP else error.errno or 0
+            if outcome not in (0, errno.EINPROGRESS):
+                raise OSError(outcome, os.strerror(outcome)) from None
+        self._flowing.clear()
+        self._loop.add_writer(self._descriptor, self._flowing.set)
+        await self._flowing.wait()
+        self._check()
+        self._loop.remove_writer(self._descriptor)
+        if outcome := self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(outcome, os.strerror(outcome))
+        self.bill.connected(purpose, accepted=False)
+        self._start_reading()
+        self._transmit(first_bytes[self._written_bytes :])
+
+    async def accept(self, size_bytes: int) -> bytes:
+        """Read the first bytes of a connection that someone else dialled."""
+        self.bill.connected(Purpose.STRANGERS, accepted=True)
+        self._start_reading()
+        while self._from_peer.pending < size_bytes:
+            await self._take_in()
+        return self._from_peer.read(size_bytes)
+
+    async def handshake(self, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> ssl.SSLObject:
+        """The dialler's last flight is held back, to share a packet with its first frame."""
+        self._tls = context.wrap_bio(self._from_peer, self._to_peer, server_side=listening)
+        while True:
+            try:
+                self._tls.do_handshake()
+                return self._tls
+            except ssl.SSLWantReadError:
+                await self.send_raw(self._to_peer.read(), purpose)
+                await self._take_in()
+            except ssl.SSLError:
+                await self.send_raw(self._to_peer.read(), purpose)  # the alert that says why
+                raise
+
+    async def send_raw(self, data: bytes, purpose: Purpose) -> None:
+        if data:
+            await self._pay(len(data), purpose, bulk=False)
+            self._transmit(data)
+
+    @property
+    def part_bytes(self) -> int:
+        """The body of a frame that fills an even number of packets, since the peer acknowledges them in pairs."""
+        pair_bytes = 2 * self.bill.segment_bytes
+        pairs = max(1, min(int(self._wire.uplink.shared.rate_bytes_s * _PART_S), MOST_BODY_BYTES) // pair_bytes)
+        return pairs * pair_bytes - _RECORD_BYTES - HEADER_BYTES
+
+    def part_cost_bytes(self, part_bytes: int) -> int:
+        """What a part takes of a downlink that also carries the acknowledgements of as much going the other way."""
+        size_bytes = part_bytes + _RECORD_BYTES + HEADER_BYTES
+        return size_bytes + (self.bill.cost(size_bytes) - size_bytes) * 3 // 2
+
+    @property
+    def is_blocked(self) -> bool:
+        return not self._flowing.is_set()
+
+    async def send(self, frame: Frame, *, bulk: bool = False) -> None:
+        """Control frames of one turn of the event loop share a record. Bulk waits until the network wants more."""
+        data = frame.encode()
+        size_bytes = self._to_peer.pending + len(data) + _RECORD_BYTES
+        if bulk:
+            async with self._bulk_turn:  # one place a peer in the uplink's line
+                await self._flowing.wait()
+                await self._pay(size_bytes, frame.purpose, bulk=True)
+                self._gathered.append(data)
+                self.flush()
+        else:
+            await self._pay(size_bytes, frame.purpose, bulk=False)
+            if not self._gathered:
+                self._loop.call_soon(self.flush)
+            self._gathered.append(data)
+
+    def flush(self) -> None:
+        gathered, self._gathered = self._gathered, []
+        if gathered and self._failure is None:
+            with suppress(ssl.SSLError):  # then reading has failed too, and reports it
+                self._tls.write(b"".join(gathered))
+                self._transmit(self._to_peer.read())
+
+    async def receive(self) -> Iterator[Frame]:
+        """Wait for more bytes, and give the frames that they complete. There may be none."""
+        if not self._from_peer.pending:
+            await self._take_in()
+        records = []
+        with suppress(ssl.SSLWantReadError):
+            while self._from_peer.pending:
+                records.append(self._tls.read(_READ_BYTES))
+                if not records[-1]:
+                    raise ConnectionError("it closed the connection")
+        return self._decoder.feed(b"".join(records))
+
+    def read_counters(self) -> Reading:
+        if self._failure is not None:
+            return Reading(0, strained=False, busy=False)
+        self.flush()
+        acked = self.bill.settle(self._waiting_bytes).bytes_acked
+        written_then, acked_then, received_then = self._counted
+        self._counted = (self._written_bytes, acked, self._received_bytes)
+        now_s = time.monotonic()
+        if acked > acked_then:
+            self._delivered_s = now_s
+        is_alive = now_s - self._delivered_s < self._wire.plan.patience_s / 2
+        strained = is_alive and (self.is_blocked or acked < written_then)
+        return Reading(
+            acked - acked_then, strained, acked < self._written_bytes or received_then < self._received_bytes
+        )
+
+    async def delivered(self) -> None:
+        """Wait until the peer's kernel has all that was sent, or the stream has failed. Closing would drop the rest."""
+        self.flush()
+        while self._failure is None and counters(self._sock).bytes_acked < self._written_bytes:
+            await asyncio.sleep(0.02 + self._wire.plan.round_trip_s / 2)
+
+    def close(self, reason: str) -> None:
+        if self._failure is not None:
+            return
+        self._failure = reason
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self.bill.settle(0, closing=True)
+        self._sock.close()
+        self._arrived.clear()
+        self._unwritten = b""
+        self._readable.set()
+        self._flowing.set()
+
+    def _check(self) -> None:
+        if self._failure is not None:
+            raise ConnectionError(self._failure)
+
+    async def _pay(self, size_bytes: int, purpose: Purpose, *, bulk: bool) -> None:
+        self._check()
+        amount = self.bill.cost(size_bytes)
+        await self._wire.spend(amount, purpose, bulk=bulk)
+        if self._failure is not None:
+            self._wire.record(-amount, purpose)
+        self._check()
+        self.bill.paid(amount, purpose)
+        self._wire.watch(self)
+
+    def _transmit(self, data: bytes) -> None:
+        self._written_bytes += len(data)
+        self._waiting_bytes += len(data)
+        if self._wire.link:
+            self._wire.link.up.carry(self.bill.cost(len(data)), partial(self._write, data))
+        else:
+            self._write(data)
+        if self._waiting_bytes:
+            self._flowing.clear()
+
+    def _write(self, data: bytes = b"") -> None:
+        if self._failure is not None:
+            return
+        was_stuck = bool(self._unwritten)
+        data = self._unwritten + data
+        try:
+            taken = self._sock.send(data)
+        except BlockingIOError:
+            taken = 0
+        except OSError:
+            taken = len(data)  # the connection is gone, and reading reports it
+        self._unwritten = data[taken:]
+        self._waiting_bytes -= taken
+        if self._unwritten:
+            self._loop.add_writer(self._descriptor, self._write)
+        elif was_stuck:
+            self._loop.remove_writer(self._descriptor)
+        if not self._waiting_bytes:
+            self._flowing.set()
+
+    def _start_reading(self) -> None:
+        self._reading = True
+        self._loop.add_reader(self._descriptor, self._read)
+
+    def _read(self) -> None:
+        """Reads until the socket is empty, because uvloop reports a reset only once, even with data before it."""
+        self._wire.watch(self)
+        while self._reading:
+            try:
+                data: bytes | str = self._sock.recv(_READ_BYTES) or "it closed the connection"
+            except BlockingIOError:
+                return
+            except OSError as error:
+                data = error.strerror or str(error)
+            self._received_bytes += len(data)
+            self._unread_bytes += len(data)
+            most_bytes = _MOST_UNREAD_BYTES if self.proven else _MOST_UNPROVEN_BYTES
+            if isinstance(data, str) or self._unread_bytes > most_bytes:
+                self._reading = False
+                self._loop.remove_reader(self._descriptor)
+            if self._wire.link:
+                self._wire.link.down.carry(self.bill.cost(len(data)), partial(self._arrive, data))
+            else:
+                self._arrive(data)
+
+    def _arrive(self, data: bytes | str) -> None:
+        self._arrived.append(data)
+        self.heard_s = time.monotonic()
+        self._readable.set()
+
+    async def _take_in(self) -> None:
+        while not self._arrived:
+            self._check()
+            self._readable.clear()
+            await self._readable.wait()
+        self._check()
+        data = self._arrived.popleft()
+        if isinstance(data, str):
+            raise ConnectionError(data)
+        if not self.proven and self._received_bytes > _MOST_UNPROVEN_BYTES:
+            raise Malformed("too many bytes before its greeting")
+        self._from_peer.write(data)
+        self._unread_bytes -= len(data)
+        if not self._reading and not self._unread_bytes:
+            self._start_reading()

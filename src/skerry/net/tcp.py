@@ -1,0 +1,272 @@
+"""The transport of real sites: one TLS connection for each pair, dialled by whichever end needs it first.
+
+There are no keepalives, so a connection may outlive its other end unnoticed. A second connection with the same peer
+is how we find out, and it has one of four causes:
+
+- Both ends dialled at once. The site with the lower index retires the older one, and the calls on it run to their end.
+- The peer lost the first one. We write to it, and the peer's kernel resets it.
+- The peer restarted. Our calls to its old process fail at once, and the old connection goes as above.
+- Two copies of the peer are running. Both are answered, and our calls go to the one that connected last.
+"""
+
+import asyncio
+import socket
+from collections.abc import Coroutine, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.formats.events import Emit
+from skerry.formats.plan import OBSERVER, Plan
+from skerry.net.connection import Connection, Terms
+from skerry.net.door import Door
+from skerry.net.downlink import Downlink
+from skerry.net.frames import Malformed
+from skerry.net.greeting import Mismatch
+from skerry.net.identity import Generations, Identity
+from skerry.net.link import EmulatedLink
+from skerry.net.meeting import Meetings, Met
+from skerry.net.sockets import Address, new_socket
+from skerry.net.stream import Stream
+from skerry.net.transport import Handler, Parcel, Unreachable
+from skerry.net.wire import Wire
+
+_MOST_CONNECTIONS = 112  # beyond this, idle ones are closed
+_MOST_UNKNOCKED = 15
+_MOST_HANDSHAKES = 256
+_MEETING_ROUND_TRIPS = 3
+_SPARE_PAYLOAD_BYTES = 2**22
+_OBSERVER_BYTES_S = 12.5e6  # the observer is ashore
+_SMALLEST_CALL_BYTES = 200
+_STRANGER = "a stranger"
+
+
+class Unmetered:
+    """The meter of a visitor that has no budget of its own."""
+
+    async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
+        pass
+
+    def record(self, amount: int, purpose: Purpose) -> None:
+        pass
+
+    def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
+        return True
+
+
+class TcpTransport:
+    """With `listen=False` it is a visitor, such as the observer or `doctor`: peers answer it but never call it."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        index: int,
+        addresses: Sequence[Address],
+        identity: Identity,
+        emit: Emit,
+        *,
+        generations_path: Path | None = None,
+        listen: bool = True,
+        link: EmulatedLink | None = None,
+    ) -> None:
+        self._plan, self._index, self._addresses, self._emit, self._link = plan, index, addresses, emit, link
+        self._listens = listen and index != OBSERVER
+        generations = Generations(identity.generations, generations_path)
+        self._meetings = Meetings(plan, index, identity, generations, self._listens)
+        self._meeting_s = plan.link.patience_s + _MEETING_ROUND_TRIPS * plan.link.round_trip_s
+        self._wire: Wire | None = None
+        self._terms: Terms
+        self._door: Door | None = None
+        self._connections: dict[int, list[Connection]] = {}  # by peer, oldest first
+        self._dials: dict[int, asyncio.Task[None]] = {}
+        self._unknocked: dict[Stream, None] = {}  # oldest first
+        self._handshaking: dict[Stream, None] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._refused: dict[str, str] = {}
+
+    async def start(self, meter: Meter, handler: Handler) -> None:
+        plan, site = self._plan, None if self._index == OBSERVER else self._plan.sites[self._index]
+        up_bytes_s, down_bytes_s = (site.up_bytes_s, site.down_bytes_s) if site else (_OBSERVER_BYTES_S,) * 2
+        largest_bytes = max(plan.layout.model_bytes, plan.merge.batch_bytes, plan.gossip.turn_bytes)
+        downlink = Downlink(down_bytes_s, plan.link.round_trip_s)
+        self._terms = Terms(handler, downlink, 2 * largest_bytes + _SPARE_PAYLOAD_BYTES, plan.link.patience_s)
+        self._wire = Wire(plan.link, up_bytes_s, meter, self._link, self._review)
+        if self._listens:
+            self._door = Door(self._addresses[self._index], plan.link, self._meetings.token, meter, self._admit)
+
+    async def call(self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0) -> bytes:
+        connection = self._current(peer) or await self._connect(peer, patience_s)
+        return await connection.call(request, patience_s, expect_bytes)
+
+    def is_slow(self) -> bool:
+        return self._wire is not None and self._wire.gauge.is_slow()
+
+    async def close(self) -> None:
+        """Gives the answers that were just sent a moment to arrive."""
+        if self._door:
+            self._door.close()
+        self._wire = self._door = None
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(1 + 2 * self._plan.link.round_trip_s):
+                    for connection in self._all():
+                        await connection.stream.delivered()
+        finally:
+            self._close_all("this site is stopping")
+            for task in self._tasks:
+                task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _all(self) -> list[Connection]:
+        return [connection for connections in self._connections.values() for connection in connections]
+
+    def _current(self, peer: int) -> Connection | None:
+        usable = (c for c in reversed(self._connections.get(peer, ())) if c.process is not None and not c.retired)
+        return next(usable, None)
+
+    async def _connect(self, peer: int, patience_s: float) -> Connection:
+        name = self._meetings.name_of(peer)
+        if self._wire is None:
+            raise Unreachable(f"{name}: this site is stopping")
+        if (dial := self._dials.get(peer)) is None or dial.done():
+            dial = self._dials[peer] = self._spawn(self._dial(peer, self._wire))
+        await asyncio.wait([dial], timeout=patience_s + _MEETING_ROUND_TRIPS * self._plan.link.round_trip_s)
+        if connection := self._current(peer):
+            return connection
+        error = dial.exception() if dial.done() and not dial.cancelled() else None
+        if isinstance(error, OverBudget):
+            raise OverBudget(*error.args)
+        raise Unreachable(f"{name}: {_describe(error or TimeoutError())}")
+
+    async def _dial(self, peer: int, wire: Wire) -> None:
+        async with asyncio.timeout(self._meeting_s):
+            family, address = await _resolve(self._addresses[peer])
+            stream = Stream(new_socket(family, self._plan.link), wire)
+            try:
+                met = await self._meetings.dial(stream, peer, address)
+            except BaseException as error:
+                self._drop(stream, self._meetings.name_of(peer), error)
+                raise
+        self._adopt(stream, peer, met)
+
+    def _admit(self, sock: socket.socket, host: str) -> None:
+        assert self._wire
+        self._spawn(self._welcome(Stream(sock, self._wire), host))
+
+    async def _welcome(self, stream: Stream, host: str) -> None:
+        """A connection's bytes count as a stranger's, except while there is hope that it is a peer."""
+        name, purpose = _STRANGER, Purpose.STRANGERS
+        try:
+            async with asyncio.timeout(self._meeting_s):
+                _enter(self._unknocked, stream, _MOST_UNKNOCKED)
+                peer = await self._meetings.hear_knock(stream)
+                self._unknocked.pop(stream, None)
+                _enter(self._handshaking, stream, _MOST_HANDSHAKES)
+                if OBSERVER <= peer < len(self._plan.sites):
+                    name = self._meetings.name_of(peer)
+                purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
+                stream.bill.move(Purpose.STRANGERS, purpose)
+                met = await self._meetings.welcome(stream, peer, purpose)
+        except BaseException as error:
+            if isinstance(error, Mismatch):
+                with suppress(TimeoutError, asyncio.CancelledError):
+                    await asyncio.wait_for(stream.delivered(), 2 * self._plan.link.round_trip_s + 0.1)
+            self._drop(stream, name, error)
+            if purpose != Purpose.STRANGERS:
+                stream.bill.move(purpose, Purpose.STRANGERS)
+                if self._door:
+                    self._door.bar(host)
+            self._review()
+            raise
+        finally:
+            self._unknocked.pop(stream, None)
+            self._handshaking.pop(stream, None)
+        self._adopt(stream, peer, met)
+
+    def _adopt(self, stream: Stream, peer: int, met: Met) -> None:
+        stream.proven = True
+        fresh = Connection(stream, peer, self._meetings.name_of(peer), met.process, self._terms)
+        self._refused.pop(fresh.name, None)
+        for older in self._connections.setdefault(peer, []):
+            if fresh.process is None or older.process is None:
+                continue
+            if older.process != fresh.process:
+                older.fail_calls("it has restarted")
+            older.probe()
+            if older.process == fresh.process and self._index < peer and not older.retired:
+                older.retire()
+        if len(everyone := self._all()) >= _MOST_CONNECTIONS and (idle := [c for c in everyone if c.is_idle]):
+            min(idle, key=lambda c: (c.process is not None, c.stream.heard_s)).close("too many connections")
+        self._connections[peer].append(fresh)
+        self._spawn(self._serve(fresh, met))
+
+    async def _serve(self, connection: Connection, met: Met) -> None:
+        try:
+            await connection.run(met.frames)
+        except BaseException as error:
+            connection.close(_describe(error))
+            self._drop(connection.stream, connection.name, error)
+            self._connections[connection.peer].remove(connection)
+            raise
+
+    def _drop(self, stream: Stream, name: str, error: BaseException) -> None:
+        """Each refusal is reported once, until the peer is met or refused for another reason."""
+        reason = _describe(error)
+        stream.close(reason)
+        if isinstance(error, Mismatch | Malformed) and self._refused.get(name) != type(error).__name__ + reason[:20]:
+            self._refused[name] = type(error).__name__ + reason[:20]
+            self._emit("refused", peer=name, reason=reason)
+
+    def _review(self) -> None:
+        """With no budget left, even acknowledgements must stop."""
+        if self._wire and not self._wire.meter.affords(_SMALLEST_CALL_BYTES, Purpose.UPKEEP, bulk=False):
+            self._close_all("this site's budget is spent")
+        if self._door:
+            self._door.review()
+
+    def _close_all(self, reason: str) -> None:
+        for connection in self._all():
+            connection.close(reason)
+        for stream in (*self._unknocked, *self._handshaking):
+            stream.close(reason)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+        return task
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        with suppress(asyncio.CancelledError, OSError, Mismatch, Malformed, OverBudget):
+            task.result()
+
+
+def _enter(room: dict[Stream, None], stream: Stream, most: int) -> None:
+    """A full room turns out whoever has waited longest, so that those who only wait cannot keep peers out."""
+    room[stream] = None
+    if len(room) > most:
+        oldest = next(iter(room))
+        del room[oldest]
+        oldest.close("too many others were waiting")
+
+
+async def _resolve(address: Address) -> tuple[int, Address]:
+    """Prefers IPv4, as the door does. An address in digits needs no thread."""
+    try:
+        found = socket.getaddrinfo(*address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        found = list(await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM))
+    family, *_, (host, *_) = min(found, key=lambda entry: entry[0])
+    return family, (str(host), address[1])
+
+
+def _describe(error: BaseException) -> str:
+    match error:
+        case Malformed():
+            return f"it sent {error}"
+        case TimeoutError():
+            return "no reply"
+        case OSError(strerror=str(text)):
+            return text
+    return str(error) or "the connection was closed"
