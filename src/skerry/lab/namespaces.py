@@ -24,7 +24,7 @@ from skerry.lab import linux
 _ROUTER = ipaddress.IPv4Address("10.200.0.1")
 _ROUTER_MAC, _HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 _ETHERNET_HEADER_BYTES = 14
-_LEAST_BURST_BYTES = 3028  # two full frames
+_MTU_BYTES = 1500
 _QUEUE_MS = 500
 
 
@@ -38,9 +38,13 @@ def address(host: int) -> str:
 
 
 class Network:
-    """Build it in a process with one thread, such as a fresh fork. `loss` is the share of packets dropped."""
+    """Build it in a process with one thread, such as a fresh fork.
 
-    def __init__(self, rates: Sequence[Rates], loss: float = 0.0) -> None:
+    `loss` is the share of packets dropped. A link carries each IP packet plus `packet_overhead_bytes`, as a VPN would.
+    """
+
+    def __init__(self, rates: Sequence[Rates], loss: float = 0.0, packet_overhead_bytes: int = 0) -> None:
+        self._overhead_bytes = packet_overhead_bytes
         _become_router()
         self._router = _current_namespace()
         self._hosts = []
@@ -49,7 +53,7 @@ class Network:
                 linux.unshare(linux.CLONE_NEWNET)
                 self._hosts.append(_current_namespace())
         _batch("ip", (line for host in range(len(rates)) for line in self._router_side(host)))
-        _batch("tc", (line for host, rate in enumerate(rates) for line in (*_redirect(host), *_shape(host, rate))))
+        _batch("tc", (line for host, rate in enumerate(rates) for line in (*_redirect(host), *self._shape(host, rate))))
         for host in range(len(rates)):
             with self._visiting():
                 self.enter(host)
@@ -62,7 +66,7 @@ class Network:
         linux.setns(self._hosts[host])
 
     def set_rates(self, host: int, rates: Rates) -> None:
-        _batch("tc", _shape(host, rates))
+        _batch("tc", self._shape(host, rates))
 
     def set_cut_off(self, host: int, cut_off: bool) -> None:
         """Drop all of a host's packets, both ways and without a word, or stop doing so. Calls must alternate."""
@@ -87,6 +91,14 @@ class Network:
             yield
         finally:
             linux.setns(self._router)
+
+    def _shape(self, host: int, rates: Rates) -> list[str]:
+        least_burst_bytes = 2 * (_MTU_BYTES + _ETHERNET_HEADER_BYTES + self._overhead_bytes)
+        return [
+            f"qdisc replace dev {device}{host} root stab overhead {self._overhead_bytes - _ETHERNET_HEADER_BYTES} "
+            f"tbf rate {round(8 * rate)}bit burst {max(least_burst_bytes, round(rate / 250))} latency {_QUEUE_MS}ms"
+            for device, rate in (("u", rates.up_bytes_s), ("p", rates.down_bytes_s))
+        ]
 
     def _router_side(self, host: int) -> list[str]:
         far_end = f"name eth0 address {_HOST_MAC} netns /proc/{os.getpid()}/fd/{self._hosts[host]}"
@@ -118,14 +130,6 @@ def _redirect(host: int) -> list[str]:
     return [
         f"qdisc add dev p{host} ingress",
         f"filter add dev p{host} parent ffff: u32 match u32 0 0 action mirred egress redirect dev u{host}",
-    ]
-
-
-def _shape(host: int, rates: Rates) -> list[str]:
-    return [
-        f"qdisc replace dev {device}{host} root tbf rate {round(8 * rate)}bit "
-        f"burst {max(_LEAST_BURST_BYTES, round(rate / 250))} latency {_QUEUE_MS}ms"
-        for device, rate in (("u", rates.up_bytes_s), ("p", rates.down_bytes_s))
     ]
 
 

@@ -1,0 +1,135 @@
+"""`skerry local`."""
+
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import click
+
+from skerry.cli.output import console, fleet_argument, json_option, out_option, print_json, print_table
+from skerry.errors import BadInput
+from skerry.fleet import units
+from skerry.fleet.config import load_fleet
+from skerry.fleet.units import Budget, format_bytes, format_duration
+from skerry.lab.faults import Faults
+from skerry.report.summary import Summary
+from skerry.report.verdict import listed
+
+
+def amount(parse: Callable[[str], object]) -> Callable[[str], object]:
+    """The type of an option with a unit, such as "5 min" or "3 models"."""
+
+    def convert(text: str) -> object:
+        if not (value := parse(text)):
+            raise ValueError("must be more than 0")
+        return value
+
+    return convert
+
+
+sites_option = click.option("--sites", type=int, help="Use this many sites, sampled evenly from the roster.")
+seed_option = click.option("--seed", type=click.IntRange(0, 2**32 - 1), help="In place of the fleet file's seed.")
+duration_option = click.option(
+    "--duration",
+    "duration_s",
+    type=amount(units.parse_duration),
+    metavar="TIME",
+    help='Squeeze the run into this time, such as "5 min". Links speed up and times shrink to match.',
+)
+
+
+@click.command()
+@fleet_argument
+@out_option
+@sites_option
+@seed_option
+@duration_option
+@click.option("--faults", "faults_path", type=click.Path(path_type=Path), help="A file of faults to inflict.")
+@click.option(
+    "--budget", type=amount(units.parse_budget), metavar="SIZE", help='For every site, such as "3 models" or "20 MB".'
+)
+@click.option("--baseline", is_flag=True, help="Also train on the pooled data, so that `verify` can check accuracy.")
+@click.option(
+    "--links",
+    type=click.Choice(["paced", "kernel"]),
+    default="paced",
+    help="Sites pace themselves (the default), or the kernel shapes and counts their packets.",
+)
+@click.option(
+    "--loss", type=amount(units.parse_share), metavar="SHARE", help='Packets that kernel links drop, such as "1%".'
+)
+@click.option(
+    "--trainer",
+    type=click.Choice(["thread", "process"]),
+    default="thread",
+    help="Train in a thread of each site (the default), or in a process of its own, as `skerry node` does.",
+)
+@json_option
+def command(
+    fleet_path: Path,
+    out: Path,
+    sites: int | None,
+    seed: int | None,
+    duration_s: float | None,
+    faults_path: Path | None,
+    budget: Budget | None,
+    baseline: bool,
+    links: str,
+    loss: float | None,
+    trainer: str,
+    as_json: bool,
+) -> None:
+    """Rehearse a fleet on this machine, one process a site.
+
+    The fleet's start time and addresses are ignored. Exits with 1 unless every surviving site ends with the same
+    model, within its budget.
+    """
+    if loss and links != "kernel":
+        raise BadInput("--loss: only the kernel can drop packets. Add --links kernel.")
+    fleet = load_fleet(fleet_path, sites, seed)
+    faults = Faults.read(faults_path) if faults_path else Faults()
+    from skerry.lab.rehearsal import Options, rehearse, with_budget  # imports torch
+
+    options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline)
+    summary = rehearse(with_budget(fleet, budget) if budget else fleet, out, options, console(stderr=True))
+    if as_json:
+        print_json(summary)
+    else:
+        print_summary(summary)
+    for problem in summary_problems(summary):
+        click.echo(f"skerry: {problem}", err=True)
+    sys.exit(0 if summary.succeeded else 1)
+
+
+def print_summary(summary: Summary) -> None:
+    models = summary.max_bytes_sent / summary.model_bytes
+    planned = f" of {summary.steps_planned:,}" if summary.steps_planned else ""
+    rows = [
+        ("Sites", f"{summary.finished:,} of {summary.sites:,} finished, {summary.contributors:,} contributed"),
+        ("Final models", f"{summary.distinct_final_models} distinct"),
+        ("Steps", f"{summary.steps.median:,}{planned} at the median site, {summary.steps.least:,} at the slowest"),
+        ("Exchanges", f"{summary.exchanges.median:,} of {summary.exchanges_planned:,} at the median site"),
+        (
+            "Most sent",
+            f"{format_bytes(summary.max_bytes_sent)} of {format_bytes(summary.budget_bytes)} ({models:.2f} models); "
+            f"{summary.merge_share_of_bytes:.0%} of all bytes went to the merge",
+        ),
+    ]
+    if summary.merge_window_s is not None:
+        window = f"{format_duration(summary.merge_window_s)}, or {summary.merge_window_T:.2f} T"
+        late = f"; {format_duration(summary.overtime_s)} past the deadline" if summary.overtime_s else ""
+        rows.append(("Merge window", f"{window}; the floor is {summary.merge_floor_T:.2f} T{late}"))
+    if summary.accuracy is not None and summary.balanced_accuracy is not None:
+        rows.append(("Accuracy", f"{summary.accuracy:.2f}, balanced {summary.balanced_accuracy:.2f}"))
+    print_table(rows)
+
+
+def summary_problems(summary: Summary) -> list[str]:
+    problems = [f"the merge is waiting for {wait.what}: {listed(wait.sites)}" for wait in summary.waiting[:10]]
+    if summary.unfinished:
+        problems.append(f"no final model at {listed(summary.unfinished)}; see events.jsonl and output.log there")
+    elif summary.distinct_final_models != 1:
+        problems.append(f"the sites hold {summary.distinct_final_models} distinct final models")
+    if summary.over_budget:
+        problems.append(f"over budget: {listed(summary.over_budget)}")
+    return problems

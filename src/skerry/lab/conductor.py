@@ -1,0 +1,172 @@
+"""Starts sites, strikes them on schedule, follows their events, and ends them. One thread, because it forks."""
+
+import itertools
+import sched
+import signal
+import sys
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan
+from skerry.lab.faults import Strike
+from skerry.lab.links import Links
+from skerry.lab.member import Member
+from skerry.lab.progress import Display
+from skerry.ops.provision import site_folder
+from skerry.report.record import FAULTS_FILE, FaultEntry
+
+TICK_S = 0.02
+MEASURED_EACH_TICK = 2
+STOP_WAIT_S = 30.0
+LEAST_STALL_S = 10.0
+_MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "manifest", "finished"}
+
+
+@dataclass(frozen=True)
+class Cast:
+    """Which sites run on this machine, and how."""
+
+    folder: Path
+    plan: Plan
+    sites: Sequence[int]
+    strikes: Sequence[Strike] = ()
+    own_trainer_processes: bool = False
+
+
+class Conductor:
+    def __init__(self, cast: Cast, links: Links, display: Display) -> None:
+        self._cast, self._plan, self._links, self._display = cast, cast.plan, links, display
+        self._members = {
+            site: Member(site, site_folder(cast.folder, cast.plan.sites[site].name), links, cast.own_trainer_processes)
+            for site in cast.sites
+        }
+        self._to_measure = itertools.cycle(self._members.values())
+        self._agenda = sched.scheduler(time.time, lambda _: None)
+        self._unstruck = [strike for strike in cast.strikes if strike.site in self._members]
+        self._awaited: dict[tuple[int, str], list[Strike]] = {}
+        self._last_progress_unix_s = 0.0
+        self._peak_memory_bytes = 0
+
+    def run(self) -> int:
+        """Returns the most memory that the sites held together, in bytes."""
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+        (self._cast.folder / FAULTS_FILE).touch()
+        try:
+            self._schedule()
+            self._agenda.run(blocking=False)  # faults from before the launch
+            for member in self._members.values():
+                member.start()
+                self._show()
+            while not self._over():
+                time.sleep(TICK_S)
+                self._tick()
+            self._wind_down()
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            self._close()
+        return self._peak_memory_bytes
+
+    def _schedule(self) -> None:
+        start_unix_s = self._plan.start_unix_s
+        for strike in self._unstruck:
+            if strike.event:
+                self._awaited.setdefault((strike.site, strike.event), []).append(strike)
+            elif strike.delay_s < self._plan.duration_s:
+                self._agenda.enterabs(start_unix_s + strike.delay_s, 0, self._begin, (strike,))
+            if strike.fault.disk == "old":
+                copy_s = (self._plan.cutoff_s if strike.event else min(self._plan.cutoff_s, strike.delay_s)) / 2
+                self._agenda.enterabs(start_unix_s + copy_s, 0, self._members[strike.site].keep_old_disk)
+
+    def _tick(self) -> None:
+        for member in self._members.values():
+            status = member.poll()
+            self._follow(member)
+            if status == 2:
+                raise BadInput(f"{member.name}: {member.last_words()}")
+            if status not in (None, 0, 3):
+                self._display.say(f"{member.name} ended with status {status}: {member.last_words()}")
+        self._agenda.run(blocking=False)
+        for member in itertools.islice(self._to_measure, MEASURED_EACH_TICK):
+            member.measure()
+        memory_bytes = sum(member.memory_bytes for member in self._members.values())
+        self._peak_memory_bytes = max(self._peak_memory_bytes, memory_bytes)
+        self._show()
+
+    def _follow(self, member: Member) -> None:
+        for event in member.new_events():
+            if event["event"] in _MILESTONES:
+                self._last_progress_unix_s = time.time()
+            for strike in self._awaited.pop((member.index, event["event"]), ()):
+                self._agenda.enterabs(event["time"] + strike.delay_s, 0, self._begin, (strike,))
+
+    def _begin(self, strike: Strike) -> None:
+        self._members[strike.site].begin(strike)
+        self._unstruck.remove(strike)
+        self._log(strike, "begin")
+        if strike.lasts_s is not None:
+            self._agenda.enter(strike.lasts_s, 0, self._end, (strike,))
+
+    def _end(self, strike: Strike) -> None:
+        self._follow(self._members[strike.site])  # so that the last life's events do not count for the next
+        self._log(strike, "end")
+        self._members[strike.site].end(strike)
+        self._last_progress_unix_s = time.time()
+
+    def _log(self, strike: Strike, action: Literal["begin", "end", "missed"]) -> None:
+        fault = strike.fault
+        entry = FaultEntry(time.time(), self._members[strike.site].name, fault.kind, action, fault.disk, fault.silent)
+        with (self._cast.folder / FAULTS_FILE).open("ab") as log:
+            log.write(msgspec.json.encode(entry) + b"\n")
+        self._display.fault(entry)
+
+    def _over(self) -> bool:
+        """Past the deadline a merge is given up only once it stalls, so that a busy machine does not fail it."""
+        plan, members = self._plan, self._members.values()
+        if len(members) < len(plan.sites):  # sites elsewhere may need ours for as long as they linger
+            done = all(member.lost or (member.settled and not member.running) for member in members)
+        else:
+            done = all(member.settled for member in members)
+        if done and self._agenda.empty():
+            return True
+        stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s
+        return time.time() > max(plan.start_unix_s + plan.duration_s, self._last_progress_unix_s + stall_s)
+
+    def _wind_down(self) -> None:
+        members = self._members.values()
+        for member in members:
+            member.measure()
+        self._wait_for(lambda member: member.standing != "finished" or bool(member.seen & {"scored", "score_failed"}))
+        for member in members:
+            member.ask_to_stop()
+        self._wait_for(lambda member: False)
+
+    def _wait_for(self, ready: Callable[[Member], bool]) -> None:
+        """Until every site is ready or has ended, or none has got there for a while."""
+        waited_for = list(self._members.values())
+        give_up_s = time.monotonic() + STOP_WAIT_S
+        while waited_for and time.monotonic() < give_up_s:
+            time.sleep(TICK_S)
+            for member in waited_for:
+                member.poll()
+                self._follow(member)
+            if (left := [member for member in waited_for if member.running and not ready(member)]) != waited_for:
+                waited_for, give_up_s = left, time.monotonic() + STOP_WAIT_S
+
+    def _close(self) -> None:
+        for member in self._members.values():
+            member.close()
+        billed_bytes = self._links.billed_bytes()
+        for member in self._members.values():
+            member.record(billed_bytes[member.index] if billed_bytes else None)
+        for strike in self._unstruck:
+            self._log(strike, "missed")
+        self._show()
+
+    def _show(self) -> None:
+        self._display.show(member.standing for member in self._members.values())

@@ -1,0 +1,172 @@
+"""The faults file, and the strikes that it comes to for one plan: which site suffers what, and when."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Annotated, Literal, Self
+
+from pydantic import BeforeValidator, Field, model_validator
+
+from skerry.errors import BadInput
+from skerry.fleet import units
+from skerry.fleet.schema import Table, from_text, read_toml, suggest
+from skerry.formats.plan import Plan
+from skerry.report.record import transfer_s
+
+TIMES = ("start", "cutoff")
+EVENTS = (
+    *("started", "caught_up", "checkpoint", "trained", "frozen", "holding", "stored"),
+    *("decided", "acknowledged_by", "saved", "excluded", "manifest", "finished"),
+)
+_OWN_KEYS = {"disk": "kill", "silent": "kill", "speed": "slow", "offset": "clock_offset"}
+
+
+@dataclass(frozen=True)
+class Span:
+    """A length of time, in seconds or in T."""
+
+    seconds: float = 0.0
+    transfers: float = 0.0
+
+    def resolve_s(self, plan: Plan, speedup: float) -> float:
+        return self.seconds / speedup + self.transfers * transfer_s(plan)
+
+
+@dataclass(frozen=True)
+class Moment:
+    anchor: str  # one of TIMES or EVENTS
+    delay: Span
+
+
+def _split_sign(text: str) -> tuple[int, str]:
+    text = text.strip().replace("\N{MINUS SIGN}", "-")
+    return -1 if text.startswith("-") else 1, text.lstrip("+- ")
+
+
+def _parse_offset(text: str) -> float:
+    sign, amount = _split_sign(text)
+    return sign * units.parse_duration(amount)
+
+
+def _parse_span(text: str, sign: int = 1) -> Span:
+    if text.strip().upper().endswith("T"):
+        number, unit = units.split_amount(text, '"2T" or "40 s"')
+        if unit.upper() == "T":
+            return Span(transfers=sign * number)
+    return Span(seconds=sign * units.parse_duration(text))
+
+
+def _parse_moment(text: str) -> Moment:
+    found = re.fullmatch(r"\s*([a-zA-Z_]+)\s*([-+\N{MINUS SIGN}].*)?", text)
+    if not found:
+        raise ValueError(f'"{text}" is not a moment; write it like "cutoff+0.5T", "start+40s" or "saved"')
+    anchor = found[1].lower()
+    if anchor not in TIMES + EVENTS:
+        raise ValueError(f'there is no moment called "{found[1]}"; {suggest(anchor, TIMES + EVENTS)}')
+    if not found[2]:
+        return Moment(anchor, Span())
+    sign, amount = _split_sign(found[2])
+    if sign < 0 and anchor in EVENTS:
+        raise ValueError(f'"{text}" is before an event, which cannot be foreseen; count from start or cutoff')
+    return Moment(anchor, _parse_span(amount, sign))
+
+
+def _parse_sites(value: object) -> float | tuple[int | str, ...]:
+    if isinstance(value, str):
+        return units.parse_share(value)
+    if isinstance(value, list) and value and all(type(item) in (int, str) for item in value):
+        return tuple(value)
+    raise ValueError(f'{value!r} is neither a share, such as "5%", nor a list of indexes or names, such as [0, 3]')
+
+
+_word = from_text(lambda text: re.sub(r"[- ]", "_", text.strip().lower()))
+
+
+class Fault(Table):
+    kind: Annotated[Literal["kill", "pause", "cut_off", "slow", "clock_offset"], _word]
+    sites: Annotated[float | tuple[int | str, ...], BeforeValidator(_parse_sites)] | None = None
+    region: str | None = None
+    at: Annotated[Moment, from_text(_parse_moment)]
+    spread: Annotated[Span, from_text(_parse_span)] = Span()  # each victim is struck up to this much later
+    lasts: Annotated[Span, from_text(_parse_span)] | None = None
+    disk: Annotated[Literal["intact", "empty", "old"], _word] = "intact"
+    silent: bool = False  # peers get no reset, as after a power cut
+    speed: Annotated[float, Field(gt=0), from_text(units.parse_share)] = 0.25
+    offset: Annotated[float, from_text(_parse_offset)] = 3 * 3600.0
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if self.sites is None and self.region is None:
+            raise ValueError('it strikes nobody; add sites = "5%", sites = [0, 3] or region = "north"')
+        if self.region is not None and isinstance(self.sites, tuple):
+            raise ValueError("it has both a list of sites and a region; keep one")
+        for key, kind in _OWN_KEYS.items():
+            if key in self.model_fields_set and self.kind != kind:
+                raise ValueError(f'{key} goes only with kind = "{kind}"; remove it')
+        return self
+
+
+class _FaultsFile(Table):
+    fault: list[Fault] = Field(default_factory=list)
+
+
+@dataclass(frozen=True, eq=False)
+class Strike:
+    """One fault at one site."""
+
+    fault: Fault
+    site: int
+    event: str | None  # the site's first event of this name starts the delay; None counts from the run's start
+    delay_s: float
+    lasts_s: float | None
+
+
+@dataclass(frozen=True)
+class Faults:
+    place: str = ""
+    faults: tuple[Fault, ...] = ()
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        return cls(str(path), tuple(read_toml(path, _FaultsFile).fault))
+
+    def strikes(self, plan: Plan, speedup: float = 1.0) -> list[Strike]:
+        """The same for the same seed. `speedup` shortens the times that are given in seconds."""
+        random = Random(f"faults {plan.seed}")
+        strikes: list[Strike] = []
+        for number, fault in enumerate(self.faults, 1):
+            taken = {strike.site for strike in strikes}
+            event = fault.at.anchor if fault.at.anchor in EVENTS else None
+            first_s = fault.at.delay.resolve_s(plan, speedup) + (plan.cutoff_s if fault.at.anchor == "cutoff" else 0)
+            lasts_s = fault.lasts.resolve_s(plan, speedup) if fault.lasts else None
+            for site in _victims(fault, plan, taken, random, f"{self.place}: fault.#{number}"):
+                delay_s = first_s + random.random() * fault.spread.resolve_s(plan, speedup)
+                strikes.append(Strike(fault, site, event, delay_s, lasts_s))
+        return strikes
+
+
+def _victims(fault: Fault, plan: Plan, taken: set[int], random: Random, place: str) -> list[int]:
+    if isinstance(fault.sites, tuple):
+        return sorted({_index_of(site, plan, place) for site in fault.sites})
+    pool = [index for index, site in enumerate(plan.sites) if fault.region in (None, site.region)]
+    if not pool:
+        regions = sorted({site.region for site in plan.sites} - {""})
+        advice = suggest(fault.region or "", regions) if regions else "give sites.csv a region column"
+        raise BadInput(f'{place}.region: no site is in "{fault.region}"; {advice}')
+    if fault.sites is None:
+        return pool
+    random.shuffle(pool)
+    pool.sort(key=taken.__contains__)  # so that two faults of 5% strike 10% of the fleet
+    return sorted(pool[: max(fault.sites > 0, round(fault.sites * len(pool)))])
+
+
+def _index_of(site: int | str, plan: Plan, place: str) -> int:
+    names = [entry.name for entry in plan.sites]
+    if isinstance(site, str):
+        if site not in names:
+            raise BadInput(f'{place}.sites: there is no site "{site}"; {suggest(site, names[:20])}')
+        return names.index(site)
+    if not 0 <= site < len(names):
+        raise BadInput(f"{place}.sites: there is no site {site}; indexes run from 0 to {len(names) - 1}")
+    return site

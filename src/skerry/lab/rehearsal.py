@@ -1,0 +1,139 @@
+"""A whole fleet on this machine: plan it, provision it, run it, and sum it up."""
+
+import fcntl
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+import msgspec
+from rich.console import Console
+
+from skerry.errors import BadInput
+from skerry.fleet.config import Fleet
+from skerry.fleet.units import Budget
+from skerry.formats.plan import Plan
+from skerry.lab.conductor import Cast, Conductor
+from skerry.lab.faults import Faults, Strike
+from skerry.lab.forks import Job, in_fork
+from skerry.lab.links import KernelLinks, Links
+from skerry.lab.outlook import outlook
+from skerry.lab.progress import Display
+from skerry.lab.survey import score_model, survey
+from skerry.ops.provision import write_bundles
+from skerry.planning.planner import make_plan
+from skerry.report import record
+from skerry.report.record import RunRecord, write_json
+from skerry.report.summary import Summary, summarise
+from skerry.tasks.loading import FleetInfo
+from skerry.tensors.files import write_state
+
+_OWN_FILES = (
+    *(record.PLAN_FILE, record.INITIAL_FILE, record.FAULTS_FILE, record.SUMMARY_FILE, record.BASELINE_FILE),
+    *("sites", "observer", "authority", "report.html"),
+)
+
+
+@dataclass(frozen=True)
+class Options:
+    faults: Faults = field(default_factory=Faults)
+    duration_s: float | None = None  # in place of the fleet's, with link rates and all times scaled to match
+    kernel_links: bool = False
+    loss: float = 0.0  # the share of packets that kernel links drop
+    own_trainer_processes: bool = False
+    baseline: bool = False
+
+
+def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summary:
+    speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
+    fleet = sped_up(fleet, speedup)
+    task = survey(fleet)
+    plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
+    strikes = options.faults.strikes(plan, speedup)
+    with own_folder(out, _OWN_FILES), ExitStack() as jobs:
+        for line in outlook(plan, task, out):
+            screen.print(line)
+        write_state(out / record.INITIAL_FILE, task.layout, task.initial)
+        baseline = jobs.enter_context(Job(lambda: _train_baseline(fleet))) if options.baseline else None
+        plan = msgspec.structs.replace(plan, start_unix_s=time.time() + task.launch_s)
+        write_json(out / record.PLAN_FILE, plan)
+        peak_memory_bytes = in_fork(lambda: _conduct(fleet, plan, strikes, out.absolute(), options, screen))
+        summary = conclude(out, fleet.run.task, peak_memory_bytes)
+        if baseline:
+            screen.print("Waiting for the baseline.")
+            write_json(out / record.BASELINE_FILE, baseline.result())
+    return summary
+
+
+def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
+    """Score the final model of a run that has ended, and write its summary."""
+    run = RunRecord(out)
+    fleet = FleetInfo(len(run.sites), run.plan.seed)
+    score = score_model(task_ref, fleet, run.finished[0].final_path) if run.finished else {}
+    summary = summarise(run, score, peak_memory_bytes)
+    write_json(out / record.SUMMARY_FILE, summary)
+    return summary
+
+
+def with_budget(fleet: Fleet, budget: Budget) -> Fleet:
+    """The same budget at every site, whatever the roster says."""
+    sites = tuple(replace(site, budget=budget) for site in fleet.sites)
+    return replace(fleet, run=fleet.run.model_copy(update={"budget": budget}), sites=sites)
+
+
+def sped_up(fleet: Fleet, speedup: float) -> Fleet:
+    """Every time is shorter and every link faster by this factor, so that the run lasts as many T as before."""
+
+    def shorter(table: object, *keys: str) -> dict[str, float]:
+        return {key: value / speedup for key in keys if (value := getattr(table, key))}
+
+    return replace(
+        fleet,
+        run=fleet.run.model_copy(update=shorter(fleet.run, "duration_s")),
+        training=fleet.training.model_copy(update=shorter(fleet.training, "checkpoint_every_s")),
+        link=fleet.link.model_copy(update=shorter(fleet.link, "round_trip_s")),
+        # A timeout that shrank with the rest would be shorter than this machine's own delays: the planner picks anew.
+        merge=fleet.merge.model_copy(update={"grace_s": None, "linger_s": None} if speedup > 1 else {}),
+        sites=tuple(
+            replace(site, up_bytes_s=site.up_bytes_s * speedup, down_bytes_s=site.down_bytes_s * speedup)
+            for site in fleet.sites
+        ),
+    )
+
+
+@contextmanager
+def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
+    """Lock a folder that is new, empty or an earlier rehearsal's, and clear that rehearsal's files from it."""
+    marker = out / record.MARKER_FILE
+    out.mkdir(parents=True, exist_ok=True)
+    if not marker.exists() and any(out.iterdir()):
+        raise BadInput(f"--out: {out} holds files that are not a rehearsal's. Choose a new or empty folder.")
+    with marker.open("ab") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"--out: another rehearsal is running in {out}. Choose another folder.") from None
+        write_json(marker, {"version": record.RECORD_VERSION})
+        for path in (out / name for name in own_files):
+            if path.is_dir():
+                shutil.rmtree(path)
+            path.unlink(missing_ok=True)
+        yield
+
+
+def _conduct(fleet: Fleet, plan: Plan, strikes: list[Strike], out: Path, options: Options, screen: Console) -> int:
+    links = KernelLinks(plan, options.loss) if options.kernel_links else Links(plan)
+    write_bundles(fleet, plan, out, links.addresses())
+    cast = Cast(out, plan, range(len(plan.sites)), strikes, options.own_trainer_processes)
+    with Display(plan, screen) as display:
+        return Conductor(cast, links, display).run()
+
+
+def _train_baseline(fleet: Fleet) -> object:
+    from skerry.lab.baseline import train_baseline
+
+    os.nice(10)  # the sites have a clock to keep up with
+    return train_baseline(fleet)

@@ -1,0 +1,161 @@
+"""The weighted average of stored contributions, in plain code that shares nothing with the codec.
+
+It follows docs/formats.md. Each band is worked on as a table with one row for each piece, so the same code recomputes
+a whole model or audits a few of its pieces.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import ml_dtypes
+import msgspec
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from skerry.formats.layout import TensorSpec
+from skerry.formats.plan import Plan
+from skerry.tensors.state import State
+
+LARGEST_EXACT_BUFFER = 16_384
+
+Table = NDArray[Any]
+Segment = tuple[int, int, bytes]  # level, width, body
+
+
+@dataclass(frozen=True)
+class Band:
+    kind: Literal["values", "changes", "grid"]
+    tensors: list[TensorSpec]
+    width: int  # the values in each piece
+
+
+@dataclass(frozen=True)
+class Amount:
+    """`numbers` x 2 ** `exponent`. Floats for the values and changes bands, and exact integers for the grid."""
+
+    numbers: Table
+    exponent: int = 0
+
+    def __add__(self, other: "Amount") -> "Amount":
+        exponent = min(self.exponent, other.exponent)
+        first, second = (_shifted(term.numbers, term.exponent - exponent) for term in (self, other))
+        return Amount(first + second, exponent)
+
+
+class Average:
+    """Of the given pieces. Raises `ValueError` for bytes that are no piece of this plan."""
+
+    def __init__(self, plan: Plan, pieces: Sequence[int]) -> None:
+        self._plan, self._pieces = plan, np.array(pieces)
+        self._bands = _bands(plan)
+
+    def cell_sum(self, contributions: Iterable[tuple[int, Sequence[bytes]]]) -> list[Amount]:
+        """Takes each contributor's weight and pieces, in the manifest's order."""
+        return self._add(self._weighted(pieces, weight) for weight, pieces in contributions)
+
+    def differences(self, cell_sums: Iterable[list[Amount]], weight: int, initial: State, final: State) -> list[str]:
+        """The tensors of `final` that are not, bit for bit, the average."""
+        wrong = []
+        for band, total in zip(self._bands, self._add(cell_sums), strict=True):
+            places = self._places(band)
+            sums, known = np.zeros(band.width * self._plan.merge.pieces), np.zeros(places.max() + 1, bool)
+            sums[places] = np.ldexp(total.numbers.astype(np.float64), total.exponent)
+            known[places] = True
+            start = 0
+            for tensor in band.tensors:
+                (here,) = np.nonzero(known[start : start + tensor.size])
+                mean = sums[start + here] / float(weight * _magnification(band, tensor))
+                before = initial[tensor.name].reshape(-1)[here]
+                expected = mean.astype(before.dtype) if band.kind == "values" else _moved(before, mean)
+                names = (tensor.name, *tensor.aliases)
+                wrong += [name for name in names if final[name].reshape(-1)[here].tobytes() != expected.tobytes()]
+                start += tensor.size
+        return wrong
+
+    def _add(self, terms: Iterable[list[Amount]]) -> list[Amount]:
+        sums = [
+            Amount(np.zeros((len(self._pieces), band.width), np.int64 if band.kind == "grid" else np.float64))
+            for band in self._bands
+        ]
+        for term in terms:
+            sums = [so_far + amount for so_far, amount in zip(sums, term, strict=True)]
+        return sums
+
+    def _weighted(self, pieces: Sequence[bytes], weight: int) -> list[Amount]:
+        try:
+            by_band = zip(*(msgspec.msgpack.decode(piece, type=list[Segment]) for piece in pieces), strict=True)
+            return [_amount(band, segments, weight) for band, segments in zip(self._bands, by_band, strict=True)]
+        except zstandard.ZstdError as error:
+            raise ValueError(str(error)) from error
+
+    def _places(self, band: Band) -> Table:
+        count, i = self._plan.merge.pieces, np.arange(band.width)
+        places: Table = i * count + (self._pieces[:, None] + i * (i + 1) // 2) % count
+        return places
+
+
+def _bands(plan: Plan) -> list[Band]:
+    lossless = plan.merge.bits is None
+    groups: dict[tuple[int, str], list[TensorSpec]] = {}
+    for tensor in sorted((tensor for tensor in plan.layout.tensors if tensor.size), key=lambda t: not t.trainable):
+        floating = "float" in tensor.dtype
+        if lossless and floating and tensor.trainable:
+            place = (0, tensor.dtype)
+        elif not lossless and floating and (tensor.trainable or tensor.size > LARGEST_EXACT_BUFFER):
+            place = (2, "")
+        else:
+            place = (1, "")
+        groups.setdefault(place, []).append(tensor)
+    kinds: tuple[Literal["values", "changes", "grid"], ...] = ("values", "changes", "grid")
+    return [
+        Band(kinds[order], tensors, math.ceil(sum(tensor.size for tensor in tensors) / plan.merge.pieces))
+        for (order, _), tensors in sorted(groups.items())
+    ]
+
+
+def _amount(band: Band, segments: Sequence[Segment], weight: int) -> Amount:
+    dtype = np.dtype({"values": band.tensors[0].dtype, "changes": "float64", "grid": "uint64"}[band.kind])
+    table = np.zeros((len(segments), band.width, dtype.itemsize), np.uint8)
+    unpacker = zstandard.ZstdDecompressor()
+    for row, (_, width, body) in zip(table, segments, strict=True):
+        size = width * band.width
+        planes = body if len(body) == size else unpacker.decompress(body, max_output_size=size)
+        row[:, :width] = np.frombuffer(planes, np.uint8).reshape(width, band.width).T
+    numbers = table.view(dtype)[..., 0]
+    if band.kind != "grid":
+        return Amount(numbers.astype(np.float64) * float(weight))
+    halves = (numbers >> 1).astype(np.int64)
+    levels = np.array([level if width else 0 for level, width, _ in segments])
+    exponents = (levels[:, None] + np.arange(16)) // 16
+    lowest = int(exponents.min())
+    shifts = (exponents - lowest)[:, np.arange(band.width) % 16]
+    return Amount(_shifted(np.where(numbers & 1, -halves - 1, halves), shifts), lowest)
+
+
+def _shifted(numbers: Table, bits: int | Table) -> Table:
+    """Times 2 ** `bits`, with room left to add two results. Python's own integers take over beyond 64 bits."""
+    if numbers.dtype == np.float64:
+        return numbers
+    if numbers.dtype == object or int(np.abs(numbers).max()).bit_length() + np.max(bits) > 62:
+        return numbers.astype(object) << np.asarray(bits).astype(object)
+    return np.asarray(numbers << bits)
+
+
+def _magnification(band: Band, tensor: TensorSpec) -> int:
+    largest = max((other.size for other in band.tensors if other.trainable), default=1)
+    if band.kind != "grid" or tensor.size > largest:
+        return 1
+    return 1 << min(8, ((largest // tensor.size).bit_length() - 1) // 2)
+
+
+def _moved(before: Table, change: Table) -> Table:
+    after: Table
+    if "float" in before.dtype.name:
+        limit = float(ml_dtypes.finfo(before.dtype).max)  # type: ignore[no-untyped-call]
+        after = np.clip(before.astype(np.float64) + change, -limit, limit)
+    else:
+        after = before.astype(np.int64) + np.rint(change).astype(np.int64)
+    return np.where(change == 0, before, after.astype(before.dtype))

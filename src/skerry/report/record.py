@@ -1,0 +1,112 @@
+"""A rehearsal's folder: where its files are, and what they say happened at each site."""
+
+import statistics
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan
+from skerry.node.event_log import read_events
+from skerry.node.snapshot import Snapshot, read_snapshot
+
+RECORD_VERSION = 1
+MARKER_FILE = "rehearsal.json"
+PLAN_FILE = "plan.json"
+INITIAL_FILE = "initial.safetensors"
+FINAL_FILE = "final.safetensors"
+FAULTS_FILE = "faults.jsonl"
+SUMMARY_FILE = "summary.json"
+BASELINE_FILE = "baseline.json"
+LAUNCH_FILE = "launch.json"
+
+Event = dict[str, Any]
+T = TypeVar("T")
+
+
+class Launch(Struct, kw_only=True):
+    """What the launcher saw of one site from the outside."""
+
+    version: int = RECORD_VERSION
+    exit_statuses: list[int] = []  # one for each life; minus the number of the signal, if one ended it
+    lost: bool = False  # killed, paused or cut off for good
+    kernel_bytes: int | None = None  # billed bytes by the interface's counters, on kernel links
+    peak_memory_bytes: int = 0
+    peak_sockets: int = 0
+
+
+class FaultEntry(Struct, frozen=True, omit_defaults=True):
+    """A line of `faults.jsonl`."""
+
+    time: float
+    site: str
+    kind: str
+    action: Literal["begin", "end", "missed"]  # missed: its moment never came
+    disk: str = "intact"
+    silent: bool = False
+
+
+def transfer_s(plan: Plan) -> float:
+    """T, the time to send one float32 model on the typical uplink."""
+    return plan.layout.model_bytes / statistics.median_high(site.up_bytes_s for site in plan.sites)
+
+
+def read_json(path: Path, form: type[T]) -> T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=form)
+    except OSError as error:
+        raise BadInput(f"{path}: {error.strerror}") from None
+    except msgspec.DecodeError as error:
+        raise BadInput(f"{path} is damaged, or from another version of skerry: {error}") from None
+
+
+def write_json(path: Path, content: object) -> None:
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+
+
+@dataclass(frozen=True)
+class SiteRecord:
+    index: int
+    name: str
+    folder: Path
+
+    @property
+    def final_path(self) -> Path:
+        return self.folder / FINAL_FILE
+
+    @cached_property
+    def events(self) -> list[Event]:
+        return list(read_events(self.folder / "events.jsonl"))
+
+    @cached_property
+    def launch(self) -> Launch:
+        path = self.folder / LAUNCH_FILE
+        return read_json(path, Launch) if path.exists() else Launch()
+
+    @cached_property
+    def snapshot(self) -> Snapshot | None:
+        return read_snapshot(self.folder / "status.json")
+
+    def named(self, *names: str) -> list[Event]:
+        return [event for event in self.events if event["event"] in names]
+
+
+class RunRecord:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.plan = read_json(folder / PLAN_FILE, Plan)
+        self.sites = [
+            SiteRecord(index, site.name, folder / "sites" / site.name) for index, site in enumerate(self.plan.sites)
+        ]
+
+    @cached_property
+    def finished(self) -> list[SiteRecord]:
+        return [site for site in self.sites if site.final_path.is_file()]
+
+    @cached_property
+    def faults(self) -> list[FaultEntry]:
+        return [msgspec.convert(line, FaultEntry) for line in read_events(self.folder / FAULTS_FILE)]
