@@ -35,4 +35,10 @@ def print_table(rows: Iterable[Sequence[object]], header: Sequence[str] = ()) ->
         table.add_row(*map(str, row))
     for column in table.columns:
         column.overflow = "fold"
-    console().print(table)
+    for line in console().render_lines(table, pad=False):
+        click.echo("".join(segment.text for segment in line).rstrip())
+
+
+def list_names(names: Sequence[str], most: int | None = 20) -> str:
+    shown = names[:most]
+    return ", ".join(shown) + (f" and {len(names) - len(shown)} more" if len(shown) < len(names) else "")

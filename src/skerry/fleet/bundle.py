@@ -6,17 +6,18 @@ where the new run finds the model or the checkpoints that it starts from. Nothin
 """
 
 import fcntl
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import IO, Self, TypeVar
 
 import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.storage.files import write_atomically
 
@@ -26,6 +27,8 @@ PLAN_FILE = "plan.json"
 IDENTITY_DIR = "identity"
 TASK_DIR = "task"
 _OCCUPANT_FILE = "occupant.json"
+_LOCK_FILE = "lock"
+_LOCK_PATIENCE_S = 2.0  # `status` holds the lock for a moment, and so does a node that was just killed
 
 T = TypeVar("T")
 
@@ -41,13 +44,15 @@ class Settings(Struct, frozen=True, kw_only=True):
     """What is not in the plan, and so may differ between sites or change during a run."""
 
     version: int = BUNDLE_VERSION
+    skerry_version: str
+    written_unix_s: float
     plan: str  # the plan's digest
     index: int
     task: str  # a module's name, or a path from the bundle
     data: str
     parent: Parent | None
     salvages: str | None  # the run whose last checkpoints are contributed, in place of training
-    metrics: str | None  # host:port
+    metrics: tuple[str, int] | None
     addresses: list[tuple[str, int]]
 
 
@@ -77,6 +82,7 @@ class Bundle:
         self.state_dir = path / "state"
         self.events_path = path / "events.jsonl"
         self.status_path = path / "status.json"
+        self.metrics_path = path / "metrics.json"
         self.final_path = path / "final.safetensors"
 
     @classmethod
@@ -125,14 +131,22 @@ class Bundle:
         """Whether the state, status and final model in the folder are still those of another run."""
         return check_occupant(self.path, self._occupant) is not None
 
+    @property
+    def is_occupied(self) -> bool:
+        """Whether a node is running in the folder."""
+        with suppress(FileNotFoundError), (self.path / _LOCK_FILE).open() as lock:
+            return not _try_lock(lock, fcntl.LOCK_SH)
+        return False
+
     @contextmanager
     def occupy(self) -> Iterator[None]:
         """Lock the folder for this process, and set an earlier run's files aside. Comes before any use of state."""
-        with (self.path / "lock").open("w") as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise BadInput(f"{self.path} is in use by another skerry process; stop that one first") from None
+        deadline = time.monotonic() + _LOCK_PATIENCE_S
+        with (self.path / _LOCK_FILE).open("w") as lock:
+            while not _try_lock(lock, fcntl.LOCK_EX):
+                if time.monotonic() > deadline:
+                    raise RunFailed(f"{self.path} is in use by another skerry node; stop that one first")
+                time.sleep(0.05)
             if earlier := check_occupant(self.path, self._occupant):
                 self._set_aside(earlier.run)
             write_atomically(self.path / _OCCUPANT_FILE, msgspec.json.encode(self._occupant))
@@ -177,6 +191,13 @@ def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
 
 def file_digest(path: Path) -> str:
     return blake3().update_mmap(path).hexdigest()
+
+
+def _try_lock(file: IO[str], kind: int) -> bool:
+    with suppress(BlockingIOError):
+        fcntl.flock(file, kind | fcntl.LOCK_NB)
+        return True
+    return False
 
 
 def _read(path: Path, form: type[T], version: int | None = None) -> T:

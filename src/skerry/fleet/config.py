@@ -6,12 +6,12 @@ from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Literal
 
-from pydantic import Field, StrictInt
+from pydantic import Field
 
 from skerry.errors import BadInput
 from skerry.fleet import units
 from skerry.fleet.cells import CELL_SIZE, FEWEST_SITES
-from skerry.fleet.roster import MOST_SITES, Row, Site, format_address, parse_address, read_roster
+from skerry.fleet.roster import MOST_SITES, Address, Row, Site, parse_address, read_roster
 from skerry.fleet.schema import (
     BudgetAmount,
     Bytes,
@@ -33,7 +33,7 @@ class Start:
     relative: bool  # given as a delay from now, which `provision` fixes the first time that it sees the run
 
 
-def _parse_start(text: str) -> Start:
+def parse_start(text: str) -> Start:
     text = text.strip()
     if text.lower().startswith("in "):
         return Start(round(time.time() + units.parse_duration(text[3:])), relative=True)
@@ -55,8 +55,8 @@ def _parse_precision(text: str) -> Precision:
     return bits
 
 
-def _parse_listen(text: str) -> str | None:
-    return None if text.lower() in ("off", "false") else format_address(parse_address(text))
+def _parse_listen(text: str) -> Address | None:
+    return None if text.lower() in ("off", "false") else parse_address(text)
 
 
 _lower = from_text(lambda text: text.strip().lower())
@@ -66,15 +66,15 @@ class RunTable(Table):
     name: Name
     task: str  # in a loaded `Fleet`: an absolute path, or a module's name
     files: tuple[str, ...] = ()  # patterns for what the task needs besides the modules that it imports
-    start: Annotated[Start, from_text(_parse_start)] = Field(default_factory=lambda: _parse_start("in 1 min"))
+    start: Annotated[Start, from_text(parse_start)] = Field(default_factory=lambda: parse_start("in 1 min"))
     duration_s: PositiveDuration = Field(alias="duration")
     budget: BudgetAmount
-    seed: StrictInt = Field(0, ge=0, lt=2**32)
+    seed: int = Field(0, ge=0, lt=2**32)
 
 
 class TrainingTable(Table):
-    steps: StrictInt | None = Field(None, ge=1)
-    batch_size: StrictInt = Field(32, ge=1)
+    steps: int | None = Field(None, ge=1)
+    batch_size: int = Field(32, ge=1)
     init_from: Path | None = None
     checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
 
@@ -95,18 +95,18 @@ class GossipTable(Table):
 
 class MergeTable(Table):
     precision: Annotated[Precision, from_text(_parse_precision)] | None = None
-    cell_size: StrictInt = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
+    cell_size: int = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
     grace_s: PositiveDuration | None = Field(None, alias="grace")
     linger_s: Duration | None = Field(None, alias="linger")
 
 
 class SitesTable(Table):
     file: Path | None = None
-    count: StrictInt | None = None
+    count: int | None = None
 
 
 class MetricsTable(Table):
-    listen: Annotated[str | None, from_text(_parse_listen)] = "127.0.0.1:9464"
+    listen: Annotated[Address | None, from_text(_parse_listen)] = ("127.0.0.1", 9464)
 
 
 class _FleetFile(Table):
@@ -129,7 +129,7 @@ class Fleet:
     link: LinkTable
     gossip: GossipTable
     merge: MergeTable
-    metrics: str | None  # where each site serves Prometheus metrics
+    metrics: Address | None  # where each site serves Prometheus metrics
     sites: tuple[Site, ...]
 
 

@@ -14,7 +14,7 @@ from pydantic import Field
 
 from skerry.errors import BadInput
 from skerry.fleet.schema import BudgetAmount, Name, Rate, Table, from_text, read_text, validate
-from skerry.fleet.units import Budget
+from skerry.fleet.units import Budget, format_address
 
 MOST_SITES = 5000
 _COLUMNS = ("name", "address", "region", "data", "budget", "up", "down")
@@ -44,11 +44,6 @@ def parse_address(text: str) -> Address:
     return host, port
 
 
-def format_address(address: Address) -> str:
-    host, port = address
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
 class Row(Table):
     name: Name
     address: Annotated[Address, from_text(parse_address)] | None = None
@@ -62,12 +57,15 @@ class Row(Table):
 def read_roster(path: Path) -> list[Row]:
     rows: list[Row] = []
     first_lines: dict[str, int] = {}
+    regions: dict[str, str] = {}
     for line, cells in _records(path):
         if len(rows) == MOST_SITES:
             raise BadInput(f"{path}, line {line}: a fleet has at most {MOST_SITES:,} sites; split it")
+        region = cells.get("region", "")
+        cells["region"] = regions.setdefault(_folded(region), region)
         row = validate(Row, cells, f"{path}, line {line}")
         # Names that differ only in case would share a folder on some file systems.
-        unique = {f'the site "{unicodedata.normalize("NFC", row.name).casefold()}"': f'the site "{row.name}"'}
+        unique = {f'the site "{_folded(row.name)}"': f'the site "{row.name}"'}
         if row.address:
             unique[str(row.address)] = f"the address {format_address(row.address)}"
         for key, what in unique.items():
@@ -75,6 +73,10 @@ def read_roster(path: Path) -> list[Row]:
                 raise BadInput(f"{path}, line {line}: {what} is repeated from line {first_lines[key]}; keep one")
         rows.append(row)
     return rows
+
+
+def _folded(text: str) -> str:
+    return unicodedata.normalize("NFKC", text).casefold()
 
 
 def _records(path: Path) -> Iterator[tuple[int, dict[str, str]]]:

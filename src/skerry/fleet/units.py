@@ -8,6 +8,7 @@ import math
 import re
 import unicodedata
 from dataclasses import dataclass
+from datetime import UTC, datetime
 
 _NUMBER = r"(?:\d{1,3}(?:[ _']\d{3})+|\d*)(?:[.,]\d+)*(?<=\d)(?:[eE][-+]?\d{1,2})?"
 _AMOUNT = re.compile(rf"\+?({_NUMBER})\s*([^\d.,]*)")
@@ -46,12 +47,10 @@ def parse_budget(text: str) -> Budget:
     examples = '"800 MB" or "5 models"'
     number, unit = split_amount(text, examples)
     if unit.lower() in ("model", "models"):
-        budget = Budget(number, in_models=True)
-    elif unit.lower() == "m":
+        return Budget(number, in_models=True)
+    if unit.lower() == "m":
         raise ValueError(f'"{text}" could be megabytes or models; write "{number:g} MB" or "{number:g} models"')
-    else:
-        budget = Budget(round(_parse_size(text, examples)))
-    return budget
+    return Budget(round(_parse_size(text, examples)))
 
 
 def parse_rate(text: str) -> float:
@@ -127,6 +126,15 @@ def format_duration(duration_s: float) -> str:
         if abs(duration_s) >= from_s:
             return f"{round(duration_s / scale, 1):g} {unit}"
     return f"{duration_s:.3g} s"
+
+
+def format_time(unix_s: float) -> str:
+    return f"{datetime.fromtimestamp(unix_s, UTC):%Y-%m-%dT%H:%M:%SZ}"
+
+
+def format_address(address: tuple[str, int]) -> str:
+    host, port = address
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def _tidy(text: str) -> str:

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from importlib import metadata, resources
 from pathlib import Path
 
 import msgspec
@@ -25,9 +26,11 @@ from skerry.fleet.schema import suggest
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.identity import OBSERVER_NAME, Authority
 from skerry.ops.task_files import collect_task_files
+from skerry.planning.planner import make_plan
 from skerry.storage.files import write_atomically
 
 AUTHORITY_DIR = "authority"
+UNIT_FILE = "skerry.service"
 
 
 def site_folder(out: Path, name: str) -> Path:
@@ -49,12 +52,23 @@ def recorded_plan(fleet: Fleet, run: str) -> Plan | None:
     return msgspec.json.decode(path.read_bytes(), type=Plan) if path.exists() else None
 
 
-def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), salvages: str | None = None) -> Plan:
-    """Write bundles that can be copied to other machines. Returns the plan that they carry."""
+def plan_run(fleet: Fleet) -> Plan:
+    from skerry.tasks.model import describe  # imports torch
+
+    return pin_start(fleet, make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, fleet.training.init_from)))
+
+
+def pin_start(fleet: Fleet, plan: Plan) -> Plan:
+    """A start such as "in 10 min" counts from the first time that the run is provisioned."""
     recorded = recorded_plan(fleet, plan.name)
     if recorded and fleet.run.start.relative:
-        plan = msgspec.structs.replace(plan, start_unix_s=recorded.start_unix_s)
-    if plan != recorded and plan.start_unix_s + plan.duration_s < time.time():
+        return msgspec.structs.replace(plan, start_unix_s=recorded.start_unix_s)
+    return plan
+
+
+def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), salvages: str | None = None) -> None:
+    """Write bundles that can be copied to other machines. All is checked before anything is written."""
+    if plan != recorded_plan(fleet, plan.name) and plan.start_unix_s + plan.duration_s < time.time():
         raise BadInput(
             f'{fleet.path}: the deadline of the run "{plan.name}" has passed; '
             + ("give it a new name" if fleet.run.start.relative else "set run.start to a time to come")
@@ -62,8 +76,10 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     if authority_folder(fleet).resolve().is_relative_to(out.resolve()):
         raise BadInput(f"--out: {out} would hold the authority's key; choose a folder of its own, such as bundles")
     task, task_files = collect_task_files(fleet, keep_out=(out, authority_folder(fleet)))
+    extras = {TASK_DIR / path: content for path, content in task_files.items()}
+    extras[Path(UNIT_FILE)] = (resources.files("skerry.ops") / UNIT_FILE).read_bytes()
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
-    bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, task_files, fleet.metrics, salvages)
+    bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, extras, fleet.metrics, salvages)
     bundles.check()
 
     authority = Authority(authority_folder(fleet))
@@ -74,7 +90,6 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     record.parent.mkdir(exist_ok=True)
     write_atomically(record, msgspec.json.encode(plan))
     bundles.write(authority)
-    return plan
 
 
 def write_bundles(fleet: Fleet, plan: Plan, out: Path, addresses: Sequence[Address] | None = None) -> None:
@@ -91,8 +106,8 @@ class _Bundles:
     out: Path
     addresses: list[Address]
     task: str
-    task_files: Mapping[Path, bytes]
-    metrics: str | None
+    extras: Mapping[Path, bytes]
+    metrics: Address | None
     salvages: str | None
 
     def check(self) -> None:
@@ -103,6 +118,8 @@ class _Bundles:
     def write(self, authority: Authority) -> None:
         init_from = self.fleet.training.init_from
         observer = Settings(
+            skerry_version=metadata.version("skerry"),
+            written_unix_s=round(time.time()),
             plan=self.plan.digest,
             index=OBSERVER,
             task=self.task,
@@ -112,8 +129,7 @@ class _Bundles:
             metrics=self.metrics,
             addresses=self.addresses,
         )
-        files = {Path(PLAN_FILE): msgspec.json.encode(self.plan)}
-        files |= {TASK_DIR / path: content for path, content in self.task_files.items()}
+        files = {Path(PLAN_FILE): msgspec.json.encode(self.plan), **self.extras}
         machines = [(observer_folder(self.out), OBSERVER_NAME, observer)]
         for index, site in enumerate(self.fleet.sites):
             settings = msgspec.structs.replace(observer, index=index, data=site.data)

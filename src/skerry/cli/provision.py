@@ -1,0 +1,61 @@
+"""`skerry provision`"""
+
+import shlex
+import time
+from pathlib import Path
+
+import click
+
+from skerry.cli.output import fleet_argument, json_option, out_option, print_json
+from skerry.fleet.config import Fleet, load_fleet
+from skerry.fleet.units import format_duration, format_time
+from skerry.formats.plan import Plan
+from skerry.ops.provision import authority_folder, observer_folder, plan_run, provision, site_folder
+
+
+@click.command("provision")
+@fleet_argument
+@out_option
+@click.option("--replace", metavar="SITE", multiple=True, help="Give this site a new key, and retire its old one.")
+@json_option
+def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool) -> None:
+    """Write a bundle for each site, and one for the observer.
+
+    The authority's key is kept in authority/, beside the fleet file. Provisioning the same fleet again gives the
+    same plan and the same keys, and leaves every site's state as it is.
+    """
+    fleet = load_fleet(fleet_path)
+    plan = plan_run(fleet)
+    provision(fleet, plan, out, replace)
+    print_provisioned(fleet, plan, out, as_json)
+    if replace and not as_json:
+        click.echo(
+            f"New keys for {', '.join(replace)}. A peer refuses the old key once it has met the new one, "
+            "or has restarted with its new bundle."
+        )
+
+
+def print_provisioned(fleet: Fleet, plan: Plan, out: Path, as_json: bool) -> None:
+    bundles = {site.name: site_folder(out, site.name) for site in plan.sites}
+    if as_json:
+        print_json(
+            {
+                "run": plan.name,
+                "plan": plan.digest,
+                "start": format_time(plan.start_unix_s),
+                "sites": bundles,
+                "observer": observer_folder(out),
+                "authority": authority_folder(fleet),
+            }
+        )
+        return
+    wait_s = plan.start_unix_s - time.time()
+    when = f"starts in {format_duration(wait_s)}" if wait_s > 0 else f"started {format_duration(-wait_s)} ago"
+    example = shlex.quote(str(bundles[plan.sites[0].name]))
+    click.echo(
+        f"Wrote {len(bundles)} bundles to {site_folder(out, 'NAME')}, and the observer's to {observer_folder(out)}.\n"
+        f'The run "{plan.name}" (plan {plan.digest[:12]}) {when}, at {format_time(plan.start_unix_s)}.\n'
+        f"Keep {authority_folder(fleet)} ashore, and back it up. Copy each site only its own bundle, and there run:\n"
+        f"  skerry doctor {example}\n"
+        f"  skerry node {example}"
+    )

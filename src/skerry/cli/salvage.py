@@ -1,0 +1,47 @@
+"""`skerry salvage`"""
+
+from pathlib import Path
+
+import click
+
+from skerry.cli.output import fleet_argument, json_option, out_option
+from skerry.cli.provision import print_provisioned
+from skerry.fleet.config import Start, load_fleet, parse_start
+from skerry.fleet.schema import parse_name
+from skerry.fleet.units import Budget, parse_budget
+from skerry.ops.provision import provision
+from skerry.ops.salvage import plan_salvage
+
+
+@click.command("salvage")
+@fleet_argument
+@out_option
+@click.option(
+    "--start",
+    required=True,
+    type=parse_start,
+    metavar="TIME",
+    help='When every site will be running its new bundle, such as "in 2 h".',
+)
+@click.option("--without", metavar="SITE", multiple=True, help="Leave out a site that is gone for good.")
+@click.option("--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: as in FLEET]")
+@click.option("--name", type=parse_name, metavar="NAME", help="The new run's name. [default: the old one + -salvage]")
+@json_option
+def command(
+    fleet_path: Path,
+    out: Path,
+    start: Start,
+    without: tuple[str, ...],
+    budget: Budget | None,
+    name: str | None,
+    as_json: bool,
+) -> None:
+    """Start a new run from the checkpoints of one whose merge can never finish.
+
+    FLEET is the stuck run's fleet file. Copy each new bundle over the site's old one, and restart its node. No site
+    trains: each contributes its last checkpoint, and the stuck run stays unfinished.
+    """
+    stuck = load_fleet(fleet_path)
+    fleet, plan = plan_salvage(stuck, name or f"{stuck.run.name}-salvage", start, budget, without)
+    provision(fleet, plan, out, salvages=stuck.run.name)
+    print_provisioned(fleet, plan, out, as_json)

@@ -1,0 +1,163 @@
+"""`skerry status`"""
+
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import click
+import msgspec
+
+from skerry.cli.output import bundle_argument, json_option, list_names, print_json, print_table
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.units import format_bytes, format_duration, format_time
+from skerry.formats.plan import OBSERVER, Plan
+from skerry.node.inspection import STATUS
+from skerry.node.snapshot import Snapshot
+from skerry.ops.standing import FleetStanding, Need, fleet_standing, is_overdue, needs, own_snapshot, problems
+
+MOST_ROWS = 20
+
+Row = tuple[str, str]
+
+
+@click.command("status")
+@bundle_argument
+@click.option("--all", "every_site", is_flag=True, help="With the observer's bundle: list every site.")
+@json_option
+def command(bundle_path: Path, every_site: bool, as_json: bool) -> None:
+    """Show a site's phase, progress and budget, and what it is waiting for.
+
+    With the observer's bundle, ask every site and show the whole fleet. That costs each site a few kB.
+    """
+    bundle = Bundle.open(bundle_path)
+    if bundle.index == OBSERVER:
+        _show_fleet(bundle, every_site, as_json)
+    else:
+        _show_site(bundle, as_json)
+
+
+def _show_site(bundle: Bundle, as_json: bool) -> None:
+    plan, snapshot = bundle.plan, own_snapshot(bundle)
+    if as_json:
+        head = {"run": plan.name, "site": bundle.name, "phase": "not_started", "running": False}
+        if snapshot:
+            fields = msgspec.structs.asdict(snapshot)
+            head |= fields | msgspec.structs.asdict(snapshot.site) | {"overdue": is_overdue(plan, snapshot)}
+        print_json(head)
+    elif snapshot:
+        print_table(_site_rows(plan, snapshot))
+    else:
+        click.echo(f'{bundle.name} has not started the run "{plan.name}", set for {format_time(plan.start_unix_s)}.')
+
+
+def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
+    site, trainer = snapshot.site, snapshot.trainer
+    yield "Site", f'{site.site}, in the run "{plan.name}"'
+    if not snapshot.running:
+        yield "Node", f"not running; this is how it stood {format_duration(time.time() - snapshot.time)} ago"
+    yield "Phase", _words(site.phase)
+    if site.phase != "finished":
+        yield "Clock", _timeline(plan, site.elapsed_s, is_overdue(plan, snapshot))
+    steps = f"{trainer.steps:,}" + (f" of {plan.training.steps:,}" if plan.training.steps else "")
+    learning = f"loss {_figure(trainer.loss)}, drift {_figure(trainer.drift)}, {trainer.exchanges:,} exchanges"
+    yield "Training", f"{_words(trainer.state)}, {steps} steps, {learning}"
+    purposes = ", ".join(f"{name} {format_bytes(sent)}" for name, sent in site.bytes_by_purpose.items() if sent)
+    yield (
+        "Budget",
+        f"{format_bytes(site.bytes_spent)} of {format_bytes(site.budget_bytes)} spent ({purposes or 'idle'})",
+    )
+    if site.elapsed_s >= plan.cutoff_s:
+        saved = "saved" if site.saved else "not saved"
+        yield "Merge", f"contribution {saved}; holds {site.pieces_held} of the {site.pieces} pieces of the result"
+        yield "Outcome", site.outcome + (f": {site.reason}" if site.reason else "")
+    if site.model_digest:
+        yield "Model", site.model_digest
+    if snapshot.score and "accuracy" in snapshot.score:
+        yield "Score", f"{snapshot.score['accuracy']:.1f}% on this site's held-out rows"
+    yield from (("Waiting", _describe(need)) for need in needs([snapshot]))
+    if site.unreachable:
+        yield "Unreachable", list_names(site.unreachable)
+    yield from (("Problem", problem) for problem in problems(snapshot))
+
+
+def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
+    from skerry.ops.observer import survey_fleet  # a site's own status needs no network code
+
+    fleet = fleet_standing(bundle.plan, *survey_fleet(bundle, STATUS))
+    if as_json:
+        print_json(fleet)
+        return
+    print_table(_fleet_rows(bundle.plan, fleet, None if every_site else MOST_ROWS))
+    if fleet.trend:
+        click.echo()
+        print_table(
+            (
+                [
+                    format_duration(t.elapsed_s),
+                    *map(_figure, (t.median_loss, t.worst_loss, t.median_drift, t.worst_drift)),
+                ]
+                for t in fleet.trend
+            ),
+            header=("Up to", "Median loss", "Worst loss", "Median drift", "Worst drift"),
+        )
+    if fleet.sites and (every_site or len(bundle.plan.sites) <= MOST_ROWS):
+        click.echo()
+        print_table(map(_site_line, fleet.sites.values()), header=("Site", "Phase", "Steps", "Loss", "Drift", "Spent"))
+
+
+def _fleet_rows(plan: Plan, fleet: FleetStanding, most: int | None) -> Iterator[Row]:
+    yield "Run", f"{plan.name}: {len(fleet.sites)} of {len(plan.sites)} sites answered"
+    if fleet.elapsed_s is not None:
+        yield "Phases", ", ".join(f"{count} {_words(phase)}" for phase, count in fleet.phases.items())
+        if set(fleet.phases) != {"finished"}:
+            yield "Clock", _timeline(plan, fleet.elapsed_s, fleet.overdue)
+        top = max((snapshot.site for snapshot in fleet.sites.values()), key=lambda s: s.bytes_spent / s.budget_bytes)
+        yield (
+            "Budget",
+            f"{top.site} has spent most: {format_bytes(top.bytes_spent)} of {format_bytes(top.budget_bytes)}",
+        )
+    for need in fleet.waiting[:most]:
+        yield "Waiting", f"{_describe(need)} (says {need.waiting_sites} of the sites)"
+    troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
+    yield from _grouped("Excluded", fleet.excluded.items(), most)
+    yield from _grouped("Problem", troubles, most)
+    yield from _grouped("No answer", fleet.unreachable.items(), most)
+
+
+def _grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:
+    """One row for each reason, with the sites that it holds for."""
+    groups: dict[str | None, list[str]] = {}
+    for name, reason in reasons:
+        groups.setdefault(reason, []).append(name)
+    for reason, names in list(groups.items())[:most]:
+        yield label, f"{list_names(names, most)}: {reason}"
+    if most and len(groups) > most:
+        yield label, "and more; --all lists them"
+
+
+def _site_line(snapshot: Snapshot) -> list[object]:
+    site, trainer = snapshot.site, snapshot.trainer
+    spent = f"{format_bytes(site.bytes_spent)} ({site.bytes_spent / site.budget_bytes:.0%})"
+    return [site.site, _words(site.phase), trainer.steps, _figure(trainer.loss), _figure(trainer.drift), spent]
+
+
+def _timeline(plan: Plan, elapsed_s: float, overdue: bool) -> str:
+    if elapsed_s < 0:
+        return f"starts in {format_duration(-elapsed_s)}"
+    if overdue:
+        return f"OVERDUE by {format_duration(max(0, elapsed_s - plan.duration_s))}; the merge keeps trying"
+    to_cutoff_s = plan.cutoff_s - elapsed_s
+    cutoff = f"cutoff in {format_duration(to_cutoff_s)}" if to_cutoff_s > 0 else "past the cutoff"
+    return f"{format_duration(elapsed_s)} of {format_duration(plan.duration_s)}; {cutoff}"
+
+
+def _describe(need: Need) -> str:
+    return f"for {need.what}" + (f"; cannot reach {list_names(need.sites, None)}" if need.sites else "")
+
+
+def _words(state: str) -> str:
+    return state.replace("_", " ")
+
+
+def _figure(value: float | None) -> str:
+    return "-" if value is None else f"{value:.3g}"

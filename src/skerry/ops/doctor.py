@@ -1,0 +1,84 @@
+"""Finds what would go wrong at a site, before the run does. It changes nothing of the site's state."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import Callable
+from importlib.metadata import version
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.units import format_bytes
+from skerry.formats.plan import OBSERVER
+from skerry.ops.finding import Finding
+from skerry.ops.probe import check_network
+from skerry.planning.forecast import forecast
+
+
+async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
+    def check_here() -> list[Finding]:
+        checks = {"bundle": _check_bundle, "version": _check_version, "model": _check_model}
+        if bundle.index != OBSERVER:
+            checks |= {"data": _check_data, "disk": _check_disk}
+        return [_finding(name, check, bundle) for name, check in checks.items()]
+
+    if not os.access(bundle.path, os.W_OK):
+        return [Finding("disk", "failed", f"this user may not write to {bundle.path}; change its owner")]
+    here = asyncio.ensure_future(asyncio.to_thread(check_here))
+    network = await check_network(bundle, wait_s, meanwhile=here)
+    return [*await here, *network]
+
+
+def _finding(name: str, check: Callable[[Bundle], str], bundle: Bundle) -> Finding:
+    try:
+        return Finding(name, "ok", check(bundle))
+    except (BadInput, OSError) as error:
+        return Finding(name, "failed", str(error))
+
+
+def _check_bundle(bundle: Bundle) -> str:
+    for file in bundle.identity_dir.iterdir():
+        if file.stat().st_mode & 0o077:
+            raise BadInput(f"other users may read {file}; run chmod 600 on it")
+    earlier = "; an earlier run's files will move to earlier/" if bundle.holds_earlier_run else ""
+    return f'{bundle.name} in the run "{bundle.plan.name}", plan {bundle.settings.plan[:12]}{earlier}'
+
+
+def _check_version(bundle: Bundle) -> str:
+    ours, theirs = version("skerry"), bundle.settings.skerry_version
+    if ours != theirs:
+        raise BadInput(f"this machine has skerry {ours}, but the bundle is from {theirs}; install that version")
+    return f"skerry {ours}, as ashore"
+
+
+def _check_model(bundle: Bundle) -> str:
+    from skerry.tasks.loading import load_task  # these import torch, which can go on while peers are being asked
+    from skerry.training.initial import planned_model
+
+    planned_model(bundle, load_task(bundle.task))
+    source = f"from {bundle.init_from}" if bundle.init_from else "from the seed"
+    return f"{bundle.plan.layout.size:,} values, with the planned initial weights, {source}"
+
+
+def _check_data(bundle: Bundle) -> str:
+    from skerry.tasks.data import row_count
+    from skerry.tasks.loading import load_task
+    from skerry.tasks.scoring import check_fit
+    from skerry.training.scoring import site_info
+
+    task, site = load_task(bundle.task), site_info(bundle)
+    model, data, heldout = task.build_model(), task.site_data(site), task.site_heldout(site)
+    check_fit(task, model, data, f"the data of {bundle.name}")
+    if heldout is not None:
+        check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
+    return f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
+
+
+def _check_disk(bundle: Bundle) -> str:
+    files = [] if bundle.holds_earlier_run else [*bundle.state_dir.rglob("*"), bundle.final_path]
+    needed_bytes = max(0, forecast(bundle.plan).disk_bytes - sum(f.stat().st_size for f in files if f.is_file()))
+    free_bytes = shutil.disk_usage(bundle.path).free
+    detail = f"{format_bytes(free_bytes)} free, and the run needs {format_bytes(needed_bytes)}"
+    if free_bytes < needed_bytes:
+        raise BadInput(f"{bundle.path} has {detail}; make room")
+    return detail

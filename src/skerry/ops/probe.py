@@ -1,0 +1,157 @@
+"""`doctor`'s checks that need the network: the site's own port, its peers, their versions and their clocks.
+
+Before a run, a peer may be running a waiting node or a `doctor` of its own, so `doctor` answers as well as asks.
+"""
+
+import asyncio
+import errno
+import os
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Awaitable
+from contextlib import AsyncExitStack, suppress
+from dataclasses import dataclass
+from importlib.metadata import version
+
+import msgspec
+
+from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.errors import RunFailed
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.cells import Topology
+from skerry.fleet.units import format_address, format_bytes, format_duration, format_time
+from skerry.formats.plan import OBSERVER
+from skerry.net.transport import Parcel, Refusal, Unreachable
+from skerry.node.inspection import PULSE, Pulse, pulse
+from skerry.node.tab import Tab
+from skerry.ops.finding import Finding
+from skerry.ops.observer import Caller, calling, observing
+from skerry.ops.standing import WRONG_CLOCK_S, own_snapshot
+
+PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
+NOT_LISTENING = os.strerror(errno.ECONNREFUSED)
+
+
+@dataclass(frozen=True)
+class _Reply:
+    ahead_s: float  # our clock, of the peer's
+    version: str
+
+
+async def check_network(bundle: Bundle, wait_s: float, meanwhile: Awaitable[object]) -> list[Finding]:
+    """Keeps trying peers for `wait_s`, and keeps answering them until `meanwhile` is done too."""
+    probe = _Probe(bundle, wait_s)
+    if bundle.index == OBSERVER:
+        async with observing(bundle) as observer:
+            return await probe.ask_all(observer, list(range(len(bundle.plan.sites))))
+    peers, tab = Topology(bundle.plan.cells).neighbours(bundle.index), Tab(bundle.path)
+    limit_bytes = min(PEER_BYTES * len(peers), _spare_bytes(bundle) - tab.owed_bytes())
+    if limit_bytes < PEER_BYTES * len(peers) / 3:
+        detail = "asking them again would use up bytes that the merge needs; see `skerry status`"
+        return [Finding("peers", "not checked", detail), _check_clock(bundle, [])]
+    with tab.running_up(limit_bytes) as allowance:
+        async with AsyncExitStack() as stack:
+            caller, port = await probe.open(stack, allowance)
+            findings = await probe.ask_all(caller, peers)
+            await asyncio.gather(meanwhile, asyncio.sleep(0.2 + 2 * bundle.plan.link.round_trip_s))
+    cost = f"these checks sent {format_bytes(allowance.sent_bytes)}, which the site's budget will pay"
+    return [port, *findings, Finding("budget", "ok", cost)]
+
+
+def _spare_bytes(bundle: Bundle) -> int:
+    """What `doctor` may take. It comes out of gossip, never out of the merge or the reserves."""
+    held, snapshot = bundle.plan.budget, own_snapshot(bundle)
+    held_bytes = held.margin_bytes + held.last_reserve_bytes + held.merge_bytes
+    return bundle.plan.sites[bundle.index].budget_bytes - held_bytes - (snapshot.site.bytes_spent if snapshot else 0)
+
+
+class _Probe:
+    def __init__(self, bundle: Bundle, wait_s: float) -> None:
+        self._bundle = bundle
+        self._deadline = time.monotonic() + wait_s
+        self._called: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
+
+    async def open(self, stack: AsyncExitStack, meter: Meter) -> tuple[Caller, Finding]:
+        bundle = self._bundle
+        address = format_address(bundle.addresses[bundle.index])
+        if bundle.is_occupied:
+            port = Finding("port", "ok", f"this site's node is running, on {address}")
+        else:
+            try:
+                caller = await stack.enter_async_context(calling(bundle, meter, self._answer))
+                return caller, Finding("port", "ok", f"can listen on {address}")
+            except RunFailed as error:
+                port = Finding("port", "failed", str(error))
+        return await stack.enter_async_context(calling(bundle, meter)), port
+
+    async def ask_all(self, caller: Caller, peers: list[int]) -> list[Finding]:
+        answers = dict(zip(peers, await asyncio.gather(*(self._ask(caller, peer) for peer in peers)), strict=True))
+        replies = {self._name(peer): answer for peer, answer in answers.items() if isinstance(answer, _Reply)}
+        silent = {peer: answer for peer, answer in answers.items() if isinstance(answer, str)}
+        clock = _check_clock(self._bundle, [reply.ahead_s for reply in replies.values()])
+        return [*self._judge(silent, len(peers)), clock, *_check_versions(replies)]
+
+    async def _answer(self, peer: int, request: bytes) -> Parcel:
+        if request != msgspec.msgpack.encode(PULSE):
+            raise Refusal("it is running `skerry doctor`, not its node")
+        self._called[peer].set()
+        return Parcel(msgspec.msgpack.encode(pulse()), Purpose.UPKEEP)
+
+    async def _ask(self, caller: Caller, peer: int) -> _Reply | str:
+        """A refused connection costs one packet, so only that is tried again."""
+        pause_s = 1.0
+        while True:
+            self._called[peer].clear()
+            try:
+                theirs = msgspec.msgpack.decode(await caller.ask(peer, PULSE, bytes), type=Pulse)
+                return _Reply(time.time() - theirs.unix_s, theirs.version)
+            except (Unreachable, OverBudget) as error:
+                left_s = self._deadline - time.monotonic()
+                if str(error) != NOT_LISTENING or left_s <= 0:
+                    return str(error)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._called[peer].wait(), min(pause_s, left_s))
+            pause_s *= 2
+
+    def _judge(self, silent: dict[int, str], asked: int) -> list[Finding]:
+        if not silent:
+            return [Finding("peers", "ok", f"all {asked} answer, with the same model and plan")]
+        plan = self._bundle.plan
+        nobody_yet = list(silent.values()).count(NOT_LISTENING) == asked and time.time() < plan.start_unix_s
+        groups: dict[str, list[str]] = defaultdict(list)
+        for peer, reason in silent.items():
+            reason = "nothing listens there; start `skerry node` or `doctor`" if reason == NOT_LISTENING else reason
+            groups[reason].append(f"{self._name(peer)} ({format_address(self._bundle.addresses[peer])})")
+        return [
+            Finding("peers", "not checked" if nobody_yet else "failed", f"{', '.join(names)} unreachable: {reason}")
+            for reason, names in groups.items()
+        ]
+
+    def _name(self, peer: int) -> str:
+        return self._bundle.plan.sites[peer].name
+
+
+def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:
+    """Without peers, all that is known is that the present comes after the provisioning."""
+    now_s = time.time()
+    if ahead_s:
+        error_s = statistics.median(ahead_s)
+        detail = f"{format_duration(round(abs(error_s), 1))} {'ahead of' if error_s > 0 else 'behind'} the median of its peers'"
+        wrong = abs(error_s) > WRONG_CLOCK_S
+        return Finding("clock", "failed", f"{detail}; set it") if wrong else Finding("clock", "ok", detail)
+    if now_s < bundle.settings.written_unix_s - WRONG_CLOCK_S:
+        written = format_time(bundle.settings.written_unix_s)
+        return Finding(
+            "clock", "failed", f"it says {format_time(now_s)}, but the bundle was written at {written}; set it"
+        )
+    if now_s > bundle.plan.start_unix_s + bundle.plan.duration_s:
+        detail = f"it says {format_time(now_s)}, after the run's deadline; set it, or provision a new run"
+        return Finding("clock", "failed", detail)
+    return Finding("clock", "not checked", f"it says {format_time(now_s)}, and no peer answered to compare it with")
+
+
+def _check_versions(replies: dict[str, _Reply]) -> list[Finding]:
+    ours = version("skerry")
+    others = ", ".join(f"{name} has {reply.version}" for name, reply in replies.items() if reply.version != ours)
+    return [Finding("version", "failed", f"this site has skerry {ours}, but {others}; install one")] if others else []

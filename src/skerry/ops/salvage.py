@@ -1,0 +1,54 @@
+"""A new run that merges what is left of a run whose merge can never finish.
+
+The new run has the stuck one's model, seed and initial weights, so each site's last checkpoint is a valid
+contribution to it. Nobody trains or gossips. It has its own name, plan, votes and budget, and the stuck run's files
+are only read: that run never gets a final model that its manifest could not justify.
+"""
+
+import dataclasses
+import math
+from collections.abc import Sequence
+
+from skerry.errors import BadInput
+from skerry.fleet.cells import FEWEST_SITES
+from skerry.fleet.config import Fleet, GossipTable, Start
+from skerry.fleet.schema import suggest
+from skerry.fleet.units import Budget
+from skerry.formats.plan import Plan
+from skerry.ops.provision import authority_folder, pin_start, recorded_plan
+from skerry.planning.options import LEAST_TRAINING_SHARE
+from skerry.planning.planner import make_plan
+
+
+def plan_salvage(
+    fleet: Fleet, name: str, start: Start, budget: Budget | None, without: Sequence[str]
+) -> tuple[Fleet, Plan]:
+    """`fleet` is the stuck run's. The new run is as short as its merge allows."""
+    stuck = recorded_plan(fleet, fleet.run.name)
+    if stuck is None:
+        raise BadInput(f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file')
+    if name == stuck.name:
+        raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
+    names = [site.name for site in fleet.sites]
+    for gone in without:
+        if gone not in names:
+            raise BadInput(f'--without: there is no site "{gone}"; {suggest(gone, names)}')
+    sites = [
+        dataclasses.replace(site, budget=budget or site.budget) for site in fleet.sites if site.name not in without
+    ]
+    if len(sites) < FEWEST_SITES:
+        raise BadInput(f"--without: that leaves {len(sites)} sites, and a run needs {FEWEST_SITES}; add a spare site")
+
+    def planned(duration_s: float) -> tuple[Fleet, Plan]:
+        run = {"name": name, "start": start, "seed": stuck.seed, "duration_s": duration_s}
+        salvage = dataclasses.replace(
+            fleet,
+            run=fleet.run.model_copy(update=run),
+            gossip=GossipTable(method="none"),
+            merge=fleet.merge.model_copy(update={"linger_s": stuck.merge.linger_s}),
+            sites=tuple(sites),
+        )
+        return salvage, pin_start(salvage, make_plan(salvage, stuck.layout, stuck.initial_digest, stuck.parent))
+
+    _, roomy = planned(stuck.duration_s)
+    return planned(math.ceil((roomy.duration_s - roomy.cutoff_s) / (1 - LEAST_TRAINING_SHARE)) + 1)

@@ -1,0 +1,116 @@
+"""Where a site or a whole fleet stands, worked out from the sites' snapshots."""
+
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from skerry.fleet.bundle import Bundle
+from skerry.formats.plan import Plan
+from skerry.node.snapshot import Progress, Snapshot, read_snapshot
+
+TREND_POINTS = 8
+WRONG_CLOCK_S = 30.0
+
+
+@dataclass(frozen=True)
+class Need:
+    """Something that sites are waiting for."""
+
+    what: str
+    sites: list[str]  # unreachable, and able to supply it
+    waiting_sites: int
+
+
+@dataclass(frozen=True)
+class Trend:
+    """The fleet around one moment. Half of the sites are above the median."""
+
+    elapsed_s: float
+    median_loss: float | None
+    worst_loss: float | None
+    median_drift: float | None
+    worst_drift: float | None
+
+
+@dataclass(frozen=True)
+class FleetStanding:
+    run: str
+    elapsed_s: float | None  # on the run's clock; None if no site answered
+    overdue: bool
+    phases: dict[str, int]
+    waiting: list[Need]
+    excluded: dict[str, str | None]
+    problems: dict[str, list[str]]
+    trend: list[Trend]
+    unreachable: dict[str, str]
+    sites: Mapping[str, Snapshot]
+
+
+def fleet_standing(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> FleetStanding:
+    sites = [snapshot.site for snapshot in snapshots.values()]
+    return FleetStanding(
+        run=plan.name,
+        elapsed_s=statistics.median(site.elapsed_s for site in sites) if sites else None,
+        overdue=any(is_overdue(plan, snapshot) for snapshot in snapshots.values()),
+        phases=dict(Counter(site.phase for site in sites).most_common()),
+        waiting=needs(snapshots.values()),
+        excluded={site.site: site.reason for site in sites if site.outcome == "excluded"},
+        problems={name: found for name, snapshot in snapshots.items() if (found := problems(snapshot))},
+        trend=_trend([point for snapshot in snapshots.values() for point in snapshot.history if point.steps]),
+        unreachable=unreachable,
+        sites=snapshots,
+    )
+
+
+def own_snapshot(bundle: Bundle) -> Snapshot | None:
+    """None until the site has started this run. A node that was killed could not write that it had stopped."""
+    snapshot = None if bundle.holds_earlier_run else read_snapshot(bundle.status_path)
+    return snapshot and msgspec.structs.replace(snapshot, running=bundle.is_occupied)
+
+
+def is_overdue(plan: Plan, snapshot: Snapshot) -> bool:
+    return snapshot.site.phase != "finished" and snapshot.site.elapsed_s > plan.duration_s
+
+
+def needs(snapshots: Iterable[Snapshot]) -> list[Need]:
+    counts = Counter(
+        (waiting.what, tuple(sorted(waiting.sites))) for snapshot in snapshots for waiting in snapshot.site.waiting
+    )
+    return [Need(what, list(sites), count) for (what, sites), count in counts.most_common()]
+
+
+def problems(snapshot: Snapshot) -> list[str]:
+    site, trainer = snapshot.site, snapshot.trainer
+    found = [trainer.warning] if trainer.warning else []
+    if trainer.problem:
+        found.append(trainer.problem)
+    elif site.phase == "training" and trainer.state in ("absent", "stalled", "failed", "stopped"):
+        found.append(f"its trainer is {trainer.state}")
+    if abs(site.clock_error_s) > WRONG_CLOCK_S:
+        found.append(f"its clock is {site.clock_error_s:+.0f} s off its cell's")
+    return found
+
+
+def _trend(points: list[Progress]) -> list[Trend]:
+    last_s = max((point.elapsed_s for point in points), default=0.0)
+    if last_s <= 0:
+        return []
+    periods: dict[int, list[Progress]] = defaultdict(list)
+    for point in points:
+        periods[min(TREND_POINTS - 1, int(TREND_POINTS * point.elapsed_s / last_s))].append(point)
+    return [
+        Trend(
+            max(point.elapsed_s for point in period),
+            *_median_and_worst(point.loss for point in period),
+            *_median_and_worst(point.drift for point in period),
+        )
+        for _, period in sorted(periods.items())
+    ]
+
+
+def _median_and_worst(values: Iterable[float | None]) -> tuple[float | None, float | None]:
+    known = [value for value in values if value is not None]
+    return (statistics.median(known), max(known)) if known else (None, None)
