@@ -1,0 +1,212 @@
+"""A simulated fleet: machines that run the shipped `Site`, and the history of what they report.
+
+A machine outlives its processes. It has the disks, the link and the wall clock; each start makes a new life on it.
+"""
+
+import asyncio
+import gc
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any, NamedTuple, TypeVar
+from unittest import mock
+
+from simulator.disk import Platter, SimulatedDisk
+from simulator.loop import Process, Timeline
+from simulator.network import Link, Network
+from simulator.stand_ins import SizeOnlyCodec, StandInLearner, StandInTrainer, TinyCodec, true_length
+from simulator.transport import SimulatedTransport
+from skerry.errors import RunFailed
+from skerry.fleet.cells import Topology
+from skerry.formats.manifest import Manifest
+from skerry.formats.messages import Gossip
+from skerry.formats.plan import Plan
+from skerry.gossip.courier import Courier
+from skerry.node.host import Host
+from skerry.node.site import Site
+from skerry.tensors.state import State
+
+T = TypeVar("T")
+SYNC_S = 0.001, 0.02  # the range of an fsync
+FREEZE_S = 0.05, 0.5
+
+
+class Event(NamedTuple):
+    time_s: float  # since the run's start
+    site: int
+    name: str
+    fields: dict[str, Any]
+
+    def __str__(self) -> str:
+        details = " ".join(f"{key}={str(value)[:16] if 'digest' in key else value}" for key, value in self.fields.items())
+        return f"{self.time_s:10.2f} site-{self.site} {self.name} {details}"
+
+
+class Final(NamedTuple):
+    site: int
+    state: State
+    manifest: Manifest
+
+
+@dataclass(eq=False)
+class Machine:
+    site: int
+    link: Link
+    books: Platter = field(default_factory=Platter)
+    shelf: Platter = field(default_factory=Platter)
+    clock_error_s: float = 0.0
+    trainer_broken: bool = False
+    trainer_behind: bool = False  # for good, so that it gossips until its meter says no
+    life: "Life | None" = None  # while a process runs
+    failure: str | None = None  # why its last process gave up
+    final: Final | None = None
+    at_crash_point: Callable[[str], None] | None = None  # called at each write, sync and send
+
+
+class Life:
+    """One run of a site's daemon."""
+
+    def __init__(self, fleet: "Fleet", machine: Machine) -> None:
+        self._fleet, self._machine = fleet, machine
+        random = Random(fleet.random.getrandbits(64))
+        self.process = process = Process(fleet.timeline, origin_s=random.uniform(1e3, 1e5))
+        self.transport = SimulatedTransport(fleet.network, machine.site, machine.link, process, self._crash_point)
+        self.books, self.shelf = (
+            SimulatedDisk(platter, process, lambda: random.uniform(*SYNC_S), self._crash_point)
+            for platter in (machine.books, machine.shelf)
+        )
+        steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
+        learner = StandInLearner(fleet.codec.layout, machine.site, steps, random.uniform(*FREEZE_S), self._publish)
+        host = Host(self.transport, self.books, self.shelf, learner, self._wall_clock, random, _offload, self._emit)
+        self.site = site = Site(fleet.plan, machine.site, host)
+        trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
+        self._courier = Courier(fleet.plan, machine.site, trainer, site.peers, site.clock, site.ledger, random)
+        site.route(Gossip, self._courier.follow)
+        process.create_task(self._run())
+
+    def ask(self, question: Callable[[Site], T]) -> T:
+        """Look at the site from outside, as its status page does."""
+        with self.process.running():
+            return question(self.site)
+
+    async def _run(self) -> None:
+        gossip = asyncio.create_task(self._gossip())
+        try:
+            await self.site.run()
+            self._emit("exited")
+        except RunFailed as failure:
+            self._emit("failed", cause=str(failure))
+            if self.process.alive:
+                self._machine.failure = str(failure)
+        finally:
+            gossip.cancel()
+            if self.process.alive:
+                self._machine.life = None
+                self.process.call_soon(self.process.crash)
+
+    async def _gossip(self) -> None:
+        await self.site.caught_up.wait()
+        await self._courier.run()
+
+    def _wall_clock(self) -> float:
+        return self._fleet.plan.start_unix_s + self._fleet.now_s + self._machine.clock_error_s
+
+    def _emit(self, event: str, /, **fields: object) -> None:
+        if self.process.alive:
+            self._fleet.record(self._machine, event, **fields)
+
+    def _publish(self, state: State, manifest: Manifest) -> None:
+        self._machine.final = Final(self._machine.site, state, manifest)
+        self._fleet.finals.append(self._machine.final)
+
+    def _crash_point(self, kind: str) -> None:
+        if self._machine.at_crash_point and self.process.alive:
+            self._machine.at_crash_point(kind)
+
+
+async def _offload(work: Callable[[], T]) -> T:
+    await asyncio.sleep(0)
+    return work()
+
+
+class Fleet:
+    def __init__(self, plan: Plan, seed: int, codec: SizeOnlyCodec) -> None:
+        self.plan, self.codec = plan, codec
+        self.topology = Topology(plan.cells)
+        self.random = Random(seed)
+        self.timeline = Timeline()
+        self.network = Network(self.timeline, plan, Random(self.random.getrandbits(64)))
+        self.machines = [Machine(i, Link(site.up_bytes_s, site.down_bytes_s)) for i, site in enumerate(plan.sites)]
+        self.clones: list[Machine] = []
+        self.history: list[Event] = []
+        self.finals: list[Final] = []  # every model that any life wrote
+        self.watchers: list[Callable[[Machine, Event], None]] = []
+
+    @property
+    def now_s(self) -> float:
+        return self.timeline.now_s
+
+    def record(self, machine: Machine, name: str, /, **fields: object) -> None:
+        self.history.append(event := Event(self.now_s, machine.site, name, fields))
+        for watcher in list(self.watchers):
+            watcher(machine, event)
+
+    def events(self, name: str, site: int | None = None) -> list[Event]:
+        return [event for event in self.history if event.name == name and site in (None, event.site)]
+
+    def start(self, machine: Machine) -> None:
+        if not machine.life:
+            self.network.dark.discard(machine.site)
+            machine.failure = None
+            machine.life = Life(self, machine)
+
+    def crash(self, machine: Machine, *, power_loss: bool = False) -> None:
+        """Stop its process between two instructions. Writes that were not synced are lost."""
+        if life := machine.life:
+            machine.life = None
+            life.process.crash()
+            life.transport.vanish(quietly=power_loss)
+        if power_loss:
+            self.network.dark.add(machine.site)
+
+    def running(self) -> list[Machine]:
+        return [machine for machine in (*self.machines, *self.clones) if machine.life]
+
+    def run_for(self, duration_s: float) -> None:
+        self.timeline.run(self.now_s + duration_s)
+
+    def run_until(self, holds: Callable[[], object], within_s: float) -> bool:
+        """`holds` is looked at after each event. Returns whether it came true."""
+        done = bool(holds())
+
+        def look(*_: object) -> None:
+            nonlocal done
+            done = done or bool(holds())
+
+        self.watchers.append(look)
+        self.timeline.run(self.now_s + within_s, lambda: done)
+        self.watchers.remove(look)
+        return done
+
+    def finish(self, within_s: float) -> bool:
+        """Run until every running site holds the final model, and return whether they all do."""
+        return self.run_until(lambda: all(m.life.site.finished.is_set() for m in self.machines if m.life), within_s)
+
+
+@contextmanager
+def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec) -> Iterator[Fleet]:
+    """A fleet whose sites all start within the first seconds of the run."""
+    fleet = Fleet(plan, seed, codec_type(plan))
+    with (
+        mock.patch("skerry.merge.merge.Codec", lambda *_: fleet.codec),
+        mock.patch("skerry.merge.serve.len", true_length, create=True),  # it prices an answer before sending it
+    ):
+        gc.disable()  # most of a run's objects live to its end, and looking them over would double its cost
+        try:
+            for machine in fleet.machines:
+                fleet.timeline.at(fleet.random.uniform(0, 2), fleet.start, machine)
+            yield fleet
+        finally:
+            fleet.timeline.close()
+            gc.enable()

@@ -1,0 +1,211 @@
+"""Virtual time, and an asyncio loop for each simulated process.
+
+All loops share one `Timeline`, which runs one callback at a time and jumps over idle stretches. A loop of its own
+lets a process be paused (its callbacks wait) or crashed (they never run, so neither does any `finally`).
+
+Two things would break replay, and are closed here. Tasks hash by their serial number instead of their address, so a
+set of tasks has the same order in every run. And a crashed process's tasks stay referenced until the run is over, so
+the garbage collector never gets to run their clean-up at a moment of its choosing.
+"""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+from asyncio import events
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterator
+from contextvars import Context, copy_context
+from typing import Any
+
+
+class Call:
+    """A scheduled callback; what asyncio calls a handle."""
+
+    __slots__ = ("args", "callback", "context", "due_s", "process")
+
+    def __init__(
+        self, process: "Process", callback: Callable[..., object], args: tuple[Any, ...], context: Context | None
+    ) -> None:
+        self.process = process
+        self.callback: Callable[..., object] | None = callback
+        self.args = args
+        self.context = context or process.context
+        self.due_s = 0.0
+
+    def cancel(self) -> None:
+        self.callback, self.args = None, ()
+
+    def when(self) -> float:
+        return self.due_s
+
+
+class Livelock(Exception):
+    """Callbacks keep scheduling each other while no time passes."""
+
+
+class Timeline:
+    MOST_CALLS_AT_ONE_INSTANT = 1_000_000
+
+    def __init__(self) -> None:
+        self.now_s = 0.0
+        self.serials = itertools.count()
+        self.ready: deque[Call] = deque()
+        self.timers: list[tuple[float, int, Call]] = []
+        self.processes: list[Process] = []
+        self.errors: list[BaseException] = []  # raised in a task or callback, and seen by nobody
+        self.nature = Process(self)  # runs the network, the disks and the faults, and never fails
+
+    def at(self, time_s: float, callback: Callable[..., object], *args: object) -> Call:
+        return self.nature.call_at(time_s, callback, *args)
+
+    def after(self, delay_s: float, callback: Callable[..., object], *args: object) -> Call:
+        return self.nature.call_at(self.now_s + delay_s, callback, *args)
+
+    def run(self, until_s: float, stop: Callable[[], bool] = lambda: False) -> None:
+        """Advance to `until_s`, or to the first instant at the end of which `stop()` holds."""
+        try:
+            self._run_ready()
+            while self.timers and self.timers[0][0] <= until_s and not stop():
+                due_s, _, call = heapq.heappop(self.timers)
+                if call.callback is not None and call.process.alive:
+                    self.now_s = max(self.now_s, due_s)
+                    self.ready.append(call)
+                    self._run_ready()
+            if not stop():
+                self.now_s = until_s
+        finally:
+            events._set_running_loop(None)
+
+    def _run_ready(self) -> None:
+        ready, running = self.ready, None
+        for _ in range(self.MOST_CALLS_AT_ONE_INSTANT):
+            if not ready:
+                return
+            call = ready.popleft()
+            process = call.process
+            if call.callback is None or not process.alive:
+                continue
+            if process.paused:
+                process.held.append(call)
+                continue
+            if process is not running:
+                events._set_running_loop(running := process)
+            call.context.run(call.callback, *call.args)
+        raise Livelock(f"at {self.now_s:.1f} s, in {ready[0].callback}")
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.crash()
+        for process in self.processes:
+            process.bury()
+
+
+class _Task(asyncio.Task[Any]):
+    def __init__(self, coroutine: Coroutine[Any, Any, Any], process: "Process", **options: Any) -> None:
+        self._serial = next(process.timeline.serials)
+        super().__init__(coroutine, loop=process, **options)
+
+    def __hash__(self) -> int:
+        return self._serial
+
+
+class Process(asyncio.BaseEventLoop):
+    """One process's event loop. Its monotonic clock has an origin of its own, and runs on through a pause."""
+
+    def __init__(self, timeline: Timeline, origin_s: float = 0.0) -> None:
+        super().__init__()
+        self.timeline = timeline
+        self.origin_s = origin_s
+        self.context = copy_context()
+        self.alive = True
+        self.paused = False
+        self.held: list[Call] = []
+        self._tasks: list[_Task] = []
+        self._prune_at = 64
+        timeline.processes.append(self)
+
+    def pause(self) -> None:
+        self.paused = True
+
+    def resume(self) -> None:
+        self.paused = False
+        self.timeline.ready.extend(self.held)
+        self.held.clear()
+
+    def crash(self) -> None:
+        if self.alive:
+            self._prune()
+            self.alive = False
+
+    def bury(self) -> None:
+        """Unwind what a crash left standing, now that nothing it does can matter."""
+        with self.running():
+            while self._tasks:
+                coroutine = self._tasks.pop().get_coro()
+                with contextlib.suppress(BaseException):
+                    while coroutine is not None:
+                        coroutine.throw(asyncio.CancelledError())
+        self.close()
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        previous = events._get_running_loop()
+        events._set_running_loop(self)
+        try:
+            yield
+        finally:
+            events._set_running_loop(previous)
+
+    def sleep_until(self, time_s: float) -> asyncio.Future[None]:
+        """Like `asyncio.sleep`, but to a time on the timeline."""
+        future: asyncio.Future[None] = self.create_future()
+        self.at(time_s, settle, future, None)
+        return future
+
+    def at(self, time_s: float, callback: Callable[..., object], *args: object) -> Call:
+        return self.call_at(time_s + self.origin_s, callback, *args)
+
+    def time(self) -> float:
+        return self.timeline.now_s + self.origin_s
+
+    def call_soon(self, callback: Any, *args: Any, context: Context | None = None) -> Any:
+        call = Call(self, callback, args, context)
+        self.timeline.ready.append(call)
+        return call
+
+    def call_later(self, delay: float, callback: Any, *args: Any, context: Context | None = None) -> Any:
+        return self.call_at(self.time() + delay, callback, *args, context=context)
+
+    def call_at(self, when: float, callback: Any, *args: Any, context: Context | None = None) -> Any:
+        call = Call(self, callback, args, context)
+        call.due_s = when
+        # A real timer fires a little late. Firing exactly on time would leave rounding to decide who is overdue.
+        heapq.heappush(self.timeline.timers, (when - self.origin_s + 1e-6, next(self.timeline.serials), call))
+        return call
+
+    def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
+        if len(self._tasks) >= self._prune_at:
+            self._prune()
+        self._tasks.append(task := _Task(coro, self, **options))
+        return task
+
+    def _prune(self) -> None:
+        for task in self._tasks:
+            if task.done() and task._log_traceback and (error := task.exception()):
+                self.timeline.errors.append(error)
+        self._tasks = [task for task in self._tasks if not task.done()]
+        self._prune_at = 2 * len(self._tasks) + 64
+
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        """Reached only from finalisers, whose timing is not replayable. `_prune` finds the same errors."""
+
+
+def settle(future: asyncio.Future[Any], outcome: object) -> None:
+    """Give a future its result or exception, unless its waiter has gone."""
+    if future.done():
+        return
+    if isinstance(outcome, BaseException):
+        future.set_exception(outcome)
+    else:
+        future.set_result(outcome)

@@ -1,0 +1,53 @@
+"""Plans for simulated fleets, from the shipped planner, so that its budgets and deadlines are on trial too."""
+
+from dataclasses import dataclass
+
+from skerry.fleet.cells import CELL_SIZE
+from skerry.fleet.config import Precision
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.plan import Plan, SitePlan
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest
+
+START_UNIX_S = 1_800_000_000.0
+HOUR_S = 3600.0
+REGIONS = 4
+
+
+@dataclass(frozen=True)
+class Setting:
+    sites: int
+    cell_size: int = CELL_SIZE
+    parameters: int = 1_000_000
+    budget_models: float = 5.0
+    precision: Precision | None = None
+    rate_bytes_s: float = 62_500.0
+    round_trip_s: float = 0.1
+    packet_overhead_bytes: int = 0
+    duration_s: float = HOUR_S
+    linger_s: float | None = None
+    steps: int | None = 48  # a round of gossip for every four
+
+    def plan(self) -> Plan:
+        layout = Layout((TensorSpec("weight", (self.parameters,), "float32"),))
+        budget_bytes = round(self.budget_models * layout.model_bytes)
+        sites = tuple(
+            SitePlan(f"site-{index}", f"region-{index % REGIONS}", budget_bytes, self.rate_bytes_s, self.rate_bytes_s)
+            for index in range(self.sites)
+        )
+        return plan_for(
+            PlanRequest(
+                name="simulated",
+                sites=sites,
+                layout=layout,
+                initial_digest="",
+                start_unix_s=START_UNIX_S,
+                duration_s=self.duration_s,
+                round_trip_s=self.round_trip_s,
+                packet_overhead_bytes=self.packet_overhead_bytes,
+                steps=self.steps,
+                precision=self.precision,
+                cell_size=self.cell_size,
+                linger_s=self.linger_s,
+            )
+        )

@@ -1,0 +1,100 @@
+"""How long the merge takes and what it costs, with real byte counts and no arithmetic."""
+
+from collections import Counter
+from dataclasses import dataclass
+from statistics import median
+
+from simulator.fleet import Event, Fleet, simulate
+from simulator.plans import Setting
+from simulator.stand_ins import SizeOnlyCodec
+from skerry.budget.meter import MERGE_PURPOSES, Purpose
+from skerry.planning.forecast import forecast
+
+SLOW_SPEED = 0.25
+MILESTONES = "frozen", "stored", "saved", "manifest", "finished"
+
+
+@dataclass(frozen=True)
+class Timing:
+    """Times are in T from the cutoff, and bytes in models. Only sites that were neither killed nor slowed count."""
+
+    bits: float | None
+    cutoff_h: float
+    model_time_s: float
+    floor_T: float
+    forecast_T: float
+    window_T: float
+    slow_window_T: float | None  # until the slowed sites have finished too
+    unfinished: int
+    contributors: int
+    milestones: dict[str, tuple[float, float, str]]  # the median site's time, and the last site's time and name
+    mean_models: dict[str, float]
+    forecast_models: dict[str, float]
+    most_models: float
+    most_merge_models: float
+
+    def __str__(self) -> str:
+        lines = [
+            f"{self.bits or 'lossless'} bits, T = {self.model_time_s:.0f} s, cutoff at {self.cutoff_h:.2f} h",
+            f"window {self.window_T:.2f} T = {self.window_T / self.floor_T:.2f} x the floor of {self.floor_T:.2f} T"
+            f" (forecast {self.forecast_T:.2f} T); {self.contributors} contributors, {self.unfinished} unfinished",
+            *([f"the slow sites finish at {self.slow_window_T:.2f} T"] if self.slow_window_T else []),
+            *(f"{name:>9}: median {a:.2f} T, last {b:.2f} T ({who})" for name, (a, b, who) in self.milestones.items()),
+            *(
+                f"{name:>9}: {amount:.3f} M a site (forecast {self.forecast_models.get(name, 0):.3f})"
+                for name, amount in self.mean_models.items()
+            ),
+            f"the busiest site sent {self.most_models:.2f} M; the most for the merge was {self.most_merge_models:.2f} M",
+        ]
+        return "\n".join(lines)
+
+
+def measure(setting: Setting, seed: int, killed_share: float = 0, slow_share: float = 0) -> tuple[Timing, list[Event]]:
+    """Kills fall evenly over the floor's length. Half are power losses for good; the others restart within a T."""
+    plan = setting.plan()
+    expected = forecast(plan)
+    with simulate(plan, seed, SizeOnlyCodec) as fleet:
+        killed, slowed = round(killed_share * setting.sites), round(slow_share * setting.sites)
+        victims = fleet.random.sample(fleet.machines, killed + slowed)
+        for turn, machine in enumerate(victims[:killed]):
+            at_s = plan.cutoff_s + fleet.random.uniform(0, expected.floor_s)
+            fleet.timeline.at(at_s, lambda machine=machine, dark=turn % 2 == 0: fleet.crash(machine, power_loss=dark))
+            if turn % 2:
+                fleet.timeline.at(at_s + fleet.random.uniform(0.1, 1) * expected.model_time_s, fleet.start, machine)
+        for machine in victims[killed:]:
+            machine.link.speed = SLOW_SPEED
+        fleet.run_for(plan.cutoff_s + expected.floor_s + (expected.model_time_s if killed else 0))
+        fleet.finish(within_s=20 * expected.floor_s)
+        if fleet.timeline.errors:
+            raise fleet.timeline.errors[0]
+        return _timing(fleet, {machine.site for machine in victims[killed:]}), fleet.history
+
+
+def _timing(fleet: Fleet, slowed: set[int]) -> Timing:
+    plan, expected = fleet.plan, forecast(fleet.plan)
+    model_s, model_bytes = expected.model_time_s, expected.model_bytes
+    sites = [machine.site for machine in fleet.running() if machine.site not in slowed]
+
+    def times(name: str, among: set[int]) -> list[tuple[float, str]]:
+        firsts = {event.site: event.time_s for event in reversed(fleet.events(name)) if event.site in among}
+        return sorted(((time_s - plan.cutoff_s) / model_s, plan.sites[site].name) for site, time_s in firsts.items())
+
+    reached = {name: times(name, set(sites)) for name in MILESTONES}
+    sent = [fleet.network.sent_bytes[site] for site in sites]
+    total: Counter[Purpose] = sum(sent, Counter())
+    return Timing(
+        bits=plan.merge.bits,
+        cutoff_h=plan.cutoff_s / 3600,
+        model_time_s=model_s,
+        floor_T=expected.floor_s / model_s,
+        forecast_T=expected.window_s / model_s,
+        window_T=max(reached["finished"], default=(float("inf"),))[0],
+        slow_window_T=max(times("finished", slowed), default=(None,))[0],
+        unfinished=sum(not machine.final for machine in fleet.running()),
+        contributors=len(fleet.finals[0].manifest.contributors) if fleet.finals else 0,
+        milestones={name: (median(t for t, _ in when), *when[-1]) for name, when in reached.items() if when},
+        mean_models={purpose.name.lower(): total[purpose] / len(sites) / model_bytes for purpose in sorted(total)},
+        forecast_models={name: amount / model_bytes for name, amount in expected.bytes_by_purpose.items()},
+        most_models=max(counts.total() for counts in sent) / model_bytes,
+        most_merge_models=max(sum(counts[purpose] for purpose in MERGE_PURPOSES) for counts in sent) / model_bytes,
+    )

@@ -1,0 +1,307 @@
+"""A `Transport` over the simulated network, with the habits of TCP and TLS that the protocols can notice.
+
+Dialling takes three round trips and costs both sides. A crashed process resets its connections, while a machine
+without power says nothing. Across a cut, a message is sent again and again until it passes or patience runs out. The
+site's meter is charged as the real transport would charge it, and the network keeps a count of its own.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from simulator.loop import Call, Process, settle
+from simulator.network import Link, Network
+from simulator.stand_ins import true_size
+from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
+
+SEGMENT_BYTES = 1448
+HEADER_BYTES = 52  # IP and TCP
+FRAMING_BYTES = 32  # a frame's header and a TLS record's
+HANDSHAKE_BYTES = 2800  # each side
+HANDSHAKE_ROUND_TRIPS = 3
+CHUNK_BYTES = 16384
+CHUNKS_A_PARCEL = 8  # at most, to keep large runs fast
+
+
+class End:
+    """One end of a connection."""
+
+    def __init__(self, owner: "SimulatedTransport", other: "End | None" = None) -> None:
+        self.owner = owner
+        self.other = other or self
+        self.open = True
+        self.heard_s = 0.0  # when the latest bytes from the other end arrive
+        self.calls: dict[asyncio.Future[bytes], None] = {}
+        self.handlers: dict[asyncio.Future[bytes], asyncio.Task[None]] = {}  # by the caller's future
+
+    @property
+    def peer(self) -> int:
+        return self.other.owner.site
+
+
+@dataclass(slots=True)
+class Chunk:
+    end: End
+    size_bytes: int
+    purpose: Purpose
+    deliver: Callable[[], None] | None  # only a parcel's last chunk has an effect
+    room: asyncio.Future[None] | None = None  # for bulk: done when the flow may send its next chunk
+
+
+class SimulatedTransport:
+    def __init__(
+        self, network: Network, site: int, link: Link, process: Process, crash_point: Callable[[str], None]
+    ) -> None:
+        self.site = site
+        self.link = link
+        self.process = process
+        self._network = network
+        self._timeline = network.timeline
+        self._crash_point = crash_point
+        self._packet_bytes = HEADER_BYTES + network.plan.link.packet_overhead_bytes
+        self._patience_s = network.plan.link.patience_s
+        self._ends: dict[End, None] = {}
+        self._latest: dict[int, End] = {}
+        self._dials: dict[int, asyncio.Task[str]] = {}
+        self._felt_slow = False
+
+    async def start(self, meter: Meter, handler: Handler) -> None:
+        self._meter, self._handler = meter, handler
+        if self.process.alive:
+            self._network.listeners[self.site].append(self)
+
+    async def call(self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0) -> bytes:
+        end = await self._connect(peer)
+        answer: asyncio.Future[bytes] = self.process.create_future()
+        end.calls[answer] = None
+        far = end.other.owner
+        watchdog: Call | None = None
+
+        def watch() -> None:
+            nonlocal watchdog
+            if (due_s := end.heard_s + patience_s) > self._timeline.now_s:
+                watchdog = self.process.at(due_s, watch)
+            else:
+                settle(answer, Unreachable("no progress"))
+                cancel()
+
+        def cancel() -> None:
+            self._meter.record(self._wire_bytes(0), request.purpose)
+            self._post(Chunk(end, self._wire_bytes(0), request.purpose, partial(far._on_cancel, end.other, answer)))
+
+        try:
+            await self._send(end, request, partial(far._on_request, end.other, request.payload, answer))
+            watchdog = self.process.at(self._timeline.now_s + patience_s, watch)
+            return await answer
+        except asyncio.CancelledError:
+            cancel()
+            raise
+        finally:
+            del end.calls[answer]
+            if watchdog:
+                watchdog.cancel()
+
+    def is_slow(self) -> bool:
+        return self._felt_slow
+
+    async def close(self) -> None:
+        self.vanish(quietly=False)
+
+    def vanish(self, *, quietly: bool) -> None:
+        """Stop listening and drop every connection. A kernel that still has power tells the peers."""
+        with contextlib.suppress(ValueError):
+            self._network.listeners[self.site].remove(self)
+        for end in list(self._ends):
+            self._hang_up(end, "closed", quietly=quietly)
+
+    async def _connect(self, peer: int) -> End:
+        if peer not in self._latest:
+            if peer not in self._dials:
+                self._dials[peer] = self.process.create_task(self._dial(peer))
+            failure = await asyncio.shield(self._dials[peer])
+            if peer not in self._latest:
+                raise OverBudget if failure == "over budget" else Unreachable(failure)
+        return self._latest[peer]
+
+    async def _dial(self, peer: int) -> str:
+        network, started_s, retry_s = self._network, self._timeline.now_s, 1.0
+        try:
+            while not self._answers_dials(peer):
+                await self._spend(self._packet_bytes + 8, Purpose.UPKEEP)
+                await self.process.sleep_until(min(self._timeline.now_s + retry_s, started_s + self._patience_s))
+                retry_s *= 2
+                if self._timeline.now_s >= started_s + self._patience_s:
+                    return "timed out"
+            if not network.listeners[peer]:
+                await self._spend(self._packet_bytes + 8, Purpose.UPKEEP)
+                await asyncio.sleep(2 * network.one_way_s)
+                return "refused"
+            other = network.random.choice(network.listeners[peer])
+            await self._spend(self._handshake_bytes(), Purpose.UPKEEP)
+            sent_s = self.link.send(self._timeline.now_s, self._handshake_bytes(), bulk=False)
+            end = End(self)
+            end.other = End(other, end)
+            accepted: asyncio.Future[bool] = self.process.create_future()
+            other.process.at(sent_s + (2 * HANDSHAKE_ROUND_TRIPS - 1) * network.one_way_s, other._accept, end, accepted)
+            self.process.at(self._timeline.now_s + self._patience_s, settle, accepted, False)
+            if not await accepted:
+                end.open = False
+                return "no handshake"
+            self._adopt(end)
+            return "closed"
+        except OverBudget:
+            return "over budget"
+        finally:
+            del self._dials[peer]
+
+    def _answers_dials(self, peer: int) -> bool:
+        network = self._network
+        powered = peer not in network.dark or bool(network.listeners[peer])
+        return powered and network.passes(self.site, peer, dialling=True) and network.passes(peer, self.site)
+
+    def _accept(self, caller: End, accepted: asyncio.Future[bool]) -> None:
+        size_bytes = self._handshake_bytes()
+        if self in self._network.listeners[self.site] and self._meter.affords(size_bytes, Purpose.UPKEEP, bulk=False):
+            self._record(size_bytes, Purpose.UPKEEP)
+            self._adopt(caller.other)
+            sent_s = self.link.send(self._timeline.now_s, size_bytes, bulk=False)
+            caller.owner.process.at(sent_s + self._network.one_way_s, settle, accepted, True)
+
+    def _adopt(self, end: End) -> None:
+        self._ends[end] = None
+        self._latest[end.peer] = end
+
+    def _hang_up(self, end: End, why: str, *, quietly: bool = False) -> None:
+        if not end.open:
+            return
+        end.open = False
+        self._ends.pop(end, None)
+        if self._latest.get(end.peer) is end:
+            del self._latest[end.peer]
+        for answer in end.calls:
+            settle(answer, Unreachable(why))
+        for task in end.handlers.values():
+            task.cancel()
+        if not quietly:
+            self._reset(end)
+
+    def _reset(self, end: End) -> None:
+        other = end.other.owner
+        if self._network.passes(self.site, other.site):
+            arrives_s = max(end.other.heard_s, self._timeline.now_s + self._network.one_way_s)
+            other.process.at(arrives_s + 1e-5, lambda: other._hang_up(end.other, "reset", quietly=True))
+
+    def _on_request(self, end: End, payload: bytes, answer: asyncio.Future[bytes]) -> None:
+        end.handlers[answer] = self.process.create_task(self._serve(end, payload, answer))
+        noise, random = self._network.noise, self._network.random
+        if noise and random.random() < noise.repeated:
+            self.process.call_later(random.uniform(0, noise.latest_s), self._repeat, end.peer, payload)
+
+    def _repeat(self, peer: int, payload: bytes) -> None:
+        async def handle() -> None:
+            with contextlib.suppress(Refusal):
+                await self._handler(peer, payload)
+
+        if self in self._network.listeners[self.site]:
+            self.process.create_task(handle())
+
+    async def _serve(self, end: End, payload: bytes, answer: asyncio.Future[bytes]) -> None:
+        try:
+            try:
+                parcel = await self._handler(end.peer, payload)
+                await self._send(end, parcel, partial(settle, answer, parcel.payload))
+            except (Refusal, OverBudget) as refusal:
+                await self._send(end, Parcel(b"", Purpose.UPKEEP), partial(settle, answer, Unreachable(str(refusal))))
+        except OverBudget:
+            pass
+        finally:
+            end.handlers.pop(answer, None)
+
+    def _on_cancel(self, end: End, answer: asyncio.Future[bytes]) -> None:
+        if task := end.handlers.pop(answer, None):
+            task.cancel()
+
+    async def _send(self, end: End, parcel: Parcel, deliver: Callable[[], None]) -> None:
+        """Returns once the last of the parcel is in the kernel's hands."""
+        size_bytes = self._wire_bytes(true_size(parcel.payload))
+        if not parcel.bulk:
+            await self._meter.spend(size_bytes, parcel.purpose, bulk=False)
+            self._post(Chunk(end, size_bytes, parcel.purpose, deliver))
+            return
+        chunks = min(CHUNKS_A_PARCEL, math.ceil(size_bytes / CHUNK_BYTES))
+        chunk_bytes = math.ceil(size_bytes / chunks)
+        for left in reversed(range(chunks)):
+            await self._meter.spend(chunk_bytes, parcel.purpose, bulk=True)
+            self._felt_slow = self.link.speed < 0.5
+            room: asyncio.Future[None] = self.process.create_future()
+            self._post(Chunk(end, chunk_bytes, parcel.purpose, None if left else deliver, room))
+            await room
+            if not end.open:
+                return
+
+    def _post(self, chunk: Chunk) -> None:
+        if self.process.alive:
+            if chunk.end.open:
+                self._network.sent_bytes[self.site][chunk.purpose] += chunk.size_bytes
+            self._transmit(chunk, 0.0)
+            self._crash_point("send")
+
+    def _transmit(self, chunk: Chunk, waited_s: float) -> None:
+        network, now_s, end, far = self._network, self._timeline.now_s, chunk.end, chunk.end.other.owner
+        noise, bulk = network.noise, chunk.room is not None
+        heard = network.passes(self.site, far.site) and (far.process.alive or far.site not in network.dark)
+        stuck = not heard or (bulk and (far.process.paused or not network.passes(far.site, self.site)))
+        if (stuck and waited_s >= self._patience_s) or (noise and network.random.random() < noise.lost):
+            self._hang_up(end, "connection lost")
+        if not end.open:
+            if chunk.room:
+                settle(chunk.room, None)
+            return
+        if stuck:
+            if waited_s:
+                self._record(min(chunk.size_bytes, SEGMENT_BYTES + self._packet_bytes), chunk.purpose)
+            retry_s = waited_s + 2 * network.one_way_s + 0.2
+            self.process.at(now_s + retry_s, self._transmit, chunk, waited_s + retry_s)
+            return
+        left_s = self.link.send(now_s, chunk.size_bytes, bulk=bulk)
+        through_s = far.link.receive(left_s, chunk.size_bytes, bulk=bulk)
+        arrives_s = end.other.heard_s = through_s + network.one_way_s
+        if chunk.room:
+            self.process.at(max(left_s, through_s - 2 * network.one_way_s), settle, chunk.room, None)
+        if not end.other.open:
+            self.process.at(arrives_s + network.one_way_s, lambda: self._hang_up(end, "reset", quietly=True))
+        elif noise and network.random.random() < noise.late:
+            far.process.at(arrives_s + network.random.uniform(0, noise.latest_s), far._arrive_late, chunk)
+        else:
+            far.process.at(arrives_s, far._arrive, chunk)
+
+    def _arrive(self, chunk: Chunk) -> None:
+        if chunk.end.other.open:
+            self._record(math.ceil(chunk.size_bytes / SEGMENT_BYTES / 2) * self._packet_bytes, chunk.purpose)
+            if chunk.deliver:
+                chunk.deliver()
+
+    def _arrive_late(self, chunk: Chunk) -> None:
+        """Harsher than TCP: the message counts even if its connection has been reset since."""
+        if chunk.deliver and self in self._network.listeners[self.site]:
+            chunk.deliver()
+
+    async def _spend(self, size_bytes: int, purpose: Purpose) -> None:
+        await self._meter.spend(size_bytes, purpose, bulk=False)
+        if self.process.alive:
+            self._network.sent_bytes[self.site][purpose] += size_bytes
+
+    def _record(self, size_bytes: int, purpose: Purpose) -> None:
+        self._meter.record(size_bytes, purpose)
+        self._network.sent_bytes[self.site][purpose] += size_bytes
+
+    def _wire_bytes(self, payload_bytes: int) -> int:
+        stream_bytes = payload_bytes + FRAMING_BYTES * (1 + payload_bytes // CHUNK_BYTES)
+        return stream_bytes + math.ceil(stream_bytes / SEGMENT_BYTES) * self._packet_bytes
+
+    def _handshake_bytes(self) -> int:
+        return HANDSHAKE_BYTES + 6 * self._packet_bytes
