@@ -1,0 +1,30 @@
+"""`skerry report`."""
+
+import sys
+from pathlib import Path
+
+import click
+
+from skerry.cli.output import json_option, print_json
+from skerry.report.page import render_page
+from skerry.report.story import read_story
+from skerry.storage.files import write_atomically
+
+
+@click.command()
+@click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
+@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="The file to write: DIR/report.html.")
+@json_option
+def command(folder: Path, out: Path | None, as_json: bool) -> None:
+    """Write one self-contained HTML page about the folder that `local` or `fetch` wrote.
+
+    The page is written whatever the verdict. Exits with 1 if a promise is broken.
+    """
+    story = read_story(folder)
+    path = out or folder / "report.html"
+    write_atomically(path, render_page(story).encode())
+    if as_json:
+        print_json({"report": path, "ok": story.verdict.ok})
+    else:
+        click.echo(f"Wrote {path}{'' if story.verdict.ok else ', which shows a broken promise'}.")
+    sys.exit(0 if story.verdict.ok else 1)

@@ -1,0 +1,81 @@
+"""One HTML page about a run, which needs no other file, no script and no network."""
+
+import base64
+from dataclasses import dataclass
+
+import jinja2
+
+from skerry.budget.meter import MERGE_PURPOSES
+from skerry.fleet.units import format_bytes, format_duration, format_time
+from skerry.planning.forecast import forecast
+from skerry.report.plots import draw_plots
+from skerry.report.record import transfer_s
+from skerry.report.story import SiteStory, Story
+
+
+@dataclass(frozen=True)
+class Headline:
+    label: str
+    value: str
+    note: str
+
+
+def render_page(story: Story) -> str:
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader("skerry.report", "."),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters |= {"bytes": format_bytes, "duration": format_duration, "time": format_time, "url": _data_url}
+    manifest = story.verdict.manifest
+    return environment.get_template("page.html").render(
+        story=story,
+        manifest=manifest,
+        contributors={entry.site: entry for entry in manifest.contributors} if manifest else {},
+        headlines=_headlines(story),
+        plots=draw_plots(story),
+        troubles=[(site.plan.name, trouble) for site in story.sites if (trouble := _trouble(site))],
+    )
+
+
+def _data_url(svg: bytes) -> str:
+    return f"data:image/svg+xml;base64,{base64.b64encode(svg).decode()}"
+
+
+def _headlines(story: Story) -> list[Headline]:
+    plan, manifest = story.plan, story.verdict.manifest
+    headlines = []
+    if manifest:
+        counts = f"{len(manifest.contributors):,} of {len(plan.sites):,}"
+        headlines.append(Headline("Contributors", counts, f"{len(manifest.excluded):,} excluded"))
+    else:
+        headlines.append(Headline("Final model", "none", "no site holds a sound one"))
+    if (accuracy := story.score("accuracy")) is not None:
+        baseline = story.baseline.get("accuracy")
+        note = "on held-out rows" if baseline is None else f"centralized: {baseline:.1f}%"
+        headlines.append(Headline("Accuracy", f"{accuracy:.1f}%", note))
+    busiest = max(story.sites, key=lambda site: site.sent_bytes / site.plan.budget_bytes)
+    budget = f"of a budget of {format_bytes(busiest.plan.budget_bytes)}"
+    headlines.append(Headline("Most sent by a site", format_bytes(busiest.sent_bytes), budget))
+    if sent_bytes := sum(site.sent_bytes for site in story.sites):
+        by_purpose = story.bytes_by_purpose
+        share = sum(by_purpose[purpose.name.lower()] for purpose in MERGE_PURPOSES) / sent_bytes
+        headlines.append(Headline("Bytes in the merge", f"{share:.0%}", f"of {format_bytes(sent_bytes)} in all"))
+    if (window_s := story.window_s) is not None:
+        note = f"{window_s / transfer_s(plan):.2f} T; the floor is {forecast(plan).floor_s / transfer_s(plan):.2f} T"
+        headlines.append(Headline("Merge window", format_duration(window_s), note))
+    return headlines
+
+
+def _trouble(site: SiteStory) -> str:
+    """What an operator should know about this site, if anything."""
+    notes = [f"{fault.kind.replace('_', ' ')} injected at {format_duration(fault.elapsed_s)}" for fault in site.faults]
+    if site.snapshot is None:
+        return "; ".join([*notes, "no report"])
+    status, trainer = site.snapshot.site, site.snapshot.trainer
+    if status.phase != "finished":
+        notes.append(f"last seen {status.phase.replace('_', ' ')}")
+        notes += [f"waiting for {wait.what} ({', '.join(wait.sites)})" for wait in status.waiting]
+    return "; ".join(filter(None, [*notes, trainer.problem, trainer.warning]))

@@ -1,0 +1,188 @@
+"""The report's plots, as SVG. Each reads as well for a thousand sites as for eight."""
+
+import io
+import warnings
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import matplotlib
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import MaxNLocator, PercentFormatter
+from numpy.typing import NDArray
+
+from skerry.report.story import SiteStory, Story
+
+MOST_NAMED_SITES = 24
+TIME_BINS = 24
+_INK, _BLUE, _RED = "#33404d", "#2a6fb0", "#c0392b"
+_PURPOSE_COLOURS = {
+    "gossip": "#e5a53c",
+    "store": "#1f4e79",
+    "decide": "#8e6bb8",
+    "sum": "#4a90c8",
+    "spread": "#a9cfea",
+    "upkeep": "#7d8a96",
+}
+_OTHER_COLOUR = "#cfd5db"
+_STAGES = (  # what a site is doing until each milestone
+    ("frozen", "freezing", "#cfd5db"),
+    ("saved", "storing", "#1f4e79"),
+    ("manifest", "waiting for the manifest", "#4a90c8"),
+    ("finished", "summing and spreading", "#a9cfea"),
+)
+
+
+@dataclass(frozen=True)
+class Plot:
+    title: str
+    caption: str
+    svg: bytes
+    wide: bool
+
+
+def draw_plots(story: Story) -> list[Plot]:
+    """Leaves out those for which the sites reported nothing."""
+    spread = "The median site, and the middle 80% of sites."
+    own = "Each site's own model on its held-out rows."
+    distance = "The distance to a peer, as a share of the distance from the start."
+    plots: list[tuple[str, str, Callable[[Axes, Story], bool], bool]] = [
+        ("Accuracy over time", f"{own} {spread}", _accuracy, False),
+        ("Drift over time", f"{distance} {spread}", lambda axes, story: _history(axes, story, "drift"), False),
+        ("Training loss", spread, lambda axes, story: _history(axes, story, "loss"), False),
+        ("Recall by class", "Of the final model, over all sites' held-out rows.", _recall, False),
+        ("Bytes against budget", "What each site sent in all of its lives, the most first.", _bytes, True),
+        ("The merge, site by site", "In the order in which the sites got the final model.", _timeline, True),
+    ]
+    drawn = [Plot(title, caption, _render(draw, story, wide), wide) for title, caption, draw, wide in plots]
+    return [plot for plot in drawn if plot.svg]
+
+
+def _render(draw: Callable[[Axes, Story], bool], story: Story, wide: bool) -> bytes:
+    with matplotlib.rc_context(), warnings.catch_warnings():
+        matplotlib.rcdefaults()
+        matplotlib.rcParams.update({"svg.fonttype": "none", "text.parse_math": False, "font.size": 9})
+        warnings.filterwarnings("ignore", "Glyph")  # the browser draws the text, in its own fonts
+        height = max(3.2, 0.17 * min(len(story.sites), MOST_NAMED_SITES)) if wide else 2.5
+        figure = Figure((10 if wide else 4.9, height), layout="constrained")
+        axes = figure.add_subplot()
+        axes.spines[["top", "right"]].set_visible(False)
+        if not draw(axes, story):
+            return b""
+        if labels := axes.get_legend_handles_labels()[1]:
+            figure.legend(loc="outside upper left", ncols=len(labels), frameon=False, columnspacing=1.2)
+        svg = io.BytesIO()
+        figure.savefig(svg, format="svg", metadata={"Date": None, "Creator": None})
+        return svg.getvalue()
+
+
+def _history(axes: Axes, story: Story, measure: str) -> bool:
+    bins = defaultdict(list)
+    for site in story.sites:
+        for point in site.snapshot.history if site.snapshot else ():
+            if (value := getattr(point, measure)) is not None:
+                bins[int(TIME_BINS * point.elapsed_s / story.plan.cutoff_s)].append((point.elapsed_s, value))
+    if not bins:
+        return False
+    unit, unit_s = _time_unit(story.plan.cutoff_s)
+    low, median, high = np.stack([np.percentile(bins[key], (10, 50, 90), axis=0) for key in sorted(bins)], axis=1)
+    times = median[:, 0] / unit_s
+    axes.fill_between(times, low[:, 1], high[:, 1], color=_BLUE, alpha=0.18, linewidth=0)
+    axes.plot(times, median[:, 1], color=_BLUE, marker=".")
+    axes.set(xlabel=f"{unit} from the start", xlim=(0, 1.03 * story.plan.cutoff_s / unit_s))
+    axes.set_ylim(bottom=min(0, low[:, 1].min()))
+    return True
+
+
+def _accuracy(axes: Axes, story: Story) -> bool:
+    if not _history(axes, story, "accuracy"):
+        return False
+    if (final := story.score("accuracy")) is not None:
+        cutoff = story.plan.cutoff_s / _time_unit(story.plan.cutoff_s)[1]
+        axes.plot(cutoff, final, "D", color=_RED, label="final model", clip_on=False)
+    if "accuracy" in story.baseline:
+        axes.axhline(story.baseline["accuracy"], color=_INK, linestyle="--", linewidth=1, label="centralized")
+    axes.set_ylim(0, 100)
+    axes.yaxis.set_major_formatter(PercentFormatter())
+    return True
+
+
+def _recall(axes: Axes, story: Story) -> bool:
+    hits, rows = defaultdict[int, float](float), defaultdict[int, int](int)
+    for score in [story.summary.score] if story.summary and story.summary.score else (s.score for s in story.sites):
+        for label, (recall, count) in enumerate(
+            zip(score.get("recall", ()), score.get("class_rows", ()), strict=False)
+        ):
+            if count:
+                hits[label] += recall * count
+                rows[label] += count
+    axes.bar(list(rows), [hits[label] / rows[label] for label in rows], color=_BLUE)
+    axes.set(xlabel="class", ylim=(0, 100))
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.yaxis.set_major_formatter(PercentFormatter())
+    return bool(rows)
+
+
+def _bytes(axes: Axes, story: Story) -> bool:
+    sites = sorted(story.sites, key=lambda site: -site.sent_bytes / site.plan.budget_bytes)
+    share = 100 / np.array([site.plan.budget_bytes for site in sites])
+    start = np.zeros(len(sites))
+    for purpose, colour in _PURPOSE_COLOURS.items():
+        end = start + share * [site.bytes_by_purpose.get(purpose, 0) for site in sites]
+        _bars(axes, start, end, purpose, colour)
+        start = end
+    _bars(axes, start, share * [site.sent_bytes for site in sites], "other, or forfeited by a restart", _OTHER_COLOUR)
+    axes.axvline(100, color=_RED, linewidth=1.2, label="budget")
+    axes.xaxis.set_major_formatter(PercentFormatter())
+    _label_sites(axes, sites)
+    return any(site.sent_bytes for site in sites)
+
+
+def _timeline(axes: Axes, story: Story) -> bool:
+    cutoff_s = story.plan.cutoff_s
+    sites = sorted(story.sites, key=lambda site: site.milestones.get("finished", np.inf))
+    last_s = max((moment_s for site in sites for moment_s in site.milestones.values()), default=0)
+    unit, unit_s = _time_unit(last_s - cutoff_s)
+    start = np.zeros(len(sites))
+    for milestone, stage, colour in _STAGES:
+        end = np.maximum(start, [(site.milestones.get(milestone, 0) - cutoff_s) / unit_s for site in sites])
+        _bars(axes, start, end, stage, colour)
+        start = end
+    marks = {
+        ("fault", "x"): [(fault.elapsed_s, row) for row, site in enumerate(sites) for fault in site.faults],
+        ("told of its exclusion", "o"): [
+            (site.milestones["excluded"], row) for row, site in enumerate(sites) if "excluded" in site.milestones
+        ],
+    }
+    for (label, marker), points in marks.items():
+        if shown := [((moment_s - cutoff_s) / unit_s, row) for moment_s, row in points if moment_s >= cutoff_s]:
+            axes.plot(*zip(*shown, strict=True), marker, color=_RED, markersize=5, label=label, clip_on=False)
+    axes.set_xlabel(f"{unit} after the cutoff")
+    _label_sites(axes, sites)
+    return last_s > cutoff_s
+
+
+def _bars(axes: Axes, starts: NDArray[np.float64], ends: NDArray[np.float64], label: str, colour: str) -> None:
+    """One bar a site. Too many to tell apart are drawn as a single shape, which leaves no seams."""
+    rows = np.arange(len(starts))
+    if len(rows) <= MOST_NAMED_SITES:
+        axes.barh(rows, np.maximum(0, ends - starts), left=starts, color=colour, label=label)
+    else:
+        edges = np.arange(len(rows) + 1) - 0.5
+        axes.stairs(ends, edges, baseline=starts, orientation="horizontal", fill=True, color=colour, label=label)
+
+
+def _label_sites(axes: Axes, sites: Sequence[SiteStory]) -> None:
+    axes.set_xlim(left=0)
+    axes.set_ylim(len(sites) - 0.5, -0.5)
+    if len(sites) <= MOST_NAMED_SITES:
+        names = [site.plan.name for site in sites]
+        axes.set_yticks(range(len(sites)), [name if len(name) <= 28 else f"{name[:13]}…{name[-14:]}" for name in names])
+    else:
+        axes.set_ylabel("sites")
+
+
+def _time_unit(span_s: float) -> tuple[str, int]:
+    return ("hours", 3600) if span_s > 3 * 3600 else ("minutes", 60) if span_s > 600 else ("seconds", 1)

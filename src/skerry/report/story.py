@@ -1,0 +1,103 @@
+"""What the report tells, gathered from a rehearsal's folder or from what `fetch` brought ashore."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan, SitePlan
+from skerry.node.snapshot import Snapshot
+from skerry.report import record
+from skerry.report.record import RunRecord, read_json
+from skerry.report.summary import Summary, traffic_of
+from skerry.report.verdict import Verdict
+from skerry.report.verify import SUMMARIES_FILE, verify
+
+
+@dataclass(frozen=True)
+class Fault:
+    elapsed_s: float
+    kind: str
+
+
+@dataclass(frozen=True)
+class SiteStory:
+    plan: SitePlan
+    snapshot: Snapshot | None  # None if the site never reported
+    sent_bytes: int
+    bytes_by_purpose: dict[str, int]
+    faults: list[Fault] = field(default_factory=list)
+
+    @property
+    def milestones(self) -> dict[str, float]:
+        return self.snapshot.milestones if self.snapshot else {}
+
+    @property
+    def score(self) -> dict[str, Any]:
+        return (self.snapshot and self.snapshot.score) or {}
+
+
+@dataclass(frozen=True)
+class Story:
+    plan: Plan
+    verdict: Verdict
+    sites: list[SiteStory]
+    summary: Summary | None = None  # only a rehearsal that ended has one, and only a rehearsal has a baseline
+    baseline: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def window_s(self) -> float | None:
+        if self.summary:
+            return self.summary.merge_window_s
+        finishes = [site.milestones["finished"] for site in self.sites if "finished" in site.milestones]
+        return max(finishes) - self.plan.cutoff_s if finishes else None
+
+    @property
+    def bytes_by_purpose(self) -> Counter[str]:
+        return sum((Counter(site.bytes_by_purpose) for site in self.sites), Counter[str]())
+
+    def score(self, name: str) -> float | None:
+        """On the fleet's held-out rows in a rehearsal. Otherwise the sites' own scores, weighted by their rows."""
+        if self.summary and name in self.summary.score:
+            return float(self.summary.score[name])
+        scores = [site.score for site in self.sites if name in site.score]
+        rows = sum(score["rows"] for score in scores)
+        return sum(score[name] * score["rows"] for score in scores) / rows if rows else None
+
+
+def read_story(folder: Path) -> Story:
+    if (folder / SUMMARIES_FILE).is_file():
+        return _fetched(folder)
+    if (folder / "sites").is_dir() and (folder / record.PLAN_FILE).is_file():
+        return _rehearsal(folder)
+    raise BadInput(f"{folder} is not a run's folder. Give the folder that `skerry local` or `skerry fetch` wrote.")
+
+
+def _rehearsal(folder: Path) -> Story:
+    run = RunRecord(folder)
+    sites = []
+    for planned, site in zip(run.plan.sites, run.sites, strict=True):
+        traffic = traffic_of(site)
+        faults = [
+            Fault(fault.time - run.plan.start_unix_s, fault.kind)
+            for fault in run.faults
+            if fault.site == site.name and fault.action == "begin"
+        ]
+        sites.append(SiteStory(planned, site.snapshot, traffic.sent_bytes, dict(traffic.by_purpose), faults))
+    summary_path, baseline_path = folder / record.SUMMARY_FILE, folder / record.BASELINE_FILE
+    summary = read_json(summary_path, Summary) if summary_path.is_file() else None
+    baseline = read_json(baseline_path, dict[str, Any]) if baseline_path.is_file() else {}
+    return Story(run.plan, verify(folder), sites, summary, baseline)
+
+
+def _fetched(folder: Path) -> Story:
+    plan = read_json(folder / record.PLAN_FILE, Plan)
+    snapshots = read_json(folder / SUMMARIES_FILE, dict[str, Snapshot])
+    sites = [
+        SiteStory(site, snapshot, snapshot.site.bytes_spent, snapshot.site.bytes_by_purpose)
+        if (snapshot := snapshots.get(site.name))
+        else SiteStory(site, None, 0, {})
+        for site in plan.sites
+    ]
+    return Story(plan, verify(folder), sites)
