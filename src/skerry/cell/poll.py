@@ -6,7 +6,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.tally import Tally
 from skerry.cell.voter import Motion
-from skerry.fleet.cells import majority
+from skerry.fleet.cells import majority, rotated
 from skerry.formats.messages import Vote
 from skerry.waiting import Signal, change, now
 
@@ -32,7 +32,7 @@ class Poll:
         """Returns False as soon as a member refuses. A thrifty poll asks few more than a majority, at first."""
         context = self._context
         seat = context.topology.seat_of(context.me)
-        members = context.peers.fast_first(context.members[seat:] + context.members[:seat])
+        members = context.peers.fast_first(rotated(context.members, seat))
         widen_at = self._began + context.patience_s / 2 if thrifty else self._began
         while not self.refusal and not enough():
             free = len(members) if now() >= widen_at else majority(len(members)) + SPARE_VOTERS

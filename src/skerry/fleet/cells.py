@@ -26,6 +26,11 @@ def lost_disks_survived(members: int) -> int:
     return max(1, members // 8)
 
 
+def rotated(sites: Sequence[int], turn: int) -> list[int]:
+    turn %= len(sites) or 1
+    return [*sites[turn:], *sites[:turn]]
+
+
 class Topology:
     """Cells are the rows of a grid. A site's neighbours are its row, and its counterparts in its column."""
 
@@ -51,15 +56,15 @@ class Topology:
     def keepers(self, site: int) -> list[int]:
         """The site's whole cell, in the order in which members are asked to keep its contribution.
 
-        The first three are a quarter, a half and three quarters of the way round the cell, so in other regions.
-        Where the cell's size divides by four, that makes closed groups that keep for each other. Either way, each
-        member is a first choice of exactly three sites, and a fourth or fifth choice of exactly one.
+        The first three are from its group: four members, or a few more, spaced evenly round the cell and so in
+        different regions. Closed groups that keep for each other lose data least often. The spares are the next
+        group, then the next, so that the members of a group that lost one all turn to different substitutes.
         """
         members, seat = self.members(site), self.seat_of(site)
-        size = len(members)
-        strides = [round(size * k / (KEEPERS + 1)) for k in range(1, KEEPERS + 1)]
-        spares = [(stride + shift) % size for shift in range(1, size) for stride in (0, *strides)]
-        return [members[(seat + step) % size] for step in dict.fromkeys(strides + spares) if step]
+        groups = len(members) // (KEEPERS + 1)
+        place, own = divmod(seat, groups)
+        ranked = [peer for step in range(groups) for peer in rotated(members[(own + step) % groups :: groups], place)]
+        return ranked[1:]
 
     def home(self, piece: int) -> int:
         """The cell that adds up all cells' sums of this piece."""
@@ -72,9 +77,8 @@ class Topology:
         """
         members = self.cells[cell]
         row, seat = divmod(piece, self.columns)
-        others = members[seat + 1 :] + members[:seat]
-        turn = row % len(others)
-        return [members[seat], *others[turn:], *others[:turn]]
+        first, *others = rotated(members, seat)
+        return [first, *rotated(others, row)]
 
     def piece_count(self, fewest: int) -> int:
         """The smallest number of pieces, from `fewest` up, that gives every column and every cell equal work."""

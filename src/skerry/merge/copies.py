@@ -11,12 +11,12 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.errors import RunFailed
-from skerry.fleet.cells import KEEPERS
+from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.messages import Keep, Kept
 from skerry.formats.shelf import copy_series
 from skerry.merge.learner import Offload
-from skerry.merge.routes import eligible_keepers, rotated
+from skerry.merge.routes import eligible_keepers
 from skerry.merge.shelf import Shelf
 from skerry.merge.supply import Supply
 from skerry.waiting import Signal, until

@@ -1,9 +1,9 @@
 """Whom to ask for a piece, in which order."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 from skerry.cell.context import Context
-from skerry.fleet.cells import KEEPERS
+from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record
 
 
@@ -30,8 +30,3 @@ def via_finished(context: Context, piece: int, route: Iterable[int]) -> Iterator
 def eligible_keepers(context: Context, record: Record) -> list[int]:
     """The peers that may hold a decided contribution: those it names, and a few spares. Nobody looks further."""
     return list(dict.fromkeys([*record.keepers, *context.topology.keepers(record.site)[: 2 * KEEPERS]]))
-
-
-def rotated(sites: Sequence[int], turn: int) -> list[int]:
-    turn %= len(sites) or 1
-    return [*sites[turn:], *sites[:turn]]

@@ -10,6 +10,7 @@ import msgspec
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.fleet.cells import rotated
 from skerry.formats.manifest import Decision, Manifest, Record, build_manifest
 from skerry.formats.shelf import DECISIONS, decode_decisions, totals_series
 from skerry.merge import routes
@@ -63,7 +64,7 @@ class Spread:
     def _decisions_route(self, cell: int, _: bool) -> Iterator[int]:
         context = self._context
         seat = context.topology.seat_of(context.me)
-        members = [context.me] if cell == self._cell else routes.rotated(context.topology.cells[cell], seat)
+        members = [context.me] if cell == self._cell else rotated(context.topology.cells[cell], seat)
         return routes.via_finished(context, cell, members)
 
     def _totals_route(self, piece: int, owed: bool) -> Iterator[int]:
