@@ -94,6 +94,7 @@ def _plot(comparison: Comparison, price_per_byte: float) -> Figure:
     axes.set_title(f"{comparison.sites:,} of {comparison.fleet_sites:,} sites; shaded is within {MOST_GAP:g} points")
     axes.legend()
     if bill_per_mb := price_per_byte * 1e6 * comparison.fleet_sites:
-        top = axes.secondary_xaxis("top", functions=(lambda mb: mb * bill_per_mb, lambda bill: bill / bill_per_mb))
+        top = axes.twiny()
+        top.set_xlim(*(mb * bill_per_mb for mb in axes.get_xlim()))
         top.set_xlabel(f"The whole fleet's bill, {comparison.currency}", parse_math=False)
     return figure

@@ -126,14 +126,15 @@ class Strike:
 class Faults:
     place: str = ""
     faults: tuple[Fault, ...] = ()
+    speedup: float = 1.0  # shortens the times that are given in seconds
 
     @classmethod
     def read(cls, path: Path) -> Self:
         return cls(str(path), tuple(read_toml(path, _FaultsFile).fault))
 
-    def strikes(self, plan: Plan, speedup: float = 1.0) -> list[Strike]:
-        """The same for the same seed. `speedup` shortens the times that are given in seconds."""
-        random = Random(f"faults {plan.seed}")
+    def strikes(self, plan: Plan) -> list[Strike]:
+        """The same for the same seed."""
+        random, speedup = Random(f"faults {plan.seed}"), self.speedup
         strikes: list[Strike] = []
         for number, fault in enumerate(self.faults, 1):
             taken = {strike.site for strike in strikes}

@@ -21,8 +21,9 @@ class Conditions(ctypes.Structure):
 class Links:
     """Each site paces itself and delays its own messages. That needs no tools, and works between machines too."""
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, emulate_delay: bool = True) -> None:
         self._plan = plan
+        self._round_trip_s = plan.link.round_trip_s if emulate_delay else 0.0
         table = Conditions * len(plan.sites)
         self.conditions = table.from_buffer(mmap.mmap(-1, ctypes.sizeof(table)))
         for conditions in self.conditions:
@@ -42,7 +43,7 @@ class Links:
 
     def emulated(self, site: int) -> EmulatedLink:
         entry = self._plan.sites[site]
-        return EmulatedLink(self._plan.link.round_trip_s, entry.up_bytes_s, entry.down_bytes_s, self.conditions[site])
+        return EmulatedLink(self._round_trip_s, entry.up_bytes_s, entry.down_bytes_s, self.conditions[site])
 
     def set(self, site: int, speed: float, cut_off: bool) -> None:
         self.conditions[site].speed, self.conditions[site].cut_off = speed, cut_off

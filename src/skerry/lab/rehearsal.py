@@ -16,13 +16,14 @@ from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
+from skerry.lab.baseline import Baseline, train_baseline
 from skerry.lab.conductor import Cast, Conductor
 from skerry.lab.faults import Faults, Strike
 from skerry.lab.forks import Job, in_fork
 from skerry.lab.links import KernelLinks, Links
 from skerry.lab.outlook import outlook
 from skerry.lab.progress import Display
-from skerry.lab.survey import score_model, survey
+from skerry.lab.survey import Survey, score_model, survey
 from skerry.ops.provision import write_bundles
 from skerry.planning.planner import make_plan
 from skerry.report import record
@@ -52,12 +53,17 @@ def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summ
     fleet = sped_up(fleet, speedup)
     task = survey(fleet)
     plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
-    strikes = options.faults.strikes(plan, speedup)
+    return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
+
+
+def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options, screen: Console) -> Summary:
+    """Starts as soon as the sites can be ready, whatever the plan says."""
+    strikes = options.faults.strikes(plan)
     with own_folder(out, _OWN_FILES), ExitStack() as jobs:
         for line in outlook(plan, task, out):
             screen.print(line)
         write_state(out / record.INITIAL_FILE, task.layout, task.initial)
-        baseline = jobs.enter_context(Job(lambda: _train_baseline(fleet))) if options.baseline else None
+        baseline = jobs.enter_context(_start_baseline(fleet, out)) if options.baseline else None
         plan = msgspec.structs.replace(plan, start_unix_s=time.time() + task.launch_s)
         write_json(out / record.PLAN_FILE, plan)
         peak_memory_bytes = in_fork(lambda: _conduct(fleet, plan, strikes, out.absolute(), options, screen))
@@ -132,8 +138,13 @@ def _conduct(fleet: Fleet, plan: Plan, strikes: list[Strike], out: Path, options
         return Conductor(cast, links, display).run()
 
 
-def _train_baseline(fleet: Fleet) -> object:
-    from skerry.lab.baseline import train_baseline
+def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
+    info = FleetInfo(len(fleet.sites), fleet.run.seed)
+    if "accuracy" not in score_model(fleet.run.task, info, out / record.INITIAL_FILE):
+        raise BadInput(f"{fleet.run.task}: a baseline needs an accuracy. Give the task heldout() rows with classes.")
 
-    os.nice(10)  # the sites have a clock to keep up with
-    return train_baseline(fleet)
+    def train() -> Baseline:
+        os.nice(19)  # the sites have a clock to keep up with
+        return train_baseline(fleet)
+
+    return Job(train)

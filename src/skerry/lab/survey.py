@@ -59,7 +59,7 @@ def _survey(fleet: Fleet, cores: float) -> Survey:
     began_s = time.process_time()
     task = load_task(fleet.run.task)
     model = initial_model(task, seed, fleet.training.init_from)
-    data = task.site_data(SiteInfo(0, len(fleet.sites), site.name, site.data or None, seed))
+    data = task.site_data(SiteInfo(0, len(fleet.sites), site.name, site.data, seed))
     check_fit(task, model, data, f"the data of {site.name}")
     load_s = time.process_time() - began_s
     initial = state_of(model)

@@ -140,7 +140,7 @@ def _shifted(numbers: Table, bits: int | Table) -> Table:
     if numbers.dtype == np.float64:
         return numbers
     if numbers.dtype == object or int(np.abs(numbers).max()).bit_length() + np.max(bits) > 62:
-        return numbers.astype(object) << np.asarray(bits).astype(object)
+        return np.asarray(numbers.astype(object) << np.asarray(bits).astype(object))
     return np.asarray(numbers << bits)
 
 

@@ -23,6 +23,9 @@ FAULTS_FILE = "faults.jsonl"
 SUMMARY_FILE = "summary.json"
 BASELINE_FILE = "baseline.json"
 LAUNCH_FILE = "launch.json"
+SUMMARIES_FILE = "summaries.json"
+AUDIT_FILE = "audit.json"
+AUDIT_FOLDER = "audit"
 
 Event = dict[str, Any]
 T = TypeVar("T")
@@ -48,6 +51,16 @@ class FaultEntry(Struct, frozen=True, omit_defaults=True):
     action: Literal["begin", "end", "missed"]  # missed: its moment never came
     disk: str = "intact"
     silent: bool = False
+
+
+class Audit(Struct):
+    """The pieces that `fetch` chose to bring of every contribution."""
+
+    pieces: list[int]
+
+
+def audit_path(audit_folder: Path, site: int, piece: int) -> Path:
+    return audit_folder / f"{site}-{piece}.piece"
 
 
 def transfer_s(plan: Plan) -> float:

@@ -12,6 +12,7 @@ from skerry.formats.manifest import Contributor, Manifest, contribution_digest
 from skerry.formats.plan import Plan
 from skerry.formats.shelf import copy_series, piece_key
 from skerry.report.average import Amount, Average
+from skerry.report.record import audit_path
 from skerry.storage.sqlite import SqliteReader
 
 MOST_WORKERS = 16
@@ -46,7 +47,7 @@ def sum_audit(audit_folder: Path, plan: Plan, manifest: Manifest, pieces: Sequen
     return [
         CellSum(
             average.cell_sum(
-                (contributor.weight, [_audit_path(audit_folder, site, piece).read_bytes() for piece in pieces])
+                (contributor.weight, [audit_path(audit_folder, site, piece).read_bytes() for piece in pieces])
                 for site, contributor in cell
             )
         )
@@ -57,11 +58,7 @@ def sum_audit(audit_folder: Path, plan: Plan, manifest: Manifest, pieces: Sequen
 def audited_pieces(audit_folder: Path, plan: Plan, manifest: Manifest, asked: Sequence[int]) -> list[int]:
     """Those that came ashore for every contribution."""
     sites = [site for cell in contributors_by_cell(plan, manifest) for site, _ in cell]
-    return [piece for piece in asked if all(_audit_path(audit_folder, site, piece).is_file() for site in sites)]
-
-
-def _audit_path(audit_folder: Path, site: int, piece: int) -> Path:
-    return audit_folder / f"{site}-{piece}.piece"
+    return [piece for piece in asked if all(audit_path(audit_folder, site, piece).is_file() for site in sites)]
 
 
 @dataclass

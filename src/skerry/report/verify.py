@@ -1,11 +1,10 @@
 """Checks a final model, a rehearsal's folder or a fetched folder, as far as the evidence in it goes."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-
-from msgspec import Struct
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import file_digest
@@ -14,18 +13,11 @@ from skerry.formats.plan import Plan
 from skerry.node.snapshot import Snapshot
 from skerry.report import promises, record
 from skerry.report.average import Average
-from skerry.report.record import RunRecord, read_json
+from skerry.report.record import AUDIT_FILE, AUDIT_FOLDER, SUMMARIES_FILE, Audit, RunRecord, read_json
 from skerry.report.shelves import CellSum, audited_pieces, sum_audit, sum_shelves
 from skerry.report.verdict import Check, Verdict, judged, listed, unchecked, verdict_of
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.state import State, tensors_digest
-
-SUMMARIES_FILE = "summaries.json"
-AUDIT_FILE, AUDIT_FOLDER = "audit.json", "audit"
-
-
-class _Audit(Struct):
-    pieces: list[int]
 
 
 @dataclass(frozen=True)
@@ -115,6 +107,8 @@ def _file_problems(manifest: Manifest, state: State) -> Iterator[str]:
     yield from (f"{name} is listed {count} times" for name, count in names.items() if count > 1)
     if not manifest.contributors or min(entry.weight for entry in manifest.contributors) < 1:
         yield "the manifest has no contributors, or one without weight"
+    if not all(re.fullmatch("[0-9a-f]{64}", entry.digest) for entry in manifest.contributors):
+        yield "the manifest has a contributor without a digest"
 
 
 def _plan_problems(manifest: Manifest, state: State, plan: Plan) -> Iterator[str]:
@@ -138,7 +132,7 @@ def _check_shelves(run: RunRecord, final: _Final, sums: list[CellSum]) -> Check:
 
 
 def _check_audit(folder: Path, plan: Plan, final: _Final) -> Check:
-    asked = read_json(folder / AUDIT_FILE, _Audit).pieces if (folder / AUDIT_FILE).is_file() else []
+    asked = read_json(folder / AUDIT_FILE, Audit).pieces if (folder / AUDIT_FILE).is_file() else []
     pieces = audited_pieces(folder / AUDIT_FOLDER, plan, final.manifest, asked)
     if not pieces:
         return unchecked(1, "average", "no piece of every contribution is here; use `skerry fetch --audit N`")

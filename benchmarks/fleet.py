@@ -1,0 +1,198 @@
+"""The reference runs on one machine. Each verifies its answer, and prints its figures on the last line.
+
+python -m benchmarks.fleet accuracy --sites 96 --seed 1
+python -m benchmarks.fleet window --sites 600 --faults kill
+"""
+
+import shutil
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import click
+import msgspec
+
+from skerry.cli.local import amount, duration_option, print_summary, seed_option, sites_option
+from skerry.cli.output import console
+from skerry.cli.verify import print_verdict
+from skerry.fleet import units
+from skerry.fleet.config import Fleet, MergeTable, load_fleet
+from skerry.fleet.units import Budget
+from skerry.formats.gossip import GossipPlan
+from skerry.formats.plan import Plan
+from skerry.gossip.schedule import gossip_bytes
+from skerry.lab.baseline import Baseline
+from skerry.lab.faults import Fault, Faults
+from skerry.lab.outlook import fitting_duration_s
+from skerry.lab.rehearsal import Options, run_plan, sped_up, with_budget
+from skerry.lab.survey import Survey, survey
+from skerry.planning.forecast import forecast
+from skerry.planning.planner import least_bits, make_plan
+from skerry.report.record import BASELINE_FILE, RunRecord, read_json
+from skerry.report.summary import Summary, merge_window_s
+from skerry.report.verify import verify
+
+FLEET = Path(__file__).with_name("fleet.toml")
+SHORT_STEPS, LEAST_TRAINING_S = 32, 15.0
+
+out_option = click.option("--out", type=click.Path(path_type=Path), help="Keep the run's folder here.")
+budget_option = click.option("--budget", type=amount(units.parse_budget), default="5 models", show_default=True)
+
+
+@click.group()
+def main() -> None:
+    """The reference runs."""
+
+
+@main.command()
+@sites_option
+@seed_option
+@budget_option
+@duration_option
+@out_option
+@click.option("--task", default="skerry.tasks.turbine", show_default=True)
+@click.option("--steps", type=int, help="In place of the reference fleet's.")
+@click.option("--baseline", type=click.Path(exists=True, path_type=Path), help="An earlier run's baseline.json.")
+def accuracy(
+    sites: int | None,
+    seed: int | None,
+    budget: Budget,
+    duration_s: float | None,
+    out: Path | None,
+    task: str,
+    steps: int | None,
+    baseline: Path | None,
+) -> None:
+    """A whole run, squeezed into the time that this machine needs, with 5% of sites killed for good in the merge."""
+    fleet = with_budget(load_fleet(FLEET, sites, seed), budget)
+    fleet = replace(
+        fleet,
+        run=fleet.run.model_copy(update={"task": task}),
+        training=fleet.training.model_copy(update={"steps": steps or fleet.training.steps}),
+    )
+    fleet = sped_up(fleet, fleet.run.duration_s / (duration_s or fitting_duration_s(fleet)))
+    plan, surveyed = _plan(fleet)
+    faults = _faults({"kind": "kill", "sites": "5%", "at": "cutoff", "spread": f"{forecast(plan).floor_s} s"})
+    with _folder(out) as folder:
+        summary = run_plan(fleet, plan, surveyed, folder, Options(faults, baseline=not baseline), console(stderr=True))
+        if baseline:
+            shutil.copyfile(baseline, folder / BASELINE_FILE)
+        best = read_json(folder / BASELINE_FILE, Baseline)
+        gaps = {
+            "accuracy": summary.accuracy,
+            "gap": summary.accuracy and best.accuracy - summary.accuracy,
+            "balanced_gap": summary.balanced_accuracy and best.balanced_accuracy - summary.balanced_accuracy,
+        }
+        _conclude(folder, summary, gaps)
+
+
+@main.command()
+@sites_option
+@seed_option
+@budget_option
+@out_option
+@click.option("--faults", "scenario", type=click.Choice(["none", "kill", "slow"]), default="none", show_default=True)
+@click.option("--precision", help='Such as "4 bits"; or "lean", the fewest that the planner would ever choose.')
+@click.option("--round-trip", "round_trip_s", type=units.parse_duration, help="In place of the reference fleet's.")
+@click.option("--cell-size", type=int)
+@click.option("--loss", type=units.parse_share, default="0%")
+def window(
+    sites: int | None,
+    seed: int | None,
+    budget: Budget,
+    out: Path | None,
+    scenario: str,
+    precision: str | None,
+    round_trip_s: float | None,
+    cell_size: int | None,
+    loss: float,
+) -> None:
+    """The merge alone, on links that the kernel shapes to 500 kbit/s.
+
+    kill: 5% of sites die at random moments of the merge. Half go silently and for good, and half restart after 10 s.
+    slow: 5% of sites drop to a quarter of their speed at the cutoff; others_window_T leaves them out.
+    """
+    fleet = with_budget(load_fleet(FLEET, sites, seed), budget)
+    precision = f"{least_bits(len(fleet.sites))} bits" if precision == "lean" else precision
+    merge = {key: value for key, value in {"precision": precision, "cell_size": cell_size}.items() if value}
+    link = fleet.link if round_trip_s is None else fleet.link.model_copy(update={"round_trip_s": round_trip_s})
+    fleet = replace(fleet, link=link, merge=MergeTable.model_validate(merge))
+    plan, surveyed = _plan(fleet)
+    kill = {"kind": "kill", "sites": "2.5%", "at": "cutoff", "spread": f"{forecast(plan).floor_s} s"}
+    faults = {
+        "none": _faults(),
+        "kill": _faults(kill | {"silent": True}, kill | {"lasts": "10s"}),
+        "slow": _faults({"kind": "slow", "sites": "5%", "at": "cutoff", "speed": "25%"}),
+    }[scenario]
+    options = Options(faults, kernel_links=True, loss=loss)
+    with _folder(out) as folder:
+        summary = run_plan(fleet, _merge_only(plan, surveyed), surveyed, folder, options, console(stderr=True))
+        run = RunRecord(folder)
+        struck = {fault.site for fault in run.faults}
+        others_s = merge_window_s(run, [site for site in run.sites if site.name not in struck])
+        figures = {"round_trip_s": plan.link.round_trip_s, "others_window_T": others_s and others_s / summary.T_s}
+        _conclude(folder, summary, figures)
+
+
+def _plan(fleet: Fleet) -> tuple[Plan, Survey]:
+    surveyed = survey(fleet)
+    return make_plan(fleet, surveyed.layout, surveyed.initial_digest, surveyed.parent), surveyed
+
+
+def _merge_only(plan: Plan, surveyed: Survey) -> Plan:
+    """The same merge after a few steps. What gossip would have spent leaves the budget, so repairs get no extra."""
+    change = msgspec.structs.replace
+    cutoff_s = max(LEAST_TRAINING_S, 2 * surveyed.training_s(SHORT_STEPS))
+    unspent_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
+    return change(
+        plan,
+        cutoff_s=cutoff_s,
+        duration_s=plan.duration_s - plan.cutoff_s + cutoff_s,
+        sites=tuple(change(site, budget_bytes=site.budget_bytes - unspent_bytes) for site in plan.sites),
+        training=change(plan.training, steps=SHORT_STEPS),
+        gossip=GossipPlan(),
+    )
+
+
+def _faults(*faults: dict[str, object]) -> Faults:
+    return Faults(faults=tuple(map(Fault.model_validate, faults)))
+
+
+@contextmanager
+def _folder(out: Path | None) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="skerry-benchmark-") as scratch:
+        yield out or Path(scratch)
+
+
+def _conclude(folder: Path, summary: Summary, own_figures: dict[str, float | None]) -> None:
+    verdict = verify(folder)
+    print_summary(summary)
+    print_verdict(verdict)
+    checks = {check.name: check.status for promise in verdict.promises for check in promise.checks}
+    window_t = summary.merge_window_T
+    figures = {
+        "sites": summary.sites,
+        "seed": summary.seed,
+        "bits": summary.bits,
+        "contributors": summary.contributors,
+        **own_figures,
+        "sent_models": summary.max_bytes_sent / summary.model_bytes,
+        "merge_share": summary.merge_share_of_bytes,
+        "window_s": summary.merge_window_s,
+        "window_T": window_t,
+        "over_floor": window_t and window_t / summary.merge_floor_T,
+        "sockets": summary.peak_site_sockets,
+        "memory_GB": summary.peak_memory_bytes / 1e9,
+        "verified": verdict.ok and checks.get("average") == "passed",
+    }
+    click.echo(
+        " ".join(f"{key}={round(value, 3) if type(value) is float else value}" for key, value in figures.items())
+    )
+    sys.exit(0 if figures["verified"] else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,180 @@
+"""One rehearsal of two cells, and `verify` on honest and on tampered copies of its folder."""
+
+import fcntl
+import json
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.torch import load_file
+
+from skerry.formats.shelf import copy_series, piece_key
+from skerry.report.record import RunRecord
+from skerry.storage.sqlite import SqliteReader
+from skerry.tasks import tiny
+from skerry.tensors.files import read_manifest, read_state, write_state
+from skerry.tensors.state import tensors_digest
+from tests.lab.rehearsals import Rehearsal, failed, skerry, statuses
+
+FAULTS = [
+    {"kind": "kill", "sites": [0], "at": "checkpoint", "lasts": "0.5s"},
+    {"kind": "kill", "sites": [3], "at": "saved"},
+    {"kind": "clock_offset", "sites": [4], "at": "start-1h", "offset": "-3h"},
+]
+
+
+@pytest.fixture(scope="session")
+def rehearsed(tmp_path_factory):
+    """Parallel workers share one run."""
+    base = tmp_path_factory.getbasetemp()
+    folder = (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / "two-cells"
+    folder.mkdir(exist_ok=True)
+    with (folder / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (folder / "out").exists():
+            run = Rehearsal(folder, FAULTS, sites=10, merge={"cell_size": 5, "precision": "8 bits"})
+            assert run.process.returncode == 0, run.process.stderr
+    return folder / "out"
+
+
+@pytest.fixture
+def run(rehearsed, tmp_path):
+    shutil.copytree(rehearsed, tmp_path / "out", ignore=shutil.ignore_patterns("*.sock", "checkpoints"))
+    return RunRecord(tmp_path / "out")
+
+
+def rewrite(run, sites, tensors=False, manifest=lambda same: same, cover_up=False):
+    state, stated = dict(read_state(sites[0].final_path)), manifest(read_manifest(sites[0].final_path))
+    if tensors:
+        state["2.weight"] = state["2.weight"].copy()
+        state["2.weight"][5, 7] = np.nextafter(state["2.weight"][5, 7], np.float32(9))
+    if cover_up:
+        stated = replace(stated, model_digest=tensors_digest(state)).sealed()
+    for site in sites:
+        write_state(site.final_path, run.plan.layout, state, stated)
+
+
+def with_first(**change):
+    def changed(manifest):
+        first, *rest = manifest.contributors
+        return replace(manifest, contributors=(replace(first, **change), *rest))
+
+    return changed
+
+
+def edit_events(site, edit):
+    lines = (json.dumps(edit(event)) + "\n" for event in site.events)
+    (site.folder / "events.jsonl").write_text("".join(lines))
+
+
+def test_the_summary_tells_what_happened(run):
+    summary = json.loads((run.folder / "summary.json").read_text())
+    assert (summary["sites"], summary["cells"], summary["finished"], summary["contributors"]) == (10, 2, 9, 10)
+    assert (summary["distinct_final_models"], summary["lost"]) == (1, ["site-3"])
+    assert summary["exit_statuses"]["site-0"] == [-9, 0]
+    assert 0 < summary["max_bytes_sent"] <= summary["budget_bytes"]
+    assert summary["bytes_by_purpose"]["unreported"] > 0
+    assert 0 < summary["merge_share_of_bytes"] < 1
+    assert summary["merge_window_T"] > 0
+    assert 0 <= summary["balanced_accuracy"] <= 100
+    assert run.sites[4].snapshot.site.clock_error_s == pytest.approx(-3 * 3600, abs=60)
+
+
+def test_the_final_model_loads_with_plain_pytorch(run):
+    tiny.build_model().load_state_dict(load_file(run.finished[0].final_path))
+
+
+def test_an_honest_run_passes_all_that_can_be_checked(run):
+    found = statuses(run.folder)
+    assert found.pop("accuracy") == "not checked"
+    assert set(found.values()) == {"passed"}
+    assert skerry("verify", run.folder).returncode == 0
+
+
+def test_a_model_alone_is_checked_as_far_as_it_can_be(run):
+    assert statuses(run.finished[0].final_path) == {"file": "passed", "average": "not checked"}
+
+
+@pytest.mark.parametrize("change", [{"tensors": True}, {"manifest": with_first(weight=7)}])
+def test_one_tampered_copy_fails(run, change):
+    rewrite(run, run.finished[:1], **change)
+    assert failed(run.finished[0].final_path) == {"file"}
+    assert failed(run.folder) == {"identical"}
+
+
+def test_a_truncated_copy_fails(run):
+    path = run.finished[0].final_path
+    path.write_bytes(path.read_bytes()[:-1])
+    assert skerry("verify", path).returncode == 1
+
+
+@pytest.mark.parametrize(
+    ("change", "checks"),
+    [
+        ({"tensors": True}, {"average", "manifest"}),
+        ({"manifest": with_first(weight=7)}, {"average", "manifest"}),
+        ({"manifest": with_first(steps=1)}, {"manifest"}),
+        ({"manifest": with_first(digest="00" * 32)}, {"manifest", "counted"}),
+        ({"manifest": with_first(digest="no hex")}, {"file"}),
+        ({"manifest": with_first(site="stranger")}, {"file"}),
+        ({"manifest": lambda m: replace(m, contributors=m.contributors[1:])}, {"file"}),
+        ({"manifest": lambda m: replace(m, contributors=m.contributors + m.contributors[:1])}, {"file"}),
+    ],
+)
+def test_tampering_with_every_copy_and_its_digests_fails(run, change, checks):
+    rewrite(run, run.finished, **change, cover_up=True)
+    assert checks <= failed(run.folder)
+
+
+def test_a_keeper_without_the_copy_that_it_acknowledged_fails(run):
+    keeper = run.sites[1].named("acknowledged_by")[0]["keeper"]
+    with closing(sqlite3.connect(run.folder / "sites" / keeper / "state" / "shelf.db")) as shelf, shelf:
+        shelf.execute("DELETE FROM entries WHERE key LIKE 'copy/1/%#3'")
+    assert failed(run.folder) == {"durable"}
+
+
+def test_going_back_behind_a_checkpoint_fails(run):
+    edit_events(run.sites[0], lambda event: event | {"steps": 0} if event["event"] == "resumed" else event)
+    assert failed(run.folder) == {"resumed"}
+
+
+def test_a_killed_site_counts_as_having_sent_all_that_it_could(run):
+    budget_bytes = run.plan.sites[3].budget_bytes
+    edit_events(run.sites[3], lambda event: event | {"ceiling": budget_bytes + 1} if "ceiling" in event else event)
+    assert failed(run.folder) == {"budget"}
+
+
+@pytest.mark.parametrize(("gap", "sites", "status"), [(1.9, 10, "passed"), (2.1, 10, "failed"), (0, 4, "not checked")])
+def test_accuracy_is_judged_against_a_saved_baseline(run, gap, sites, status):
+    summary = json.loads((run.folder / "summary.json").read_text())
+    scores = {"accuracy": summary["accuracy"], "balanced_accuracy": summary["balanced_accuracy"] + gap}
+    (run.folder / "baseline.json").write_text(json.dumps(scores | {"sites": sites, "seed": 0}))
+    assert statuses(run.folder)["accuracy"] == status
+
+
+def test_an_audit_of_a_few_pieces_ashore(run, tmp_path):
+    ashore, pieces = tmp_path / "ashore", [2, 11]
+    (ashore / "audit").mkdir(parents=True)
+    for path in (run.finished[0].final_path, run.folder / "plan.json", run.folder / "initial.safetensors"):
+        shutil.copy(path, ashore)
+    (ashore / "summaries.json").write_bytes(msgspec.json.encode({site.name: site.snapshot for site in run.finished}))
+    assert statuses(ashore)["average"] == "not checked"
+
+    (ashore / "audit.json").write_text(json.dumps({"pieces": pieces}))
+    digests = {
+        entry.site: bytes.fromhex(entry.digest) for entry in read_manifest(ashore / "final.safetensors").contributors
+    }
+    for site in run.sites:
+        with SqliteReader(site.folder / "state" / "shelf.db") as shelf:
+            stored = shelf.get([piece_key(copy_series(site.index, digests[site.name]), piece) for piece in pieces])
+        for piece, content in zip(pieces, stored, strict=True):
+            (ashore / "audit" / f"{site.index}-{piece}.piece").write_bytes(content)
+    assert (statuses(ashore)["average"], failed(ashore)) == ("passed", set())
+
+    shutil.copy(ashore / "audit" / "0-2.piece", ashore / "audit" / "1-2.piece")
+    assert failed(ashore) == {"average"}
