@@ -46,7 +46,7 @@ class GridBand(Band):
         random = np.random.default_rng(seed)
 
         def rounded(piece: int, level: int) -> Segment:
-            scaled = np.ldexp(flat[self.places(piece)], -self._exponents(level))
+            scaled = flat[self.places(piece)] / self._spacings(level)
             return _pack(np.floor(scaled + random.random(self.count)).astype(np.int64), level)
 
         finest = max(-LEVEL_LIMIT, (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT)
@@ -63,7 +63,7 @@ class GridBand(Band):
         flat = self.blank(np.dtype(np.float64))
         for piece, total in enumerate(totals):
             multiples, level = self._add([total])
-            flat[self.places(piece)] = np.ldexp(multiples.astype(np.float64), self._exponents(level))
+            flat[self.places(piece)] = multiples.astype(np.float64) * self._spacings(level)
         for tensor, view in self.views(flat):
             view /= total_weight * self._magnification(tensor)
         return self.moved(initial, flat)
@@ -75,8 +75,8 @@ class GridBand(Band):
         """
         return 2.0 ** min(_MOST_EXTRA_BITS, max(0, (self._largest // tensor.size).bit_length() - 1) // 2)
 
-    def _exponents(self, level: int | NDArray[np.int64]) -> NDArray[np.int64]:
-        return (level + self._phases) // LEVELS_PER_BIT
+    def _spacings(self, level: int) -> NDArray[np.float64]:
+        return np.ldexp(1.0, _exponents(level)).take(self._phases)
 
     def _estimate_level(self, rounded: Callable[[int, int], Segment], finest: int, room_bytes: int) -> int:
         """A level that is just too fine for the room, judging by a few pieces."""
@@ -117,8 +117,12 @@ class GridBand(Band):
         zigzag = planes[:, 0].astype(dtype)
         for byte in range(1, width):
             zigzag |= planes[:, byte].astype(dtype) << 8 * byte
-        shifts = self._exponents(np.array(levels)[:, None]) - self._exponents(finest)
+        shifts = (_exponents(np.array(levels)[:, None]) - _exponents(finest)).take(self._phases, axis=1)
         return (((zigzag >> 1) ^ -(zigzag & 1)) << shifts.astype(dtype, copy=False)).sum(axis=0), finest
+
+
+def _exponents(level: int | NDArray[np.int64]) -> NDArray[np.int64]:
+    return (level + np.arange(LEVELS_PER_BIT)) // LEVELS_PER_BIT
 
 
 def _pack(multiples: NDArray[Any], level: int) -> Segment:

@@ -1,0 +1,120 @@
+import base64
+import json
+from html.parser import HTMLParser
+from xml.etree import ElementTree
+
+import msgspec
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from skerry.cli.main import main
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.manifest import Exclusion, Record, build_manifest
+from skerry.formats.plan import SitePlan
+from skerry.formats.status import SiteStatus
+from skerry.node.snapshot import Progress, Snapshot, TrainerStatus
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest
+from skerry.tensors.files import write_state
+from skerry.tensors.state import state_digest
+
+LAYOUT = Layout((TensorSpec("weight", (100, 10), "float32"),))
+ODD_NAMES = ["<script>alert(1)<", "$x^$ & {{ 7 }}", '北海"><img src=x>']
+
+
+def write_fetched(folder, names, budget_bytes=10**7):
+    """What `fetch` would bring from a run whose first site was excluded, and whose last never answered."""
+    sites = tuple(SitePlan(name, name, budget_bytes, 1e5, 1e5) for name in names)
+    request = PlanRequest(name=names[0], sites=sites, layout=LAYOUT, initial_digest="", duration_s=900, round_trip_s=1)
+    plan, state = plan_for(request), {"weight": np.ones((100, 10), np.float32)}
+    decisions = [Exclusion(0, "<b>silent</b>"), *(Record(site, bytes(32), 9, 7) for site in range(1, len(names)))]
+    manifest = build_manifest(plan, decisions, state_digest(LAYOUT, state))
+    write_state(folder / "final.safetensors", LAYOUT, state, manifest)
+    snapshots = {name: snapshot(plan, manifest, index) for index, name in enumerate(names[:-1])}
+    (folder / "plan.json").write_bytes(msgspec.json.encode(plan))
+    (folder / "summaries.json").write_bytes(msgspec.json.encode(snapshots))
+
+
+def snapshot(plan, manifest, index):
+    status = SiteStatus(
+        site=plan.sites[index].name,
+        phase="finished",
+        elapsed_s=plan.duration_s,
+        clock_error_s=0,
+        budget_bytes=plan.sites[index].budget_bytes,
+        bytes_spent=8_000_000,
+        bytes_by_purpose={"gossip": 2_000_000, "store": 4_000_000, "spread": 2_000_000},
+        saved=index > 0,
+        outcome="contributed" if index else "excluded",
+        reason=None if index else manifest.excluded[0].reason,
+        pieces_held=plan.merge.pieces,
+        pieces=plan.merge.pieces,
+        waiting=(),
+        unreachable=(),
+        model_digest=manifest.model_digest,
+    )
+    accuracy, rows = (60, 300) if index == 1 else (90, 100)
+    return Snapshot(
+        time=0,
+        pid=1,
+        running=False,
+        site=status,
+        trainer=TrainerStatus(problem="<i>raised</i>" if index == 1 else None),
+        history=tuple(Progress(18 * point, point, 1 / point, 0.1, point) for point in range(1, 48)),
+        score={"rows": rows, "accuracy": accuracy, "recall": [accuracy, None], "class_rows": [rows, 0]},
+        milestones={"frozen": plan.cutoff_s + 1, "saved": plan.cutoff_s + 5, "finished": plan.cutoff_s + 20 + index},
+    )
+
+
+class Page(HTMLParser):
+    def __init__(self, folder):
+        super().__init__()
+        self.tags, self.texts, self.plots = set(), [], {}
+        self.feed((folder / "report.html").read_text(encoding="utf-8"))
+
+    def handle_starttag(self, tag, attributes):
+        self.tags.add(tag)
+        if tag == "img":
+            scheme, svg = dict(attributes)["src"].split(",")
+            assert scheme == "data:image/svg+xml;base64"
+            self.plots[dict(attributes)["alt"]] = list(ElementTree.fromstring(base64.b64decode(svg)).itertext())
+
+    def handle_data(self, text):
+        self.texts.append(text.strip())
+
+
+def report(folder):
+    return CliRunner().invoke(main, ["report", str(folder), "--json"], catch_exceptions=False)
+
+
+def test_the_page_stands_alone_gives_the_figures_and_keeps_names_as_text(tmp_path):
+    write_fetched(tmp_path, [*ODD_NAMES, "silent"])
+    assert json.loads(report(tmp_path).output) == {"report": str(tmp_path / "report.html"), "ok": True}
+    page = Page(tmp_path)
+    assert not page.tags & {"script", "link", "a", "i"}
+    assert {*ODD_NAMES, "<b>silent</b>", "<i>raised</i>", "no report"} <= set(page.texts)
+    assert {"3 of 4", "72.0%", "8 MB", "75%", "22 s"} <= set(page.texts)
+    assert len(page.plots) == 6
+    assert set(ODD_NAMES) <= set(page.plots["The merge, site by site"])
+
+
+def test_a_large_fleet_gives_a_small_page(tmp_path):
+    write_fetched(tmp_path, [f"site-{index}" for index in range(1000)])
+    assert report(tmp_path).exit_code == 0
+    assert "999 of 1,000" in Page(tmp_path).texts
+    assert (tmp_path / "report.html").stat().st_size < 3_000_000
+
+
+@pytest.mark.parametrize("breach", ["budget", "model"])
+def test_a_broken_promise_is_shown_and_fails_the_command(tmp_path, breach):
+    write_fetched(tmp_path, list("abcd"), budget_bytes=7_000_000 if breach == "budget" else 10**7)
+    if breach == "model":
+        (tmp_path / "final.safetensors").write_bytes((tmp_path / "final.safetensors").read_bytes()[:-1] + b"\0")
+    assert report(tmp_path).exit_code == 1
+    assert "failed" in Page(tmp_path).texts
+
+
+def test_another_folder_is_refused(tmp_path):
+    result = report(tmp_path)
+    assert (result.exit_code, "not a run's folder" in result.output) == (2, True)
