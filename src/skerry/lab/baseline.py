@@ -59,6 +59,7 @@ def train_baseline(
     fleet: Fleet, threads: int | None = None, on_score: Callable[[Attempt], None] = lambda _: None
 ) -> Baseline:
     """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
+    torch.set_num_threads(1)  # a core for each learner is quicker than many cores for each operation
     task, count, seed = load_task(fleet.run.task), len(fleet.sites), fleet.run.seed
     if (heldout := task.heldout(FleetInfo(count, seed))) is None:
         raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")
@@ -126,14 +127,12 @@ class _Race:
             with self.task.blamed("training the baseline"):
                 job(entrant)
 
-        threads_before = torch.get_num_threads()
         with ThreadPoolExecutor(self.threads, initializer=torch.set_num_threads, initargs=(1,)) as workers:
             try:
                 list(workers.map(work, entrants))
             except BaseException:
                 self._abandoned.set()
                 raise
-        torch.set_num_threads(threads_before)
 
     def _finish(self, entrant: _Entrant) -> None:
         learner, before = entrant.learner, -math.inf

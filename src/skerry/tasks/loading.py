@@ -35,7 +35,7 @@ class SiteInfo:
     index: int
     count: int
     name: str
-    data: str | None  # the roster's `data` column
+    data: str  # the roster's `data` column
     seed: int
 
 

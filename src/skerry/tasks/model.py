@@ -103,7 +103,7 @@ def to_numpy(tensor: Tensor) -> NDArray[Any]:
 
 
 def to_torch(values: NDArray[Any]) -> Tensor:
-    values = np.require(values, requirements="CW")
+    values = np.require(values, requirements=["C", "W"])
     if values.dtype == ml_dtypes.bfloat16:
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(values)
@@ -128,7 +128,7 @@ def _read_parent(path: Path, model: nn.Module) -> dict[str, Tensor]:
         if found is None or found.shape != spec.shape:
             has = "no such tensor" if found is None else list(found.shape)
             raise BadInput(
-                f"init_from: the model's {spec.name} is {list(spec.shape)}, but {path} has {has}. Use a file of this model."
+                f"init_from: the model's {spec.name} is {list(spec.shape)}, but {path} has {has}. Use a matching file."
             )
         state.update(dict.fromkeys(names, found))
     if extra := sorted(state.keys() - model.state_dict().keys()):

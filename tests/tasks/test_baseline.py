@@ -1,0 +1,61 @@
+import json
+
+from click.testing import CliRunner
+
+from skerry.cli.main import main
+
+FLEET = """
+[run]
+name = "pooled"
+task = "task.py"
+duration = "1h"
+budget = "5 models"
+[link]
+up = "2 Mbit/s"
+down = "2 Mbit/s"
+round_trip = "1s"
+[sites]
+count = 40
+"""
+# The second feature gives away the site, and so its usual label. Only a learner that adjusts for that will ignore it.
+TASK = """
+import numpy as np
+import torch
+
+def build_model():
+    return torch.nn.Linear(2, 2)
+
+def rows(labels, marks, rng):
+    return np.stack([2 * labels - 1 + rng.normal(size=len(labels)), 2 * marks - 1], 1), labels
+
+def site_data(site):
+    rng, marks = np.random.default_rng([site.seed, site.index]), np.full(500, site.index % 2)
+    return rows(marks ^ (rng.random(500) < 0.05), marks, rng)
+"""
+HELDOUT = """
+def heldout():
+    rng = np.random.default_rng(0)
+    return rows(*rng.integers(2, size=(2, 4000)), rng)
+"""
+
+
+def run(folder, task):
+    (folder / "fleet.toml").write_text(FLEET)
+    (folder / "task.py").write_text(task)
+    return CliRunner().invoke(
+        main, ["baseline", str(folder), "--sites", "4", "--seed", "3", "--threads", "1", "--json"]
+    )
+
+
+def test_the_baseline_comes_near_the_best_possible_classifier(tmp_path):
+    baseline = json.loads(run(tmp_path, TASK + HELDOUT).stdout)
+    assert (baseline["sites"], baseline["seed"], baseline["rows"]) == (4, 3, 2000)
+    assert 82.5 < baseline["accuracy"] < 86  # 84.1 is the limit
+    assert 82.5 < baseline["balanced_accuracy"] < 86
+    assert baseline["attempts"][0]["setting"]["adjusted"]
+
+
+def test_a_baseline_needs_heldout_rows(tmp_path):
+    result = run(tmp_path, TASK)
+    assert result.exit_code == 2
+    assert "heldout()" in result.stderr
