@@ -5,7 +5,7 @@ import sched
 import signal
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -21,8 +21,8 @@ from skerry.lab.progress import Display
 from skerry.ops.provision import site_folder
 from skerry.report.record import FAULTS_FILE, FaultEntry
 
-TICK_S = 0.02
-MEASURED_EACH_TICK = 2
+TICK_S, TICK_A_SITE_S = 0.02, 0.0001
+MEASURING_SHARE = 0.03  # of one core
 STOP_WAIT_S = 30.0
 LEAST_STALL_S = 10.0
 _MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "manifest", "finished"}
@@ -50,7 +50,7 @@ class Conductor:
         self._agenda = sched.scheduler(time.time, lambda _: None)
         self._unstruck = [strike for strike in cast.strikes if strike.site in self._members]
         self._awaited: dict[tuple[int, str], list[Strike]] = {}
-        self._last_progress_unix_s = 0.0
+        self._last_progress_unix_s = self._measure_at_s = 0.0
         self._peak_memory_bytes = 0
 
     def run(self) -> int:
@@ -64,7 +64,7 @@ class Conductor:
                 member.start()
                 self._show()
             while not self._over():
-                time.sleep(TICK_S)
+                time.sleep(max(TICK_S, TICK_A_SITE_S * len(self._members)))
                 self._tick()
             self._wind_down()
         finally:
@@ -92,11 +92,17 @@ class Conductor:
             if status not in (None, 0, 3):
                 self._display.say(f"{member.name} ended with status {status}: {member.last_words()}")
         self._agenda.run(blocking=False)
-        for member in itertools.islice(self._to_measure, MEASURED_EACH_TICK):
+        if time.monotonic() >= self._measure_at_s:
+            began_cpu_s = time.process_time()
+            self._measure([next(self._to_measure)])
+            self._measure_at_s = time.monotonic() + (time.process_time() - began_cpu_s) / MEASURING_SHARE
+        self._show()
+
+    def _measure(self, members: Iterable[Member]) -> None:
+        for member in members:
             member.measure()
         memory_bytes = sum(member.memory_bytes for member in self._members.values())
         self._peak_memory_bytes = max(self._peak_memory_bytes, memory_bytes)
-        self._show()
 
     def _follow(self, member: Member) -> None:
         for event in member.new_events():
@@ -139,8 +145,7 @@ class Conductor:
 
     def _wind_down(self) -> None:
         members = self._members.values()
-        for member in members:
-            member.measure()
+        self._measure(members)
         self._wait_for(lambda member: member.standing != "finished" or bool(member.seen & {"scored", "score_failed"}))
         for member in members:
             member.ask_to_stop()

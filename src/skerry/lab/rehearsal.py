@@ -144,7 +144,8 @@ def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
         raise BadInput(f"{fleet.run.task}: a baseline needs an accuracy. Give the task heldout() rows with classes.")
 
     def train() -> Baseline:
-        os.nice(19)  # the sites have a clock to keep up with
+        if len(os.sched_getaffinity(0)) < 2 * len(fleet.sites):
+            os.nice(19)  # the sites have a clock to keep up with
         return train_baseline(fleet)
 
     return Job(train)
