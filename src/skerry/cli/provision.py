@@ -10,7 +10,8 @@ from skerry.cli.output import fleet_argument, json_option, out_option, print_jso
 from skerry.fleet.config import Fleet, load_fleet
 from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan
-from skerry.ops.provision import authority_folder, observer_folder, plan_run, provision, site_folder
+from skerry.ops.ashore import authority_folder, recorded_plan
+from skerry.ops.provision import observer_folder, plan_run, provision, site_folder
 
 
 @click.command("provision")
@@ -25,13 +26,22 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     same plan and the same keys, and leaves every site's state as it is.
     """
     fleet = load_fleet(fleet_path)
-    plan = plan_run(fleet)
+    earlier, plan = recorded_plan(fleet), plan_run(fleet)
     provision(fleet, plan, out, replace)
     print_provisioned(fleet, plan, out, as_json)
-    if replace and not as_json:
+    if earlier and earlier != plan:
+        click.echo(
+            "The plan has changed, so every site needs its new bundle. "
+            "A site that has begun under the old plan takes it only if the run has a new name.",
+            err=True,
+        )
+    if plan.start_unix_s + plan.cutoff_s < time.time():
+        click.echo("This run is past its cutoff. To train afresh, give it a new name in the fleet file.", err=True)
+    if replace:
         click.echo(
             f"New keys for {', '.join(replace)}. A peer refuses the old key once it has met the new one, "
-            "or has restarted with its new bundle."
+            "or has restarted with its new bundle.",
+            err=True,
         )
 
 

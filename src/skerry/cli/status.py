@@ -53,7 +53,9 @@ def _show_site(bundle: Bundle, as_json: bool) -> None:
 def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
     site, trainer = snapshot.site, snapshot.trainer
     yield "Site", f'{site.site}, in the run "{plan.name}"'
-    if not snapshot.running:
+    if snapshot.running:
+        yield "Node", f"running as process {snapshot.pid}"
+    else:
         yield "Node", f"not running; this is how it stood {format_duration(time.time() - snapshot.time)} ago"
     yield "Phase", _words(site.phase)
     if site.phase != "finished":

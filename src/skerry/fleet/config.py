@@ -30,20 +30,21 @@ Precision = float | Literal["lossless"]  # bits for each value of a contribution
 @dataclass(frozen=True)
 class Start:
     unix_s: float
-    relative: bool  # given as a delay from now, which `provision` fixes the first time that it sees the run
+    delay_s: float | None = None  # if it was given as a delay, which counts from the run's first provisioning
 
 
 def parse_start(text: str) -> Start:
     text = text.strip()
     if text.lower().startswith("in "):
-        return Start(round(time.time() + units.parse_duration(text[3:])), relative=True)
+        delay_s = units.parse_duration(text[3:])
+        return Start(round(time.time() + delay_s), delay_s)
     try:
         start = datetime.fromisoformat(text.upper().replace(" UTC", "Z"))
     except ValueError:
         raise ValueError(f'"{text}" is not a time; write it like 2027-01-10T06:00:00Z, or "in 10 min"') from None
     if start.tzinfo is None:
         raise ValueError(f'"{text}" has no time zone; write {start:%Y-%m-%dT%H:%M:%S}Z for UTC, or add an offset')
-    return Start(start.timestamp(), relative=False)
+    return Start(start.timestamp())
 
 
 def _parse_precision(text: str) -> Precision:

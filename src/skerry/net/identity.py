@@ -28,8 +28,8 @@ from skerry.storage.files import write_atomically
 OBSERVER_NAME = "@observer"  # no site's name can start like this
 FIRST_GENERATION = 1
 
-_AUTHORITY_FILE = "authority.json"
-_KEY_FILE = "key.pem"
+AUTHORITY_FILE = "authority.json"
+KEY_FILE = "key.pem"
 _FLEET_FILE = "fleet.json"
 
 _Secret = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -54,7 +54,7 @@ class Authority:
     """Issues a fleet's identities. The first use of a folder founds a new fleet in it."""
 
     def __init__(self, folder: Path) -> None:
-        self._path = folder / _AUTHORITY_FILE
+        self._path = folder / AUTHORITY_FILE
         if self._path.exists():
             self._file = _read(self._path, _AuthorityFile, "restore it from a backup")
         else:
@@ -87,7 +87,7 @@ class Authority:
         key_pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
         authority_pem = self._certificate.public_bytes(Encoding.PEM).decode()
         fleet = _FleetFile(name, authority_pem, self._derive("knock"), self._file.generations)
-        _write_private(folder / _KEY_FILE, key_pem + certificate.public_bytes(Encoding.PEM))
+        _write_private(folder / KEY_FILE, key_pem + certificate.public_bytes(Encoding.PEM))
         _write_private(folder / _FLEET_FILE, msgspec.json.encode(fleet))
 
     def _draft(self, subject: x509.Name, key: Ed25519PrivateKey) -> x509.CertificateBuilder:
@@ -129,7 +129,7 @@ class Identity:
             context.verify_mode = ssl.CERT_REQUIRED
             context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
             try:
-                context.load_cert_chain(folder / _KEY_FILE)
+                context.load_cert_chain(folder / KEY_FILE)
                 context.load_verify_locations(cadata=fleet.authority_pem)
             except OSError as error:
                 raise BadInput(f"{folder}: the site's key cannot be loaded ({error}); {fix}") from None

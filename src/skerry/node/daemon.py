@@ -73,7 +73,7 @@ class Daemon:
         self.bundle, self.folder = bundle, StateFolder(bundle.state_dir)
         plan, index, folder = bundle.plan, bundle.index, self.folder
         log = stack.enter_context(closing(EventLog(bundle.events_path, bundle.name)))
-        self._bulletin = Bulletin(bundle, log)
+        self._bulletin = Bulletin(bundle, log, lambda: self.site.clock.elapsed_s())
         self.emit = self._bulletin.emit
         self.desk = Desk(plan, self.emit, self._bulletin.earlier_trainer, self._on_report)
         books, shelf = (stack.enter_context(closing(SqliteDisk(path))) for path in (folder.books, folder.shelf))
@@ -92,7 +92,8 @@ class Daemon:
             offload=asyncio.to_thread,
             emit=self.emit,
         )
-        self.site = site = Site(plan, index, host)
+        site = Site(plan, index, host)
+        self.site: Site = site
         self._courier = Courier(plan, index, self.desk, site.peers, site.clock, site.ledger, host.random)
         site.route(Gossip, self._courier.follow)
         site.route(Inspect, self._answer_inspection)
@@ -117,7 +118,7 @@ class Daemon:
             tasks.spawn(chore)
         tasks.spawn(Tab(self.bundle.path).keep_settling(self.site.ledger, self.site.caught_up))
         if self.bundle.settings.metrics:
-            tasks.spawn(serve_metrics(self.bundle, self.snapshot, self.emit))
+            tasks.spawn(serve_metrics(self.bundle, lambda: self._bulletin.latest, self.emit))
         try:
             await race(self._outlast(site, helper), self._obey(told_to_stop), tasks.failure())
         except Exception as error:
@@ -151,8 +152,8 @@ class Daemon:
 
     def _on_report(self) -> None:
         if self.site.caught_up.is_set():
-            self.desk.set_clock(elapsed_s := self.site.clock.elapsed_s())
-            self._bulletin.note_progress(elapsed_s, self.desk.status)
+            self.desk.set_clock(self.site.clock.elapsed_s())
+            self._bulletin.note_progress(self.desk.status)
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
         return answer_inspection(question, self.snapshot)

@@ -24,16 +24,23 @@ from skerry.node.inspection import SUMMARY
 from skerry.node.snapshot import Snapshot
 from skerry.ops.download import Downloader
 from skerry.ops.observer import Caller, observing
-from skerry.report.record import FINAL_FILE, INITIAL_FILE, PLAN_FILE, read_json, write_json
+from skerry.report.record import (
+    AUDIT_FILE,
+    AUDIT_FOLDER,
+    FINAL_FILE,
+    INITIAL_FILE,
+    PLAN_FILE,
+    SUMMARIES_FILE,
+    Audit,
+    audit_path,
+    read_json,
+)
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tensors.codec import Codec
 from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.state import State, state_digest
 
-SUMMARIES_FILE = "summaries.json"
-AUDIT_FILE = "audit.json"
-AUDIT_DIR = "audit"
 PARTIAL_DIR = "partial"
 DECISION_BYTES = 60
 
@@ -46,10 +53,6 @@ class Fetched:
     summaries: dict[str, Snapshot]
     unreachable: dict[str, str]
     audit_pieces_missing: int
-
-
-class _Audit(msgspec.Struct):
-    pieces: list[int]
 
 
 async def fetch(bundle: Bundle, out: Path, *, audit: int, wait: bool, progress: Progress) -> Fetched:
@@ -185,13 +188,14 @@ async def _fetch_audit(
     plan: Plan, manifest: Manifest, out: Path, count: int, downloader: Callable[[str, int], Downloader]
 ) -> int:
     """Brings the same random pieces of every contribution. Returns how many of them no holder could serve."""
-    chosen = read_json(out / AUDIT_FILE, _Audit).pieces if (out / AUDIT_FILE).exists() else []
+    chosen = read_json(out / AUDIT_FILE, Audit).pieces if (out / AUDIT_FILE).exists() else []
     others = [piece for piece in range(plan.merge.pieces) if piece not in chosen]
     chosen += random.sample(others, max(0, min(count - len(chosen), len(others))))
-    write_json(out / AUDIT_FILE, _Audit(chosen))
+    write_atomically(out / AUDIT_FILE, msgspec.json.encode(Audit(chosen)))
+    folder = out / AUDIT_FOLDER
     index_of = {site.name: index for index, site in enumerate(plan.sites)}
     wanted = {
-        contributor: [piece for piece in chosen if not _audit_path(out, index_of[contributor.site], piece).exists()]
+        contributor: [piece for piece in chosen if not audit_path(folder, index_of[contributor.site], piece).exists()]
         for contributor in manifest.contributors
     }
     pulling = downloader("the audit", sum(map(len, wanted.values())))
@@ -200,7 +204,7 @@ async def _fetch_audit(
         piece_bytes = plan.merge.contribution_bytes // plan.merge.pieces
         held = await pulling.get(copy_series(site, bytes.fromhex(digest)), pieces, piece_bytes, [*keepers, site])
         for piece, content in held.items():
-            await asyncio.to_thread(write_atomically, _audit_path(out, site, piece), content)
+            await asyncio.to_thread(write_atomically, audit_path(folder, site, piece), content)
         return len(pieces) - len(held)
 
     bringing = (
@@ -208,7 +212,3 @@ async def _fetch_audit(
         for contributor, pieces in wanted.items()
     )
     return sum(await asyncio.gather(*bringing))
-
-
-def _audit_path(out: Path, site: int, piece: int) -> Path:
-    return out / AUDIT_DIR / f"{site}-{piece}.piece"

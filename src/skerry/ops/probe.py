@@ -137,7 +137,8 @@ def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:
     now_s = time.time()
     if ahead_s:
         error_s = statistics.median(ahead_s)
-        detail = f"{format_duration(round(abs(error_s), 1))} {'ahead of' if error_s > 0 else 'behind'} the median of its peers'"
+        side = "ahead of" if error_s > 0 else "behind"
+        detail = f"{format_duration(round(abs(error_s), 1))} {side} the median of its peers'"
         wrong = abs(error_s) > WRONG_CLOCK_S
         return Finding("clock", "failed", f"{detail}; set it") if wrong else Finding("clock", "ok", detail)
     if now_s < bundle.settings.written_unix_s - WRONG_CLOCK_S:

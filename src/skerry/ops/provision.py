@@ -25,11 +25,10 @@ from skerry.fleet.roster import Address
 from skerry.fleet.schema import suggest
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.identity import OBSERVER_NAME, Authority
+from skerry.ops.ashore import AUTHORITY_DIR, authority_folder, pin_start, record_run, recorded_plan
 from skerry.ops.task_files import collect_task_files
 from skerry.planning.planner import make_plan
-from skerry.storage.files import write_atomically
 
-AUTHORITY_DIR = "authority"
 UNIT_FILE = "skerry.service"
 
 
@@ -41,41 +40,22 @@ def observer_folder(out: Path) -> Path:
     return out / "observer"
 
 
-def authority_folder(fleet: Fleet) -> Path:
-    """Beside the fleet file, so that it serves every run and lies outside all that is copied to sites."""
-    return fleet.path.parent / AUTHORITY_DIR
-
-
-def recorded_plan(fleet: Fleet, run: str) -> Plan | None:
-    """The plan under which this run was last provisioned."""
-    path = _record_path(fleet, run)
-    return msgspec.json.decode(path.read_bytes(), type=Plan) if path.exists() else None
-
-
 def plan_run(fleet: Fleet) -> Plan:
     from skerry.tasks.model import describe  # imports torch
 
     return pin_start(fleet, make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, fleet.training.init_from)))
 
 
-def pin_start(fleet: Fleet, plan: Plan) -> Plan:
-    """A start such as "in 10 min" counts from the first time that the run is provisioned."""
-    recorded = recorded_plan(fleet, plan.name)
-    if recorded and fleet.run.start.relative:
-        return msgspec.structs.replace(plan, start_unix_s=recorded.start_unix_s)
-    return plan
-
-
 def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), salvages: str | None = None) -> None:
     """Write bundles that can be copied to other machines. All is checked before anything is written."""
-    if plan != recorded_plan(fleet, plan.name) and plan.start_unix_s + plan.duration_s < time.time():
+    if plan != recorded_plan(fleet) and plan.start_unix_s + plan.duration_s < time.time():
         raise BadInput(
             f'{fleet.path}: the deadline of the run "{plan.name}" has passed; '
-            + ("give it a new name" if fleet.run.start.relative else "set run.start to a time to come")
+            + ("give it a new name" if fleet.run.start.delay_s is not None else "set run.start to a time to come")
         )
     if authority_folder(fleet).resolve().is_relative_to(out.resolve()):
         raise BadInput(f"--out: {out} would hold the authority's key; choose a folder of its own, such as bundles")
-    task, task_files = collect_task_files(fleet, keep_out=(out, authority_folder(fleet)))
+    task, task_files = collect_task_files(fleet)
     extras = {TASK_DIR / path: content for path, content in task_files.items()}
     extras[Path(UNIT_FILE)] = (resources.files("skerry.ops") / UNIT_FILE).read_bytes()
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
@@ -83,12 +63,9 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     bundles.check()
 
     authority = Authority(authority_folder(fleet))
-    (authority_folder(fleet) / ".gitignore").write_text("*\n")
     for name in replaced:
         authority.replace(name)
-    record = _record_path(fleet, plan.name)
-    record.parent.mkdir(exist_ok=True)
-    write_atomically(record, msgspec.json.encode(plan))
+    record_run(fleet, plan)
     bundles.write(authority)
 
 
@@ -139,10 +116,6 @@ class _Bundles:
             for path, content in (files | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():
                 (folder / path).parent.mkdir(parents=True, exist_ok=True)
                 (folder / path).write_bytes(content)
-
-
-def _record_path(fleet: Fleet, run: str) -> Path:
-    return authority_folder(fleet) / "runs" / f"{run}.json"
 
 
 def _addresses(fleet: Fleet) -> list[Address]:

@@ -15,7 +15,7 @@ from skerry.fleet.config import Fleet, GossipTable, Start
 from skerry.fleet.schema import suggest
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
-from skerry.ops.provision import authority_folder, pin_start, recorded_plan
+from skerry.ops.ashore import authority_folder, pin_start, recorded_plan
 from skerry.planning.options import LEAST_TRAINING_SHARE
 from skerry.planning.planner import make_plan
 
@@ -24,7 +24,7 @@ def plan_salvage(
     fleet: Fleet, name: str, start: Start, budget: Budget | None, without: Sequence[str]
 ) -> tuple[Fleet, Plan]:
     """`fleet` is the stuck run's. The new run is as short as its merge allows."""
-    stuck = recorded_plan(fleet, fleet.run.name)
+    stuck = recorded_plan(fleet)
     if stuck is None:
         raise BadInput(f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file')
     if name == stuck.name:

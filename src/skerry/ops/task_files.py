@@ -1,28 +1,24 @@
 """Which files a task consists of: the modules beside it that it imports, and those that `run.files` lists."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from modulefinder import ModuleFinder
 from pathlib import Path
 
 from skerry.errors import BadInput
-from skerry.fleet.bundle import TASK_DIR
+from skerry.fleet.bundle import IDENTITY_DIR, TASK_DIR
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes
+from skerry.net.identity import AUTHORITY_FILE, KEY_FILE
 
 LARGEST_TASK_BYTES = 20_000_000
 
 
-def collect_task_files(fleet: Fleet, keep_out: Sequence[Path]) -> tuple[str, dict[Path, bytes]]:
+def collect_task_files(fleet: Fleet) -> tuple[str, dict[Path, bytes]]:
     """The task as a bundle names it, and its files by their paths from the task's folder."""
     if not fleet.run.task.endswith(".py"):
         return fleet.run.task, {}
     task = Path(fleet.run.task)
-    private = [folder.resolve() for folder in keep_out]
-    files = {
-        file
-        for file in (*_imported(task), *_listed(fleet, task.parent))
-        if not any(file.resolve().is_relative_to(folder) for folder in private)
-    }
+    files = {file for file in (*_imported(task), *_listed(fleet, task.parent)) if not _is_ours(file)}
     size_bytes = sum(file.stat().st_size for file in files)
     if size_bytes > LARGEST_TASK_BYTES:
         raise BadInput(
@@ -30,6 +26,12 @@ def collect_task_files(fleet: Fleet, keep_out: Sequence[Path]) -> tuple[str, dic
             f"{format_bytes(LARGEST_TASK_BYTES)}; name each site's data in sites.csv instead"
         )
     return f"{TASK_DIR}/{task.name}", {file.relative_to(task.parent): file.read_bytes() for file in files}
+
+
+def _is_ours(file: Path) -> bool:
+    """No pattern may carry an authority's key, or another site's bundle, to a site."""
+    markers = (AUTHORITY_FILE, f"{IDENTITY_DIR}/{KEY_FILE}")
+    return any((folder / marker).exists() for folder in file.resolve().parents for marker in markers)
 
 
 def _imported(task: Path) -> Iterable[Path]:

@@ -9,10 +9,10 @@ from skerry.errors import BadInput
 from skerry.formats.plan import Plan, SitePlan
 from skerry.node.snapshot import Snapshot
 from skerry.report import record
-from skerry.report.record import RunRecord, read_json
+from skerry.report.record import SUMMARIES_FILE, RunRecord, read_json
 from skerry.report.summary import Summary, traffic_of
 from skerry.report.verdict import Verdict
-from skerry.report.verify import SUMMARIES_FILE, verify
+from skerry.report.verify import verify
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,50 @@
+"""What stays ashore beside the fleet file: the authority's key, and the plan of each run that was provisioned."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from skerry.fleet.config import Fleet
+from skerry.formats.plan import Plan
+from skerry.report.record import read_json
+from skerry.storage.files import write_atomically
+
+AUTHORITY_DIR = "authority"
+
+
+class _Provisioned(Struct):
+    plan: Plan
+    delay_s: float | None
+
+
+def authority_folder(fleet: Fleet) -> Path:
+    """It serves every run of the fleet, and lies outside all that is copied to sites."""
+    return fleet.path.parent / AUTHORITY_DIR
+
+
+def record_run(fleet: Fleet, plan: Plan) -> None:
+    write_atomically(_path(fleet), msgspec.json.encode(_Provisioned(plan, fleet.run.start.delay_s)))
+    (authority_folder(fleet) / ".gitignore").write_text("*\n")
+
+
+def recorded_plan(fleet: Fleet) -> Plan | None:
+    """The plan under which a run of this name was last provisioned."""
+    record = _read(fleet)
+    return record.plan if record else None
+
+
+def pin_start(fleet: Fleet, plan: Plan) -> Plan:
+    """A start such as "in 10 min" counts from when it was first provisioned, so that the plan stays the same."""
+    record, delay_s = _read(fleet), fleet.run.start.delay_s
+    if record and delay_s is not None and record.delay_s == delay_s:
+        return msgspec.structs.replace(plan, start_unix_s=record.plan.start_unix_s)
+    return plan
+
+
+def _read(fleet: Fleet) -> _Provisioned | None:
+    return read_json(_path(fleet), _Provisioned) if _path(fleet).exists() else None
+
+
+def _path(fleet: Fleet) -> Path:
+    return authority_folder(fleet) / "runs" / f"{fleet.run.name}.json"

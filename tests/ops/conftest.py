@@ -1,0 +1,19 @@
+import os
+import signal
+
+import pytest
+
+from skerry.node.snapshot import read_snapshot
+from tests.ops.projects import Project
+
+
+@pytest.fixture
+def project(tmp_path):
+    project = Project(tmp_path / "my project")
+    yield project
+    for name, process in project.processes.items():
+        process.kill()
+        process.wait()
+        snapshot = read_snapshot(project.site(name) / "status.json")
+        if snapshot and project.bundle(name).is_occupied:  # a daemon that `skerry.join` started
+            os.kill(snapshot.pid, signal.SIGKILL)

@@ -1,0 +1,122 @@
+import asyncio
+import shutil
+import socket
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.fleet.bundle import Bundle
+from skerry.node.tab import Tab
+from skerry.ops.probe import check_network
+from tests.ops.projects import SITES, skerry, skerry_json
+
+
+def failures(bundle_path, status=1):
+    checks = skerry_json("doctor", bundle_path, "--wait", "0 s", status=status)["checks"]
+    return {check["check"]: check["detail"] for check in checks if check["verdict"] == "failed"}
+
+
+def probe(*bundles):
+    """The first bundle's findings, while the doctors of the others are listening."""
+
+    async def together():
+        done = asyncio.get_running_loop().create_future()
+        others = [asyncio.create_task(check_network(bundle, 0, done)) for bundle in bundles[1:]]
+        await asyncio.sleep(0)  # they listen before they first wait
+        findings = await check_network(bundles[0], 0, asyncio.sleep(0))
+        done.set_result(None)
+        await asyncio.gather(*others)
+        return findings
+
+    return " | ".join(f"{f.check}: {f.detail}" for f in asyncio.run(together()) if f.verdict == "failed")
+
+
+def edit_task(project, old, new):
+    task = project.site("north") / "task/task.py"
+    assert old in task.read_text()
+    task.write_text(task.read_text().replace(old, new))
+
+
+def test_the_first_site_of_a_rollout_is_healthy_and_keeps_no_state(project):
+    project.provision()
+    output = skerry("doctor", project.site("north"), "--wait", "0 s")
+    assert "not checked  east (127.0.0.1:" in output
+    assert not project.bundle("north").state_dir.exists()
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "check", "cause"),
+    [
+        ("256", "200", "model", "where the run's plan has"),
+        ("-> nn.Module:\n", "-> nn.Module:\n    torch.rand(1)\n", "model", "other initial weights"),
+        ("generator=random), labels", "generator=random), labels + 1", "data", "label 6"),
+        ("centres[labels] +", "centres[labels] / 0 +", "data", "NaN or infinity"),
+        ("    class_mix = ", "    open('/no/such/data.csv')\n    class_mix = ", "data", "/no/such/data.csv"),
+    ],
+)
+def test_another_model_and_bad_data(project, old, new, check, cause):
+    project.provision()
+    edit_task(project, old, new)
+    found = failures(project.site("north"))
+    assert found.keys() == {check} and cause in found[check]
+
+
+def test_a_short_disk_an_open_key_another_version_and_a_taken_port(project, monkeypatch):
+    project.provision()
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=1_000_000))
+    monkeypatch.setattr("skerry.ops.doctor.version", lambda _: "9.9")
+    (project.site("north") / "identity/key.pem").chmod(0o644)
+    with socket.create_server(project.bundle("north").addresses[0]):
+        assert failures(project.site("north")).keys() == {"disk", "bundle", "version", "port"}
+
+
+def test_a_clock_that_is_wrong_by_years_needs_no_peers(project, monkeypatch):
+    project.provision()
+    monkeypatch.setattr("skerry.ops.probe.time", SimpleNamespace(time=lambda: 0.0, monotonic=time.monotonic))
+    assert "1970" in failures(project.site("north"))["clock"]
+
+
+def test_doctors_answer_each_other_and_run_a_tab(project):
+    project.provision()
+    assert probe(*map(project.bundle, SITES)) == ""
+    assert all(3000 < Tab(project.site(name)).owed_bytes() < 48_000 for name in SITES)
+
+
+def test_an_unreachable_peer_is_named(project):
+    project.provision()
+    found = probe(*map(project.bundle, SITES[:3]))
+    assert found.startswith("peers: west (127.0.0.1:") and "east" not in found
+
+
+def test_a_wrong_clock_and_a_peers_version(project, monkeypatch):
+    project.provision()
+    monkeypatch.setattr("skerry.node.inspection.time", SimpleNamespace(time=lambda: time.time() + 3 * 3600))
+    monkeypatch.setattr("skerry.node.inspection.version", lambda _: "9.9")
+    found = probe(*map(project.bundle, SITES))
+    assert "clock: 3 h behind" in found and "east has 9.9" in found
+
+
+def test_a_peer_with_another_plan(project):
+    project.provision()
+    stale = Bundle.open(shutil.copytree(project.site("west"), project.folder / "stale"))
+    project.set(budget="11 MB")
+    project.provision()
+    assert "another plan" in probe(*map(project.bundle, SITES[:3]), stale)
+
+
+def test_a_replaced_machines_key_stops_working(project):
+    project.provision()
+    old = Bundle.open(shutil.copytree(project.site("west"), project.folder / "old machine"))
+    project.provision("--replace", "west")
+    others = [project.bundle(name) for name in SITES[:3]]
+    assert "key was retired" in probe(old, *others)
+    assert probe(project.bundle("west"), *others) == ""
+
+
+def test_doctor_never_takes_the_merges_bytes(project):
+    project.provision()
+    with Tab(project.site("north")).running_up(0) as allowance:
+        allowance.sent_bytes = 9_900_000
+    assert "bytes that the merge needs" in skerry("doctor", project.site("north"))
+    assert Tab(project.site("north")).owed_bytes() == 9_900_000

@@ -1,0 +1,167 @@
+import configparser
+import shutil
+import time
+
+import pytest
+
+from skerry.errors import BadInput, RunFailed
+from skerry.fleet.bundle import Bundle
+from tests.ops.projects import SITES, skerry, skerry_json
+
+
+def key_of(project, name):
+    return (project.site(name) / "identity/key.pem").read_bytes()
+
+
+def begin(project, name="north"):
+    """Leaves what a node would."""
+    bundle = project.bundle(name)
+    with bundle.occupy():
+        (bundle.state_dir / "votes").write_text(bundle.plan.name)
+        bundle.final_path.write_text(bundle.plan.name)
+    return bundle
+
+
+def test_init_never_overwrites(project):
+    before = project.fleet.read_text()
+    assert "already exists" in skerry("init", project.folder, status=2)
+    assert project.fleet.read_text() == before
+
+
+def test_keys_are_private_and_the_authority_stays_ashore(project):
+    project.add("run", 'files = ["*"]')
+    project.provision()
+    project.provision()
+    authority = project.folder / "authority/authority.json"
+    for secret in (authority, *project.out.rglob("identity/*")):
+        assert secret.stat().st_mode & 0o777 == 0o600
+    copied = [file.read_bytes() for file in project.out.rglob("*") if file.is_file()]
+    assert authority.read_bytes() not in copied
+    assert [copied.count(key_of(project, name)) for name in SITES] == [1] * 4
+    assert "authority" in skerry("provision", project.fleet, "--out", project.folder, status=2)
+
+
+def test_a_later_run_leaks_no_keys_of_an_earlier_one(project):
+    project.add("run", 'files = ["*"]')
+    project.provision()
+    skerry("provision", project.fleet, "--out", project.folder / "later")
+    assert not list((project.folder / "later/sites/north/task").rglob("key.pem"))
+
+
+def test_provisioning_again_gives_the_same_plan_and_keys(project, monkeypatch):
+    first = skerry_json("provision", project.fleet, "--out", project.out)
+    key = key_of(project, "north")
+    shutil.rmtree(project.out)
+    monkeypatch.setattr("time.time", lambda now=time.time: now() + 100)
+    assert skerry_json("provision", project.fleet, "--out", project.out) == first
+    project.set(name="next")
+    assert skerry_json("provision", project.fleet, "--out", project.out)["plan"] != first["plan"]
+    assert key_of(project, "north") == key
+
+
+def test_a_changed_delay_moves_the_start(project):
+    project.provision()
+    later = project.bundle("north").plan.start_unix_s
+    project.set(start="in 1 min")
+    project.provision()
+    assert project.bundle("north").plan.start_unix_s < later - 3000
+
+
+def test_replacing_a_site_changes_only_its_key(project):
+    project.provision()
+    plan, keys = project.bundle("north").plan, {name: key_of(project, name) for name in SITES}
+    assert 'did you mean "east"' in project.provision("--replace", "eats", status=2)
+    project.provision("--replace", "east")
+    assert [name for name in SITES if key_of(project, name) != keys[name]] == ["east"]
+    assert project.bundle("north").plan == plan
+
+
+def test_a_task_of_several_files_travels_whole(project):
+    (project.folder / "parts").mkdir()
+    (project.folder / "parts/__init__.py").write_text("from . import sizes\n")
+    (project.folder / "parts/sizes.py").write_text("WIDE = 1\n")
+    (project.folder / "labels.json").write_text("[]")
+    (project.folder / "unrelated.py").write_text("")
+    task = project.folder / "task.py"
+    task.write_text(task.read_text() + "\nimport parts\n")
+    project.add("run", 'files = ["*.json"]')
+    project.provision()
+    folder = project.site("east") / "task"
+    assert {str(file.relative_to(folder)) for file in folder.rglob("*.*")} == {
+        "task.py",
+        "labels.json",
+        "parts/__init__.py",
+        "parts/sizes.py",
+    }
+
+
+def test_a_run_that_is_already_over_is_refused(project):
+    project.set(start="2020-01-01T00:00:00Z")
+    assert "has passed" in project.provision(status=2)
+    assert not project.out.exists()
+
+
+def test_a_begun_run_cannot_change_its_plan(project):
+    project.provision()
+    bundle = begin(project)
+    project.provision()
+    project.set(budget="11 MB")
+    assert "new name" in project.provision(status=2)
+    assert project.bundle("north").plan == bundle.plan
+
+    skerry("provision", project.fleet, "--out", project.folder / "changed")
+    shutil.copytree(project.folder / "changed/sites/north", bundle.path, dirs_exist_ok=True)
+    with pytest.raises(BadInput, match="under another plan"):
+        begin(project)
+    assert (bundle.state_dir / "votes").exists()
+
+
+def test_a_new_run_sets_the_old_one_aside_and_cannot_go_back(project):
+    project.provision()
+    first = begin(project)
+    project.set(name="second")
+    project.provision()
+    assert project.status("north")["phase"] == "not_started"
+    begin(project)
+    for path in ("state/votes", "final.safetensors"):
+        assert (first.path / "earlier/first-run" / path).read_text() == "first-run"
+        assert (first.path / path).read_text() == "second"
+    project.set(name="first-run")
+    assert "moved on" in project.provision(status=2)
+
+
+def test_a_folder_serves_one_site_and_one_node(project):
+    project.provision()
+    north = begin(project)
+    with north.occupy():
+        assert north.is_occupied
+        with pytest.raises(RunFailed, match="in use"):
+            begin(project)
+    assert not north.is_occupied
+    shutil.copytree(project.site("east"), north.path, dirs_exist_ok=True)
+    with pytest.raises(BadInput, match='state of "north"'):
+        begin(project)
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "message"),
+    [
+        ("plan.json", '"seed":0', '"seed":1', "was edited"),
+        ("bundle.json", '"version":1', '"version":2', "format 2"),
+        ("bundle.json", "}", "", "cannot be read"),
+    ],
+)
+def test_a_damaged_bundle_is_refused(project, file, old, new, message):
+    project.provision()
+    path = project.site("north") / file
+    path.write_text(path.read_text().replace(old, new))
+    with pytest.raises(BadInput, match=message):
+        Bundle.open(path.parent)
+
+
+def test_the_unit_restarts_neither_an_excluded_site_nor_bad_input(project):
+    project.provision()
+    unit = configparser.ConfigParser()
+    unit.read(project.site("north") / "skerry.service")
+    assert unit["Service"]["Restart"] == "on-failure"
+    assert unit["Service"]["RestartPreventExitStatus"].split() == ["2", "3"]
