@@ -18,12 +18,12 @@ from skerry.formats.plan import Plan
 from skerry.gossip.schedule import MESSAGES, leads, partner, round_progress
 from skerry.net.peers import Peers
 from skerry.net.transport import Unreachable
-from skerry.waiting import race
+from skerry.waiting import Backoff, race
 
 MOST_LEADING = 2  # so that one silent partner does not hold up the schedule
 OVERLAP_AFTER_ROUNDS = 4
 MOST_FOLLOWING = 8
-CATCH_UP_RETRY_S = 0.1  # doubles with each failure in a row, up to a share of the training time
+CATCH_UP_RETRY_S = 0.1  # after a pass over all neighbours; grows up to a share of the training time
 CATCH_UP_RETRY_SHARE = 1 / 50
 
 
@@ -80,7 +80,7 @@ class Courier:
     async def _lead_rounds(self) -> None:
         round_s = self._plan.cutoff_s / (self._plan.gossip.rounds + 1)
         skip_before_s = self._clock.elapsed_s()  # an earlier life may have led those
-        leading: set[asyncio.Task[bool]] = set()
+        leading: set[asyncio.Task[None]] = set()
         async with asyncio.TaskGroup() as tasks:
             for round in range(self._plan.gossip.rounds):
                 due_s = round_progress(self._plan.gossip, round) * self._plan.cutoff_s
@@ -101,29 +101,25 @@ class Courier:
                 leading.add(tasks.create_task(self._lead(round, peer)))
 
     async def _catch_up(self, round: int) -> None:
-        """A peer with nothing to give looks like one that gave, so the pause also grows, slowly, with every attempt."""
-        retry_s = CATCH_UP_RETRY_S
-        while self._trainer.behind:
-            up = [peer for peer in self._neighbours if self._peers.is_up(peer)]
-            answered = bool(up) and await self._lead(round, self._random.choice(up))
-            if self._trainer.behind:
-                await asyncio.sleep(retry_s)
-            retry_s = min(retry_s * (1.2 if answered else 2), self._plan.cutoff_s * CATCH_UP_RETRY_SHARE)
+        """Each part comes from another neighbour, so that no one budget pays for it all."""
+        passes = Backoff(CATCH_UP_RETRY_S, self._random, growth=1.5)
+        while True:
+            for peer in self._random.sample(self._neighbours, len(self._neighbours)):
+                await self._lead(round, peer)
+                if not self._trainer.behind:
+                    return
+            await asyncio.sleep(min(passes.delay_s(), self._plan.cutoff_s * CATCH_UP_RETRY_SHARE))
 
-    async def _lead(self, round: int, peer: int) -> bool:
-        """Whether the exchange ran to its end."""
+    async def _lead(self, round: int, peer: int) -> None:
         if not (self._peers.is_up(peer) and self._may_gossip()):
-            return False
+            return
         exchange = next(self._exchanges)
         try:
             said = await self._trainer.say(exchange, round, None, opening=True)
             for turn in range(MESSAGES):
-                if said is None:
-                    return turn > 0
-                if (heard := await self._ask(peer, Gossip(round, turn, said))) is None:
-                    return False
+                if said is None or (heard := await self._ask(peer, Gossip(round, turn, said))) is None:
+                    return
                 said = await self._trainer.say(exchange, round, heard, opening=False)
-            return True
         finally:
             self._trainer.drop(exchange)
 

@@ -18,17 +18,19 @@ from skerry.node.snapshot import Progress, Snapshot, TrainerStatus, read_snapsho
 REFRESH_S = 4.0
 SOONEST_REFRESH_S = 0.5  # after an event
 HISTORY_POINTS = 48
+MILESTONES = ("frozen", "saved", "excluded", "manifest", "finished")
 
 
 class Bulletin:
     latest: Snapshot  # a few seconds old at most, and safe to read from any thread
 
-    def __init__(self, bundle: Bundle, log: EventLog) -> None:
-        self._bundle, self._log = bundle, log
+    def __init__(self, bundle: Bundle, log: EventLog, elapsed_s: Callable[[], float]) -> None:
+        self._bundle, self._log, self._elapsed_s = bundle, log, elapsed_s
         self._score_path = StateFolder(bundle.state_dir).score
         earlier = read_snapshot(bundle.status_path)
         self.earlier_trainer = earlier.trainer if earlier else TrainerStatus()
         self._history = list(earlier.history) if earlier else []
+        self._milestones = dict(earlier.milestones) if earlier else {}
         self._score: dict[str, Any] | None = None
         self._scored = False
         self._news = asyncio.Event()
@@ -36,13 +38,15 @@ class Bulletin:
     def emit(self, event: str, /, **fields: object) -> None:
         """Call it on the event loop."""
         self._log.emit(event, **fields)
+        if event in MILESTONES:
+            self._milestones.setdefault(event, self._elapsed_s())
         self._news.set()
 
-    def note_progress(self, elapsed_s: float, trainer: TrainerStatus) -> None:
-        point_s = self._bundle.plan.cutoff_s / HISTORY_POINTS
+    def note_progress(self, trainer: TrainerStatus) -> None:
+        elapsed_s, point_s = self._elapsed_s(), self._bundle.plan.cutoff_s / HISTORY_POINTS
         last_s = self._history[-1].elapsed_s if self._history else 0.0
         if trainer.state == "training" and elapsed_s // point_s > last_s // point_s:
-            self._history.append(Progress(elapsed_s, trainer.steps, trainer.loss, trainer.drift))
+            self._history.append(Progress(elapsed_s, trainer.steps, trainer.loss, trainer.drift, trainer.accuracy))
             self._log.emit("progress", **msgspec.structs.asdict(self._history[-1]), exchanges=trainer.exchanges)
 
     def look_for_score(self) -> None:
@@ -59,6 +63,7 @@ class Bulletin:
             site=site,
             trainer=trainer,
             history=tuple(self._history),
+            milestones=dict(self._milestones),
             score=self._score,
         )
         return self.latest

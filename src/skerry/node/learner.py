@@ -9,6 +9,7 @@ from skerry.merge.learner import NothingToContribute, Trained
 from skerry.node.checkpoints import Checkpoints
 from skerry.node.desk import ACTIVE, WRITING, Desk
 from skerry.node.folder import StateFolder
+from skerry.node.snapshot import TrainerStatus
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State
 
@@ -28,7 +29,7 @@ class FolderLearner:
         await desk.wait_for(lambda: desk.status.state not in WRITING, merge.store_deadline_s / 2)
         checkpoint = await asyncio.to_thread(self._checkpoints.last, weights_only=True)
         if checkpoint is None or checkpoint.label.steps == 0:
-            raise NothingToContribute(f"it had no sound checkpoint at the cutoff (its trainer: {desk.status.state})")
+            raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(desk.status)}")
         label = checkpoint.label
         if label.behind:
             raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
@@ -42,3 +43,10 @@ class FolderLearner:
 
     async def publish(self, state: State, manifest: Manifest) -> None:
         await asyncio.to_thread(write_state, self._bundle.final_path, self._bundle.plan.layout, state, manifest)
+
+
+def _why_untrained(trainer: TrainerStatus) -> str:
+    """In our own words, because the manifest goes to every site and an exception's text may quote a row."""
+    if trainer.state in ("failed", "stalled"):
+        return f"its trainer had {trainer.state}"
+    return "its weights were never sound" if trainer.rollbacks else "it started late or lost its disk"

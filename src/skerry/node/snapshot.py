@@ -32,6 +32,7 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     checkpoint_steps: int = 0
     step_s: float = 0.0  # how long the last step took
     loss: float | None = None
+    accuracy: float | None = None  # of the site's own model on some held-out rows, when last measured
     drift: float | None = None
     exchanges: int = 0
     rollbacks: int = 0
@@ -42,6 +43,7 @@ class Progress(Struct, frozen=True):
     steps: int
     loss: float | None
     drift: float | None
+    accuracy: float | None = None  # of the site's own model, on a sample of its held-out rows
 
 
 class Snapshot(Struct, frozen=True, kw_only=True):
@@ -53,6 +55,7 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     trainer: TrainerStatus
     history: tuple[Progress, ...]
     score: dict[str, Any] | None  # of the final model, on this site's own held-out rows
+    milestones: dict[str, float] = {}  # when the merge's events first happened here, on the run's clock
 
 
 def read_snapshot(path: Path) -> Snapshot | None:

@@ -3,6 +3,7 @@
 import itertools
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 import numpy as np
@@ -28,6 +29,15 @@ def set_random_state(state: dict[str, Any]) -> None:
     np.random.set_state(state["numpy"])
     torch.set_rng_state(state["torch"])
     torch.cuda.set_rng_state_all(state["cuda"][: torch.cuda.device_count()])
+
+
+@contextmanager
+def random_state_kept() -> Iterator[None]:
+    state = random_state()
+    try:
+        yield
+    finally:
+        set_random_state(state)
 
 
 def seed_random_state(seed: Sequence[int]) -> None:
@@ -73,14 +83,13 @@ class Feed:
             yield batch
 
     def _replay(self, loader: Iterable[Batch], start: dict[str, Any]) -> Iterator[Batch]:
-        now = random_state()
-        set_random_state(start)
-        for generator, state in zip(_generators(loader), start["loader"], strict=False):
-            generator.set_state(state)
-        batches = iter(loader)
-        for _ in itertools.islice(batches, self._drawn_in_pass):
-            pass
-        set_random_state(now)
+        with random_state_kept():
+            set_random_state(start)
+            for generator, state in zip(_generators(loader), start["loader"], strict=False):
+                generator.set_state(state)
+            batches = iter(loader)
+            for _ in itertools.islice(batches, self._drawn_in_pass):
+                pass
         yield from batches
 
 

@@ -12,20 +12,19 @@ from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_model, layout_of, state_of
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State, state_digest
-from skerry.training.feed import random_state, set_random_state
+from skerry.training.feed import random_state_kept
 
 
 def build_model(bundle: Bundle, task: Task) -> nn.Module:
     """The task's model. Afterwards the state folder holds the initial weights, which the daemon needs as well."""
     plan, folder = bundle.plan, StateFolder(bundle.state_dir)
-    users_random_state = random_state()
-    if folder.initial_weights(plan) is None:
-        model = planned_model(bundle, task)
-        write_state(folder.initial, plan.layout, state_of(model))
-    else:
-        model = initial_model(task, plan.seed)
-        check_layout(model, plan.layout, f"{task.name}: the model")
-    set_random_state(users_random_state)
+    with random_state_kept():
+        if folder.initial_weights(plan) is None:
+            model = planned_model(bundle, task)
+            write_state(folder.initial, plan.layout, state_of(model))
+        else:
+            model = initial_model(task, plan.seed)
+            check_layout(model, plan.layout, f"{task.name}: the model")
     return model
 
 

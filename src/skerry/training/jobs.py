@@ -14,7 +14,7 @@ from skerry.training.initial import build_model
 from skerry.training.joining import describe_error, join
 from skerry.training.link import Stopped
 from skerry.training.recipe import Recipe
-from skerry.training.scoring import score_final_model, site_info
+from skerry.training.scoring import Spotcheck, score_final_model, site_info
 from skerry.training.workers import Failure, Job
 
 
@@ -37,6 +37,7 @@ def train(bundle: Bundle, device: str) -> None:
     """An ordinary client of `join`."""
     plan, task = bundle.plan, load_task(bundle.task)
     model = build_model(bundle, task).to(device).train()
+    spotcheck = Spotcheck(task, site_info(bundle))
     seed = (plan.seed, bundle.index)
     seed_random_state(seed)
     data = task.site_data(site_info(bundle))
@@ -45,4 +46,5 @@ def train(bundle: Bundle, device: str) -> None:
         recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss)
     with join(bundle, model, recipe.optimizer, rows=row_count(data), extra={"recipe": recipe}) as run:
         for batch in run.batches(lambda start: shuffled(data, plan.training.batch_size, seed, start)):
+            run.record_accuracy(spotcheck.accuracy(model, run.progress))
             run.record_loss(recipe.step(for_model(batch, model), run.progress))

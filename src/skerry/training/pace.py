@@ -6,6 +6,8 @@ CATCH_UP_SPEED = 2  # a gossiping site makes up for lost time no faster than thi
 BURST_SHARE = 1 / 64  # of the steps; a backlog this small is made up at once
 NEARLY_DONE = 0.98
 OVERTIME_S = 1.0
+RECOVERY_STEPS = 32  # a rollback sooner than this after the last one shows that the trouble persists
+FIRST_REST_SHARE = 1 / 1024  # of the training time
 
 
 class Pace:
@@ -13,7 +15,8 @@ class Pace:
         self._steps, self._cutoff_s = plan.training.steps, plan.cutoff_s
         self._gossips = plan.gossip.rounds > 0
         self._overtime_s = min(OVERTIME_S, plan.merge.grace_s / 4)
-        self._not_before_s = 0.0
+        self._not_before_s = self._rest_s = 0.0
+        self._rolled_back_at = -RECOVERY_STEPS
 
     def progress(self, drawn: int, elapsed_s: float) -> float:
         """Without gossip this depends on the steps alone, so that a restart cannot change the weights."""
@@ -24,14 +27,19 @@ class Pace:
 
     def due_s(self, drawn: int) -> float:
         """When to draw the next batch."""
-        if self._steps is None:
-            return 0.0
-        return min(self._cutoff_s, max(drawn / self._steps * self._cutoff_s, self._not_before_s))
+        planned_s = drawn / self._steps * self._cutoff_s if self._steps else 0.0
+        return min(self._cutoff_s, max(planned_s, self._not_before_s))
 
     def note_step(self, elapsed_s: float) -> None:
         if self._steps is not None and self._gossips:
             earliest_s = max(self._not_before_s, elapsed_s - BURST_SHARE * self._cutoff_s)
             self._not_before_s = earliest_s + self._cutoff_s / self._steps / CATCH_UP_SPEED
+
+    def note_rollback(self, drawn: int, elapsed_s: float) -> None:
+        """A site whose every try goes wrong rests for longer and longer, and meanwhile follows its peers by gossip."""
+        persists, self._rolled_back_at = drawn - self._rolled_back_at < RECOVERY_STEPS, drawn
+        self._rest_s = max(2 * self._rest_s, FIRST_REST_SHARE * self._cutoff_s) if persists else 0.0
+        self._not_before_s = max(self._not_before_s, elapsed_s + self._rest_s)
 
     def is_over(self, drawn: int, elapsed_s: float) -> bool:
         """A site that is all but done gets a moment more, so that a hiccup does not decide how many steps it took."""

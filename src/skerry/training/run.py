@@ -50,8 +50,9 @@ class Run:
         self._report_at_s = self._check_at_s = self._step_s = 0.0
         self._step_began_s: float | None = None
         self._losses: deque[Tensor | float] = deque(maxlen=LOSSES_AVERAGED)
+        self._accuracy: float | None = None
         self._rollbacks = 0
-        self._stepped = self._finished = False
+        self._stepped = self._checked = self._finished = False
         self._frozen = bundle.salvaged_state_dir is not None
         if (checkpoint := self._checkpointer.last()) is not None:
             trainee.resume(checkpoint)
@@ -73,6 +74,10 @@ class Run:
     def record_loss(self, loss: Tensor | float) -> None:
         """Show this step's loss in the site's status and history. Does not wait for the GPU."""
         self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
+
+    def record_accuracy(self, percent: float | None) -> None:
+        """Show how the site's own model does on held-out rows."""
+        self._accuracy = percent
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
         """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
@@ -147,7 +152,7 @@ class Run:
         if self._step_began_s is None:
             return
         self._step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
-        self._stepped = True
+        self._stepped, self._checked = True, False
         self._trainee.steps += 1
         self._trainee.mixer.after_step(self.progress)
         self._pace.note_step(self._elapsed_s())
@@ -180,7 +185,7 @@ class Run:
     def _ensure_sound(self) -> bool:
         """Roll back unless the weights are sound. Returns whether they were."""
         began_cpu_s = time.thread_time()
-        sound = self._trainee.is_sound()
+        sound = self._checked = self._trainee.soundness.holds(self.steps)
         self._check_at_s = time.monotonic() + (time.thread_time() - began_cpu_s) / CHECK_SHARE
         if not sound:
             bad_steps = self.steps
@@ -190,8 +195,8 @@ class Run:
             self._losses.clear()
             self._rollbacks += 1
             self._problem = f"its weights were non-finite or exploding at step {bad_steps}, and were rolled back"
-            if self._rollbacks <= 100 or self._rollbacks.bit_count() == 1:  # it may happen at every step, for days
-                self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps, count=self._rollbacks)
+            self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
+            self._pace.note_rollback(self._trainee.feed.drawn, self._elapsed_s())
             self._follow_mixer()
         return sound
 
@@ -216,7 +221,12 @@ class Run:
     def _take_turn(self, turn: messages.Turn) -> bytes | None:
         if self._state not in ("training", "catching_up"):
             return None
-        said = self._exchanges.take_turn(self._trainee.mixer, turn)
+        if not (self._checked or self._ensure_sound()):
+            return None
+        with self._trainee.soundness.gossiping():
+            said = self._exchanges.take_turn(self._trainee.mixer, turn)
+        if self._state == "catching_up" and not self._trainee.mixer.behind:
+            self._checkpoint()  # or a crash or a rollback would make peers pay for it again
         self._follow_mixer()
         return said
 
@@ -244,6 +254,7 @@ class Run:
             checkpoint_steps=self._checkpointer.durable_steps,
             step_s=self._step_s,
             loss=sum(losses) / len(losses) if losses else None,
+            accuracy=self._accuracy,
             drift=gossip.drift if gossip.exchanges else None,
             exchanges=gossip.exchanges,
             rollbacks=self._rollbacks,

@@ -15,6 +15,7 @@ from skerry.node.checkpoints import Checkpoint, Label
 from skerry.tasks.model import load_state, state_of
 from skerry.tensors.state import State
 from skerry.training.feed import Feed, random_state, set_random_state
+from skerry.training.soundness import Soundness
 from skerry.training.tree import flatten, unflatten
 
 
@@ -41,14 +42,6 @@ class Trainee:
         self._extra = dict(extra)
         self._loop_state: dict[str, Any] | None = None
         self._reset()
-        tensors = model.state_dict()
-        self._finite_buffers = [  # an attention mask may hold infinities by design
-            spec.name for spec in plan.layout.tensors if not spec.trainable and tensors[spec.name].isfinite().all()
-        ]
-
-    def is_sound(self) -> bool:
-        tensors = self.model.state_dict() if self._finite_buffers else {}
-        return self.mixer.is_sound() and all(tensors[name].isfinite().all() for name in self._finite_buffers)
 
     def capture(self, *, weights_only: bool = False) -> Checkpoint:
         """A copy. Call it between steps."""
@@ -58,9 +51,14 @@ class Trainee:
         )
         if weights_only:
             return Checkpoint(label, state_of(self.model), {})
-        loop = {"random": random_state(), "extra": self._extra_state()}
-        rest = {"optimizer": self._optimizer.state_dict(), "mixer": mixer.state_dict(), "feed": self.feed.state_dict()}
-        return Checkpoint(label, state_of(self.model), flatten({**rest, "loop": loop}))
+        rest = {
+            "optimizer": self._optimizer.state_dict(),
+            "mixer": mixer.state_dict(),
+            "soundness": self.soundness.scale,
+            "feed": self.feed.state_dict(),
+            "loop": {"random": random_state(), "extra": self._extra_state()},
+        }
+        return Checkpoint(label, state_of(self.model), flatten(rest))
 
     def resume(self, checkpoint: Checkpoint) -> None:
         if rest := self._load(checkpoint):
@@ -91,6 +89,7 @@ class Trainee:
     def _reset(self) -> None:
         load_state(self.model, self._initial())
         self.steps = 0
+        self.soundness = Soundness(self.model, self._plan.layout)
         self.mixer = Mixer(self._plan.gossip, self._plan.seed, self.model, self._optimizer, self._rows)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
@@ -104,6 +103,7 @@ class Trainee:
         except (ValueError, KeyError) as error:
             raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
         self.mixer.load_state_dict(rest["mixer"])
+        self.soundness.scale = rest["soundness"]
         return rest
 
     def _extra_state(self) -> dict[str, Any]:

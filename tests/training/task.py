@@ -1,0 +1,56 @@
+"""A small task with dropout and AdamW, which misbehaves from its 60th step in a process as MISCHIEF says."""
+
+import os
+import time
+from pathlib import Path
+
+import torch
+from torch import nn
+
+MISCHIEF_AT = 60
+steps = 0
+
+
+def build_model():
+    return nn.Sequential(nn.Linear(16, 96), nn.ReLU(), nn.Dropout(0.1), nn.Linear(96, 4))
+
+
+def rows(seed, count):
+    features = torch.randn(count, 16, generator=torch.Generator().manual_seed(seed))
+    return features, features[:, :4].argmax(1)
+
+
+def site_data(site):
+    if os.environ.get("MISCHIEF") == "bad data":
+        Path("rows-that-are-gone.csv").read_bytes()
+    return rows(site.index, 100 + 50 * site.index)
+
+
+def site_heldout(site):
+    return rows(1000 + site.index, 200)
+
+
+def build_optimizer(parameters):
+    return torch.optim.AdamW(parameters, lr=0.01)
+
+
+def loss(model, batch):
+    global steps
+    steps += model.training
+    time.sleep(0.003)  # leaves time for checkpoints
+    if steps >= MISCHIEF_AT:
+        misbehave(model)
+    features, labels = batch
+    return nn.functional.cross_entropy(model(features), labels)
+
+
+def misbehave(model):
+    match os.environ.get("MISCHIEF"):
+        case "raise":
+            raise ValueError("the gearbox fell off")
+        case "hang":
+            time.sleep(1e6)
+        case "nan":
+            model[0].weight.data[0, 0] = torch.nan
+        case "explode":
+            model[0].weight.data *= 1.5
