@@ -1,0 +1,36 @@
+import pytest
+import torch
+from torch import nn
+
+import skerry
+from skerry.errors import BadInput
+from tests.training import task
+from tests.training.sites import still_fleet
+
+
+@pytest.fixture(scope="module")
+def bundle(tmp_path_factory):
+    return still_fleet(tmp_path_factory.mktemp("run"), steps_due=1)[0].bundle
+
+
+def refusal(bundle, model, parameters, rows):
+    with pytest.raises(BadInput) as error, skerry.join(bundle.path, model, torch.optim.SGD(parameters), rows=rows):
+        pass
+    assert not bundle.is_occupied
+    return str(error.value)
+
+
+def test_another_model_is_refused_by_the_tensor_that_differs(bundle):
+    model = nn.Sequential(nn.Linear(16, 64), nn.ReLU(), nn.Dropout(), nn.Linear(64, 4))
+    message = refusal(bundle, model, model.parameters(), 10)
+    assert "0.weight ([64, 16], float32, trained) where the run's plan has 0.weight ([96, 16]" in message
+
+
+def test_an_optimizer_of_another_model_is_refused(bundle):
+    assert "none of the model's parameters" in refusal(bundle, task.build_model(), task.build_model().parameters(), 10)
+
+
+@pytest.mark.parametrize("rows", [0, 2.5, "100"])
+def test_rows_must_be_a_count(bundle, rows):
+    model = task.build_model()
+    assert "number of training rows" in refusal(bundle, model, model.parameters(), rows)
