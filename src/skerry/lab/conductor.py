@@ -37,6 +37,7 @@ class Cast:
     sites: Sequence[int]
     strikes: Sequence[Strike] = ()
     own_trainer_processes: bool = False
+    start_gap_s: float = 0.1
 
 
 class Conductor:
@@ -60,9 +61,7 @@ class Conductor:
         try:
             self._schedule()
             self._agenda.run(blocking=False)  # faults from before the launch
-            for member in self._members.values():
-                member.start()
-                self._show()
+            self._launch()
             while not self._over():
                 time.sleep(max(TICK_S, TICK_A_SITE_S * len(self._members)))
                 self._tick()
@@ -82,6 +81,15 @@ class Conductor:
             if strike.fault.disk == "old":
                 copy_s = (self._plan.cutoff_s if strike.event else min(self._plan.cutoff_s, strike.delay_s)) / 2
                 self._agenda.enterabs(start_unix_s + copy_s, 0, self._members[strike.site].keep_old_disk)
+
+    def _launch(self) -> None:
+        """Cell by cell, so that a site soon finds its quorum."""
+        in_order = [self._members[site] for cell in self._plan.cells for site in cell if site in self._members]
+        began_s = time.monotonic()
+        for place, member in enumerate(in_order):
+            time.sleep(max(0.0, began_s + place * self._cast.start_gap_s - time.monotonic()))
+            member.start()
+            self._show()
 
     def _tick(self) -> None:
         for member in self._members.values():

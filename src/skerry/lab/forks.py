@@ -13,6 +13,7 @@ import os
 import resource
 import signal
 import sys
+import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -29,6 +30,7 @@ from skerry.lab import linux
 
 T = TypeVar("T")
 _SPIN_S = 0.5
+_TRIM_EVERY_S = 3.0
 
 
 class Job(Generic[T]):
@@ -108,6 +110,7 @@ class SiteProcess:
                 linux.follow_parent(parent, signal.SIGKILL)
                 enter()
                 _detach(log)
+                threading.Thread(target=_keep_small, daemon=True).start()
                 os._exit(_exit_status(run))
             finally:
                 os._exit(1)
@@ -159,6 +162,12 @@ def _detach(log: Path) -> None:
     os.dup2(output, 2)
     os.closerange(3, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     sys.stdout = sys.stderr = os.fdopen(2, "w", buffering=1)
+
+
+def _keep_small() -> None:
+    while True:
+        time.sleep(_TRIM_EVERY_S)
+        linux.release_free_memory()
 
 
 def _exit_status(run: Callable[[], int]) -> int:

@@ -1,4 +1,4 @@
-"""The few Linux system calls that Python 3.11's standard library lacks."""
+"""The few calls of Linux and its C library that Python 3.11's standard library lacks."""
 
 import ctypes
 import os
@@ -22,6 +22,12 @@ def follow_parent(parent: int, last_signal: signal.Signals) -> None:
     _call("prctl", _PR_SET_PDEATHSIG, int(last_signal), 0, 0, 0)
     if os.getppid() != parent:  # it ended before the call
         os.kill(os.getpid(), last_signal)
+
+
+def release_free_memory() -> None:
+    """glibc keeps what a process has freed unless it is asked. Other C libraries have no such call."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
 
 
 def _call(name: str, *arguments: int) -> None:

@@ -18,7 +18,7 @@ from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
 from skerry.lab.baseline import Baseline, train_baseline
 from skerry.lab.conductor import Cast, Conductor
-from skerry.lab.faults import Faults, Strike
+from skerry.lab.faults import Faults
 from skerry.lab.forks import Job, in_fork
 from skerry.lab.links import KernelLinks, Links
 from skerry.lab.outlook import outlook
@@ -66,7 +66,8 @@ def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options
         baseline = jobs.enter_context(_start_baseline(fleet, out)) if options.baseline else None
         plan = msgspec.structs.replace(plan, start_unix_s=time.time() + task.launch_s)
         write_json(out / record.PLAN_FILE, plan)
-        peak_memory_bytes = in_fork(lambda: _conduct(fleet, plan, strikes, out.absolute(), options, screen))
+        cast = Cast(out.absolute(), plan, range(task.sites), strikes, options.own_trainer_processes, task.start_gap_s)
+        peak_memory_bytes = in_fork(lambda: _conduct(fleet, cast, options, screen))
         summary = conclude(out, fleet.run.task, peak_memory_bytes)
         if baseline:
             screen.print("Waiting for the baseline.")
@@ -130,11 +131,10 @@ def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
         yield
 
 
-def _conduct(fleet: Fleet, plan: Plan, strikes: list[Strike], out: Path, options: Options, screen: Console) -> int:
-    links = KernelLinks(plan, options.loss) if options.kernel_links else Links(plan)
-    write_bundles(fleet, plan, out, links.addresses())
-    cast = Cast(out, plan, range(len(plan.sites)), strikes, options.own_trainer_processes)
-    with Display(plan, screen) as display:
+def _conduct(fleet: Fleet, cast: Cast, options: Options, screen: Console) -> int:
+    links = KernelLinks(cast.plan, options.loss) if options.kernel_links else Links(cast.plan)
+    write_bundles(fleet, cast.plan, cast.folder, links.addresses())
+    with Display(cast.plan, screen) as display:
         return Conductor(cast, links, display).run()
 
 

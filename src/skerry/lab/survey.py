@@ -19,6 +19,7 @@ from skerry.tensors.state import State
 from skerry.training.recipe import Recipe
 
 TIMED_STEPS, MOST_TIMING_S = 20, 2.0
+PROVISION_S, FORK_S, MEETING_S = 0.015, 0.03, 1.0  # processor time for each site
 STEP_OVERHEAD = 1.8  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
 
 
@@ -38,9 +39,14 @@ class Survey:
         return STEP_OVERHEAD * steps * self.step_s * self.sites / self.cores
 
     @property
+    def start_gap_s(self) -> float:
+        """Between two sites' starts. All at once, they would starve each other until their handshakes timed out."""
+        return max(FORK_S, (MEETING_S + self.load_s) / self.cores)
+
+    @property
     def launch_s(self) -> float:
-        """Time to provision and fork the sites, and for each to load its task and meet its cell."""
-        return 2 + 0.04 * self.sites + (0.5 + self.load_s) * self.sites / self.cores
+        """Time to provision and start the sites, and for the last one to get ready."""
+        return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
 
 
 def survey(fleet: Fleet) -> Survey:
