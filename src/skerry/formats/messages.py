@@ -94,9 +94,10 @@ class Learn(Message, frozen=True, tag=5):
 
 
 class Announce(Message, frozen=True, tag=6):
-    """The sender has frozen this contribution, so its pieces can be pulled ahead of the decision."""
+    """The sender has all but stored this contribution, so its pieces can be pulled ahead of the decision."""
 
     record: Record
+    keepers: tuple[int, ...]
 
 
 class Canvass(Message, frozen=True, tag=7):

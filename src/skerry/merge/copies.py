@@ -6,6 +6,7 @@ a site on a slow link sends it only once.
 """
 
 import asyncio
+import math
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
@@ -14,12 +15,18 @@ from skerry.errors import RunFailed
 from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.messages import Keep, Kept
+from skerry.formats.plan import Plan
 from skerry.formats.shelf import copy_series
 from skerry.merge.learner import Offload
 from skerry.merge.routes import eligible_keepers
 from skerry.merge.shelf import Shelf
 from skerry.merge.supply import Supply
 from skerry.waiting import Signal, until
+
+
+def nearly_whole(plan: Plan) -> int:
+    """With this many pieces, a copy is about three round trips from whole."""
+    return math.floor(plan.merge.pieces * (1 - 3 * plan.link.round_trip_s / plan.merge.store_s))
 
 
 class Copy:
@@ -108,11 +115,15 @@ class Copies:
             return Kept(willing=False)
         copy.keepers = request.keepers
         self._keep(copy)
-        await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
+        held, nearly = self._shelf.held[copy.supply.series], nearly_whole(context.plan)
+        if len(held) < nearly:
+            await until(lambda: len(held) >= nearly, self._shelf.changed[copy.supply.series], timeout_s=request.hold_s)
+        else:
+            await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
         decision = voter.decided(record.site)
         if decision:
             await voter.write(record.site)
-        return Kept(True, len(self._shelf.held[copy.supply.series]), copy.is_whole(), decision)
+        return Kept(True, len(held), copy.is_whole(), decision)
 
     def _has_room_for(self, copy: Copy) -> bool:
         context, merge = self._context, self._context.plan.merge
@@ -129,7 +140,15 @@ class Copies:
         copy.supply.reroute()
 
     async def _fetch(self, copy: Copy) -> None:
-        pieces = await copy.supply.obtain(range(self._context.plan.merge.pieces))
+        context, plan, supply = self._context, self._context.plan, copy.supply
+        if (
+            context.me in copy.keepers and not copy.record.keepers
+        ):  # our third comes first, so that it soon outlives its site
+            third = range(copy.keepers.index(context.me), plan.merge.pieces, len(copy.keepers))
+            supply.want(third)
+            head_start_s = plan.merge.store_s / KEEPERS - 3 * plan.link.round_trip_s
+            await until(lambda: supply.has(third), self._shelf.changed[supply.series], timeout_s=head_start_s)
+        pieces = await supply.obtain(range(plan.merge.pieces))
         if await self._offload(lambda: contribution_digest(pieces)) != copy.record.digest:
             raise RunFailed(f"the copy of {self._context.name(copy.record.site)} does not match its digest")
         copy.checked = True

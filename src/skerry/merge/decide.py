@@ -11,7 +11,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
-from skerry.fleet.cells import majority
+from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Decision, Exclusion
 from skerry.formats.messages import Canvass, Opinion
 from skerry.merge.copies import Copies
@@ -68,9 +68,14 @@ class Decide:
         await self._member.propose(Exclusion(context.me, reason))
 
     async def _inquire(self, site: int) -> None:
-        """Once a decision is late, ask the site about it. That also shows whether the site is still there."""
+        """Ask the site about its slot, which also shows whether it is still there.
+
+        Once when its bytes should have left it, to find the sites that no keeper can stand in for; and again and again
+        once the decision is late.
+        """
         context = self._context
-        await asyncio.sleep(context.plan.merge.store_s)
+        await asyncio.sleep(context.plan.merge.store_s / KEEPERS)
+        await asyncio.gather(self._ask(site, site), asyncio.sleep(context.plan.merge.store_s * (1 - 1 / KEEPERS)))
         retries = context.backoff(0.75, growth=1.3)
         while True:
             await retries.sleep()

@@ -24,8 +24,6 @@ from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
 from skerry.waiting import Background, race, until
 
-PREFETCH_AFTER_SHARE = 0.9  # of the planned time to store: early enough that the link never idles during the votes
-
 
 class Merge:
     def __init__(
@@ -43,7 +41,7 @@ class Merge:
         plan = context.plan
         self._codec = Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
         self._shelf = shelf = Shelf(context, disk)
-        self._prefetching = self._checking_clock = False
+        self._checking_clock = False
         self.copies = Copies(context, shelf, voter, offload)
         self.store = Store(context, shelf, voter, member, self.copies, offload)
         self.decide = Decide(context, voter, member, self.copies)
@@ -62,7 +60,7 @@ class Merge:
         for site in context.members:
             context.tasks.spawn(self._follow(site))
         if not self.spread.decisions.has(cells):
-            await race(self._is_storing_nearly_over(), until(lambda: context.peers.finished, context.peers.changed))
+            await race(self._is_cell_half_decided(), until(lambda: context.peers.finished, context.peers.changed))
         by_cell = await asyncio.gather(*map(self._open_cell, cells))
         decisions = [decision for of_cell in by_cell for decision in of_cell]
         context.emit("manifest", contributors=sum(isinstance(decision, Record) for decision in decisions))
@@ -83,9 +81,8 @@ class Merge:
     def hear(self, notice: Announce) -> None:
         context, record = self._context, notice.record
         if not self._voter.decided(record.site):
-            self.copies.of(record)
-            if self._prefetching:
-                self.sum.prefetch(record, self.sum.own_pieces())
+            self.copies.of(record).keepers = notice.keepers
+            self.sum.prefetch(record, self.sum.own_pieces())
         if context.plan.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
             context.tasks.spawn(self._check_clock())
 
@@ -131,19 +128,11 @@ class Merge:
         self.past_cutoff.set()
         context.account.book.start_merge()
         context.account.review()
-        context.tasks.spawn(self.decide.keep_time())
-        await self._is_storing_nearly_over()
-        self._prefetching = True
-        pieces = [] if context.peers.finished else self.sum.own_pieces()
-        for copy in list(self.copies.by_series.values()):
-            self.sum.prefetch(copy.record, pieces if copy.supply.is_open() else [])
+        await self.decide.keep_time()
 
-    async def _is_storing_nearly_over(self) -> None:
-        plan = self._context.plan
-        await self.past_cutoff.wait()
-        wait_s = PREFETCH_AFTER_SHARE * plan.merge.store_s - 2 * plan.link.round_trip_s
-        members = len(self._context.members)
-        await until(lambda: len(self.decide.undecided()) <= members / 2, self._voter.changed, timeout_s=wait_s)
+    async def _is_cell_half_decided(self) -> None:
+        """Asking other cells for their decisions any sooner would only be polling."""
+        await until(lambda: len(self.decide.undecided()) <= len(self._context.members) / 2, self._voter.changed)
 
     async def _follow(self, site: int) -> None:
         """Do our part to get one slot of the cell decided, and act on the decision."""
@@ -153,7 +142,7 @@ class Merge:
         self.copies.settle(site)
         if isinstance(decision, Record):
             context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
-            if self._prefetching and not context.peers.finished:
+            if self._voter.life and not context.peers.finished:
                 self.sum.prefetch(decision, self.sum.own_pieces())
             if site == context.me:
                 await self.store.collect_acknowledgements(decision)

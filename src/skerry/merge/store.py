@@ -17,7 +17,7 @@ from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.messages import Announce, Keep, Kept
 from skerry.formats.shelf import copy_series
-from skerry.merge.copies import Copies
+from skerry.merge.copies import Copies, nearly_whole
 from skerry.merge.learner import Learner, NothingToContribute, Offload
 from skerry.merge.routes import eligible_keepers
 from skerry.merge.shelf import Shelf
@@ -36,6 +36,8 @@ class Placement:
         self._pieces_held: dict[int, int] = {}
         self._done: list[int] = []
         self._unwilling: set[int] = set()
+        self._replaced = False  # a keeper, part-way through
+        self._announced = decided
         self._changed = Signal()
 
     async def run(self) -> tuple[int, ...]:
@@ -47,17 +49,34 @@ class Placement:
             keepers = self._choose()
             dropped = [keeper for keeper in asked if keeper not in keepers]
             context.peers.tell(dropped, Keep(self._record, self._decided, keepers, 0), Purpose.STORE)
-            asked = keepers
-            await race(self._ask_all(keepers), self._choice_differs(keepers))
+            asked, self._replaced = keepers, self._replaced or any(map(self._has_failed, dropped))
+            await race(self._ask_all(keepers), self._choice_differs(keepers), until(self._is_enough, self._changed))
             if self._choose() != keepers:
                 continue
-            if len(keepers) == KEEPERS:
+            if len(keepers) == KEEPERS or self._is_enough():
                 return keepers
             if await self._choice_differs(keepers, timeout_s=max(context.plan.merge.grace_s, retries.delay_s())):
                 continue
             if len(keepers) == KEEPERS - 1 and not self._decided:
                 return keepers
             self._unwilling.clear()
+
+    def _has_failed(self, keeper: int) -> bool:
+        return not self._context.peers.is_up(keeper) or self._context.peers.is_slow(keeper)
+
+    def _is_enough(self) -> bool:
+        """A substitute need not hold up the decision: to lose the contribution still takes four failures in all."""
+        if self._decided or not self._replaced or self._record.site != self._context.me:
+            return False
+        return sum(keeper in self._done for keeper in self._choose()) >= KEEPERS - 1
+
+    def _announce(self, keepers: tuple[int, ...]) -> None:
+        """Let the cell start pulling just before the keepers are done, so that links do not idle during the vote."""
+        context = self._context
+        behind = sum(self._progress(keeper) < nearly_whole(context.plan) for keeper in keepers)
+        if not self._announced and behind <= self._replaced:
+            self._announced = True
+            context.peers.tell(context.members, Announce(self._record, keepers), Purpose.STORE)
 
     def _choose(self) -> tuple[int, ...]:
         """Whoever is furthest along, in the fixed order of preference. An acknowledgement outlasts its keeper."""
@@ -98,10 +117,12 @@ class Placement:
             if kept.pieces_held > self._progress(keeper):
                 holds.reset()
             self._pieces_held[keeper] = kept.pieces_held
+            self._announce(keepers)
             if kept.whole and (kept.decided == record or not self._decided):
                 self._done.append(keeper)
                 if self._decided:
                     context.emit("acknowledged_by", keeper=context.name(keeper), digest=record.digest.hex())
+                self._changed.fire()
                 return
         self._changed.fire()
         await asyncio.Event().wait()  # for `run` to choose again
@@ -120,7 +141,6 @@ class Store:
         context = self._context
         record = await self._frozen_earlier() or await self._freeze(learner, codec)
         context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
-        context.peers.tell(context.members, Announce(record), Purpose.STORE)
         self._copies.of(record)
         if not context.account.book.affords(context.plan.merge.contribution_bytes, Purpose.SUM, bulk=True):
             raise NothingToContribute("its budget was spent")

@@ -177,9 +177,9 @@ class Site:
                 return
             case m.Prepare(site=site) | m.Canvass(site=site):
                 concerned = [site]
-            case m.Accept(value=value) | m.Learn(value=value) | m.Announce(record=value):
+            case m.Accept(value=value) | m.Learn(value=value):
                 concerned = [value.site]
-            case m.Keep(record=record, keepers=keepers):
+            case m.Keep(record=record, keepers=keepers) | m.Announce(record=record, keepers=keepers):
                 concerned = [record.site, *record.keepers, *keepers]
             case _:
                 concerned = []
