@@ -22,7 +22,7 @@ def test_a_workload_is_skewed_seeded_and_fits_its_model(name):
     model = task.build_model()
     assert 0.95e6 < layout_of(model).size < 1.05e6
     heldout = task.heldout(FleetInfo(12, 0))
-    for data in (*sites, heldout):
+    for data in (*sites, heldout, task.site_heldout(SiteInfo(5, 12, "5", "", 0))):
         check_fit(task, model, data, name)
     assert label_counts(heldout).all()
     assert torch.tensor([label_counts(data).max() / len(data) for data in sites]).median() > 0.4

@@ -15,7 +15,7 @@ from skerry.tasks.loading import FleetInfo, SiteInfo
 from skerry.tasks.workload import Arrays, Labels, giant_count, package_file
 
 CLASSES, GIANT_CLASSES, SIDE = 10, 5, 28
-HELDOUT_ROWS, MOST_SITES = 1400, 1000
+HELDOUT_ROWS, SITE_HELDOUT_ROWS, MOST_SITES = 1400, 200, 1000
 ROWS_SIGMA = 1.2
 
 
@@ -31,6 +31,13 @@ def site_data(site: SiteInfo) -> Arrays:
     images, digits = _images()
     mine = _shares(site.count, site.seed)[site.index]
     return images[mine], digits[mine]
+
+
+def site_heldout(site: SiteInfo) -> Arrays:
+    images, digits = _images()
+    rng = np.random.default_rng([site.seed, 2, site.index])
+    held = rng.choice(_order(site.seed)[:HELDOUT_ROWS], SITE_HELDOUT_ROWS, replace=False)
+    return images[held], digits[held]
 
 
 def heldout(fleet: FleetInfo) -> Arrays:

@@ -8,7 +8,6 @@ natural: most sites see one country, and their sizes vary widely.
 import zlib
 from collections import Counter
 from functools import cache
-from itertools import compress
 
 import msgspec
 import numpy as np
@@ -21,7 +20,7 @@ from skerry.tasks.workload import Arrays, Labels, package_file
 
 COUNTRIES, POSITIONS, BUCKETS, WIDTH = 32, 12, 8192, 80
 PADDING, HELD_OUT = 0, -1
-HELDOUT_ROWS = 15_000
+HELDOUT_ROWS, SITE_HELDOUT_ROWS = 15_000, 300
 
 
 class NameReader(nn.Module):
@@ -48,11 +47,16 @@ def build_model() -> nn.Module:
 
 
 def site_data(site: SiteInfo) -> Arrays:
-    return _rows(_owners(site.count, site.seed) == site.index)
+    return _rows(np.flatnonzero(_owners(site.count, site.seed) == site.index))
+
+
+def site_heldout(site: SiteInfo) -> Arrays:
+    held = np.flatnonzero(_owners(site.count, site.seed) == HELD_OUT)
+    return _rows(np.random.default_rng([site.seed, site.index]).choice(held, SITE_HELDOUT_ROWS, replace=False))
 
 
 def heldout(fleet: FleetInfo) -> Arrays:
-    return _rows(_owners(fleet.count, fleet.seed) == HELD_OUT)
+    return _rows(np.flatnonzero(_owners(fleet.count, fleet.seed) == HELD_OUT))
 
 
 class Place(msgspec.Struct):
@@ -72,9 +76,9 @@ def _places() -> tuple[list[Place], dict[str, int]]:
     return [place for place in places if place.countrycode in labels], labels
 
 
-def _rows(chosen: NDArray[np.bool_]) -> Arrays:
+def _rows(chosen: NDArray[np.intp]) -> Arrays:
     everywhere, labels = _places()
-    places = list(compress(everywhere, chosen.tolist()))
+    places = [everywhere[index] for index in chosen.tolist()]
     return np.array([_letter_pairs(p.name) for p in places]), np.array([labels[p.countrycode] for p in places])
 
 

@@ -23,7 +23,7 @@ def score(task: Task, model: nn.Module, data: Data) -> dict[str, Any]:
     with _evaluating(model), task.blamed("scoring the model"):
         try:
             scores = _classification(model, data)
-        except (TypeError, RuntimeError):
+        except Exception:
             if task.loss is None:
                 raise
             scores = {}  # only the task's own loss knows how to call this model
