@@ -9,6 +9,8 @@ import sys
 
 import numpy as np
 
+from skerry.fleet.bundle import Bundle
+from skerry.training import runner
 from tests.training import own_loop
 from tests.training.sites import is_alive, wait_until
 
@@ -106,3 +108,14 @@ def test_an_own_loop_resumes_exactly_and_its_daemon_outlives_it(site):
     wipe(site)
     site.fork(own_loop.train)
     np.testing.assert_equal(interrupted, weights_after_all_steps(site))
+
+
+def impatient_node(path):
+    runner.HUNG_AFTER_PATIENCES = 1
+    runner.run_site(Bundle.open(path))
+
+
+def test_a_trainer_that_hangs_is_replaced(site):
+    site.fork(impatient_node, mischief="hang")
+    assert site.wait_for("resumed")["steps"] > 0
+    assert site.events("trainer_failed")[-1]["problem"] == "the trainer hung, and was killed"

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Literal
 
+from skerry import linux
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.net.link import EmulatedLink
@@ -15,6 +16,7 @@ from skerry.waiting import race
 
 FIRST_RETRY_S = 1.0
 LONGEST_RETRY_S = 1800.0
+HUNG_AFTER_PATIENCES = 60  # ten minutes at least
 
 Worker = Callable[[Job, Bundle], Awaitable[Failure | None]]
 
@@ -29,8 +31,9 @@ def run_site(
 
     Call it on the main thread, which takes SIGTERM. `wall_clock` and `link` let a rehearsal inject faults.
     """
-    worker = in_process if trainer == "process" else in_thread
-    return run_daemon(bundle, partial(_supervise, worker), wall_clock, link)
+    if trainer == "thread":
+        linux.share_one_heap()
+    return run_daemon(bundle, partial(_supervise, in_thread if trainer == "thread" else in_process), wall_clock, link)
 
 
 async def _supervise(worker: Worker, daemon: Daemon) -> None:
@@ -47,7 +50,7 @@ async def _keep_training(worker: Worker, daemon: Daemon) -> None:
     retry_s = FIRST_RETRY_S
     while True:
         began_s = time.monotonic()
-        if failure := await worker("train", daemon.bundle):
+        if failure := await _train(worker, daemon):
             if failure.bad_input and not daemon.folder.joined.exists():
                 raise BadInput(failure.problem)
             desk.record_failure(failure.problem)
@@ -58,3 +61,19 @@ async def _keep_training(worker: Worker, daemon: Daemon) -> None:
         past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
         if desk.dismissed or ((past_cutoff or desk.status.state == "done") and daemon.folder.initial.exists()):
             return
+
+
+async def _train(worker: Worker, daemon: Daemon) -> Failure | None:
+    """One life of the trainer. A process that hangs is killed, which a thread cannot be."""
+    job, desk = asyncio.ensure_future(worker("train", daemon.bundle)), daemon.desk
+    stalled_looks = 0  # counted, not timed, because the whole machine may have been asleep
+    try:
+        while stalled_looks < HUNG_AFTER_PATIENCES or worker is in_thread:
+            await asyncio.wait([job], timeout=desk.patience_s)
+            if job.done():
+                return job.result()
+            stalled_looks = stalled_looks + 1 if desk.status.state == "stalled" else 0
+        return Failure("the trainer hung, and was killed")
+    finally:
+        job.cancel()
+        await asyncio.wait([job])

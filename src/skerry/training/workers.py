@@ -4,7 +4,6 @@ As a program, `python -m skerry.training.workers JOB BUNDLE PARENT_PID` is that 
 """
 
 import asyncio
-import ctypes
 import gc
 import os
 import signal
@@ -17,12 +16,12 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from skerry import linux
 from skerry.fleet.bundle import Bundle
 
 Job = Literal["train", "score"]
 
-_PR_SET_PDEATHSIG = 1
-_libc = ctypes.CDLL(None)
+RELEASE_MEMORY_EVERY_S = 15.0
 
 
 class Failure(Struct, frozen=True):
@@ -59,19 +58,19 @@ async def in_thread(job: Job, bundle: Bundle) -> Failure | None:
         from skerry.training.jobs import run_job
 
         failure = run_job(job, bundle, use_gpu=False)
-        gc.collect()
-        if trim := getattr(_libc, "malloc_trim", None):  # glibc keeps freed memory unless asked
-            trim(0)
+        gc.collect()  # a model and its optimizer sit in reference cycles
         outcome.set_result(failure)
 
     threading.Thread(target=work, name=f"skerry-{job}", daemon=True).start()
-    return await asyncio.wrap_future(outcome)
+    ended = asyncio.wrap_future(outcome)
+    while not ended.done():
+        await asyncio.wait([ended], timeout=RELEASE_MEMORY_EVERY_S)
+        linux.release_freed_memory()
+    return ended.result()
 
 
 def _child(job: Job, bundle_path: str, parent_pid: int) -> None:
-    _libc.prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0)
-    if os.getppid() != parent_pid:
-        return
+    linux.follow_parent(parent_pid, signal.SIGKILL)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the daemon too, which has us stop between steps
     with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as verdict:
         os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # what a task prints must not mix with results

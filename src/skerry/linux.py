@@ -1,0 +1,31 @@
+"""The few calls of Linux and its C library that Python's standard library lacks."""
+
+import ctypes
+import os
+import signal
+
+_PR_SET_PDEATHSIG = 1
+_M_ARENA_MAX = -8
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def follow_parent(parent: int, last_signal: signal.Signals) -> None:
+    """Have the kernel send this process `last_signal` when its parent ends, however that happens."""
+    call("prctl", _PR_SET_PDEATHSIG, int(last_signal), 0, 0, 0)
+    if os.getppid() != parent:  # it ended before the call
+        os.kill(os.getpid(), last_signal)
+
+
+def share_one_heap() -> None:
+    """Let threads reuse each other's freed memory. Call it before any is started."""
+    _libc.mallopt(_M_ARENA_MAX, 1)
+
+
+def release_freed_memory() -> None:
+    _libc.malloc_trim(0)
+
+
+def call(name: str, *arguments: int) -> None:
+    if getattr(_libc, name)(*map(ctypes.c_ulong, arguments)) != 0:
+        number = ctypes.get_errno()
+        raise OSError(number, f"{name}: {os.strerror(number)}")

@@ -1,0 +1,138 @@
+"""The default optimizer: SGD that takes its preconditioner from other sites.
+
+Adam and its kin scale a step by the statistics of the same site's gradients. Where sites hold different data, that
+shrinks exactly what a site has to teach, and the fleet converges to the wrong place. So here both parts of the scaling
+come from the fleet, in a few hundred bytes of each exchange:
+
+- Each weight matrix damps the few input directions along which gradients are largest, as K-FAC and Shampoo do, which
+  allows a far higher rate in all others. It learns them from random sums of its *peers'* gradients, never its own.
+- Each tensor's step is sized against its weights, and divided by the fleet's mean gradient norm for that tensor. So
+  one rate fits any model and any scale of loss, and a site with little to learn still takes small steps.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from skerry.gossip import coding
+
+RATE = 0.15  # a typical step, as a share of the tensor's initial spectral norm
+VECTOR_SCALE = 0.02  # stands in for that norm, for each value of a bias or a gain
+CLIP = 3.0  # the longest step, in typical steps
+NORM_MEMORY_STEPS = 400
+DIRECTIONS = 12
+DAMPING = 0.02  # a direction that holds this share of the gradients is halved
+SAMPLES = 4  # the most that are sent of one matrix at a time
+SAMPLE_MEMORY = 200
+DECAY = 0.0
+PLAIN = 0.0
+
+
+class News(msgspec.Struct, array_like=True):
+    norms: bytes
+    counts: bytes  # of each matrix's samples
+    samples: bytes
+
+
+class FleetSGD(torch.optim.Optimizer):
+    """A step whose gradient is not finite changes nothing."""
+
+    def __init__(self, parameters: Iterable[nn.Parameter]) -> None:
+        super().__init__(parameters, {"lr": RATE})
+        self._tensors: list[Tensor] = [p for p in self.param_groups[0]["params"] if p.numel()]
+        self._matrices = [p for p in self._tensors if p.ndim > 1 and p[0].numel() > 1]
+        self._scales = {p: _scale(p.detach()) for p in self._tensors}
+
+    @torch.no_grad()
+    def step(self, closure: None = None) -> None:  # type: ignore[override]
+        gradients = {p: p.grad.to_dense().float() for p in self._tensors if p.grad is not None}
+        along, squares = {}, []
+        for p, gradient in gradients.items():
+            squares.append(gradient.flatten().dot(gradient.flatten()))
+            if (damped := self._state(p).get("damped")) is not None:
+                along[p] = gradient.flatten(1) @ damped.float().T
+                squares[-1] -= along[p].square().sum()
+        if not squares or not (stacked := torch.stack(squares)).isfinite().all():
+            return
+
+        norms, rates = stacked.clamp_min(0).sqrt().tolist(), []
+        for p, norm in zip(gradients, norms, strict=True):
+            state = self._state(p)
+            state["steps"] += 1
+            state["norm"] += (norm - state["norm"]) / min(state["steps"], NORM_MEMORY_STEPS)
+            rates.append(1 / max(state["norm"], coding.TINY))
+        length = math.hypot(*(norm * rate for norm, rate in zip(norms, rates, strict=True))) / math.sqrt(len(rates))
+        size = self.param_groups[0]["lr"] * CLIP / max(length, CLIP)
+        if PLAIN:
+            size = self.param_groups[0]["lr"] / RATE * PLAIN * 1.5 / max(1.5, math.hypot(*norms))
+            rates = [1 / self._scales[p] for p in gradients]
+
+        for (p, gradient), rate in zip(gradients.items(), rates, strict=True):
+            if "samples" in self._state(p):
+                self._sample(p, gradient.flatten(1))
+            if p in along:
+                gradient = gradient.flatten(1).addmm_(along[p], self._state(p)["damped"].float(), alpha=-1)
+            if DECAY:
+                p.mul_(1 - DECAY * self.param_groups[0]["lr"])
+            p.add_(gradient.view(p.shape), alpha=-size * rate * self._scales[p])
+
+    def tell(self, room_bytes: float, random: np.random.Generator) -> bytes:
+        widths = sum(p[0].numel() for p in self._matrices)
+        affordable = min(SAMPLES, room_bytes * 8 / coding.ROUNDED_BITS / max(widths, 1))
+        counts, samples = [], []
+        for p in self._matrices:
+            state = self._state(p)
+            gathered = state.setdefault("samples", torch.zeros(SAMPLES, p[0].numel(), device=p.device))
+            counts.append(int(affordable + random.random()) if gathered.any() and gathered.isfinite().all() else 0)
+            if counts[-1]:
+                samples.append(gathered[: counts[-1]].float().cpu().numpy())
+                del state["samples"]
+                state["samples"] = torch.zeros_like(gathered, dtype=torch.float32)
+        norms = np.array([self._state(p)["norm"] for p in self._tensors], np.float32)
+        return msgspec.msgpack.encode(News(norms.tobytes(), bytes(counts), coding.pack(samples)))
+
+    def hear(self, told: bytes) -> None:
+        news = msgspec.msgpack.decode(told, type=News)
+        if len(news.counts) != len(self._matrices):
+            raise coding.BadTurn("its optimizer has other tensors")
+        sampled = {p: (count, p[0].numel()) for p, count in zip(self._matrices, news.counts, strict=True) if count}
+        for p, samples in zip(sampled, coding.unpack(news.samples, list(sampled.values())), strict=True):
+            self._learn(self._state(p), torch.from_numpy(samples).to(p.device))
+        for p, norm in zip(self._tensors, coding.floats(news.norms, len(self._tensors)).tolist(), strict=True):
+            if norm > 0:
+                self._state(p)["norm"] = (self._state(p)["norm"] + norm) / 2
+
+    def _state(self, p: Tensor) -> dict[str, Any]:
+        state: dict[str, Any] = self.state[p]
+        if not state:
+            state.update(steps=0, norm=0.0, heard=0)
+        return state
+
+    def _sample(self, p: Tensor, gradient: Tensor) -> None:
+        state = self._state(p)
+        mix = torch.randn(SAMPLES, len(gradient), generator=torch.Generator().manual_seed(state["steps"]))
+        state["samples"] += mix.to(p.device) @ gradient
+
+    def _learn(self, state: dict[str, Any], samples: Tensor) -> None:
+        """`factor`'s Gram matrix is the samples' covariance; the preconditioner is 1 minus that of `damped`."""
+        state["heard"] += len(samples)
+        share = len(samples) * max(2 / (state["heard"] + 2 * SAMPLES), 1 / SAMPLE_MEMORY)
+        rows = nn.functional.normalize(samples, dim=1, eps=coding.TINY) * math.sqrt(share / len(samples))
+        if "factor" in state:
+            rows = torch.cat([state["factor"].float() * math.sqrt(1 - share), rows])
+        energies, turn = torch.linalg.eigh(rows @ rows.T)
+        state["factor"] = turn[:, -DIRECTIONS:].T @ rows
+        state["damped"] = state["factor"] * (energies[-DIRECTIONS:, None] + DAMPING).rsqrt()
+
+
+def _scale(weight: Tensor) -> float:
+    if weight.ndim < 2:
+        return VECTOR_SCALE * math.sqrt(weight.numel())
+    outputs, inputs = len(weight), weight[0].numel()
+    typical = max(float(weight.float().square().mean().sqrt()), 0.3 / math.sqrt(inputs))
+    return typical * (math.sqrt(outputs) + math.sqrt(inputs))
