@@ -35,14 +35,6 @@ def strided(topology, site):
     return [members[(seat + round(len(members) * k / 4)) % len(members)] for k in (1, 2, 3)]
 
 
-def grouped(topology, site):
-    """Closed groups of four, and of five where the cell's size leaves sites over."""
-    members, seat = topology.members(site), topology.seat_of(site)
-    place, first = divmod(seat, len(members) // 4)
-    group = members[first :: len(members) // 4]
-    return [group[(place + k) % len(group)] for k in (1, 2, 3)]
-
-
 def adjacent(topology, site):
     """The next three in the cell, which are mostly in the site's own region."""
     members, seat = topology.members(site), topology.seat_of(site)
@@ -88,7 +80,7 @@ def main():
     for size, topology in topologies.items():
         print_row(size, *(reaches_copies(topology, down) for down in downs))
     print_row("Storage: reaches every contribution", "bytes to store, in C", *names)
-    for keepers in (Topology.keepers, strided, grouped, adjacent):
+    for keepers in (Topology.keepers, strided, adjacent):
         shares = (reaches_copies(topologies[32], down, keepers) for down in downs)
         print_row(f"3 whole copies, {keepers.__qualname__}", KEEPERS, *shares)
     for needed, fragments in CODES:
