@@ -1,22 +1,58 @@
 """`python -m simulator`: fault seeds, or with `timing`, the merge at full scale."""
 
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import click
 
 from simulator.plans import Setting
+from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
 from skerry.fleet.cells import CELL_SIZE
 from skerry.fleet.units import parse_duration, parse_rate, parse_share
 
 
-@click.group(invoke_without_command=True)
-def main() -> None:
-    pass
+def _parse_seeds(text: str) -> range:
+    first, end = text.split(":")
+    return range(int(first), int(end))
 
 
-@main.command(context_settings={"show_default": True})
+def _outcome(seed: int) -> Outcome:
+    return run_seed(seed)[0]
+
+
+@click.group(invoke_without_command=True, context_settings={"show_default": True})
+@click.option("--seeds", type=_parse_seeds, default="0:100", help="From the first, up to but not including the last.")
+@click.option("--jobs", default=1, help="Processes.")
+@click.option("--seed", type=int, help="Run this one seed instead.")
+@click.option("--trace", is_flag=True, help="With --seed: print every fault and event.")
+@click.pass_context
+def main(context: click.Context, seeds: range, jobs: int, seed: int | None, trace: bool) -> None:
+    """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
+    if context.invoked_subcommand:
+        return
+    if seed is not None:
+        outcome, history = run_seed(seed)
+        click.echo(
+            "\n".join(map(str, [*(history if trace else ()), outcome.setting, outcome.broken or outcome.ending]))
+        )
+        context.exit(bool(outcome.broken))
+    endings: Counter[str] = Counter()
+    faults: Counter[str] = Counter()
+    with ProcessPoolExecutor(jobs) as pool:
+        for outcome in pool.map(_outcome, seeds):
+            endings[outcome.ending] += 1
+            faults += outcome.faults
+            if outcome.broken:
+                click.echo(f"seed {outcome.seed}, {outcome.setting.sites} sites: {outcome.broken}")
+    for title, counts in ("Faults", faults), ("Endings", endings):
+        click.echo(f"{title}: " + ", ".join(f"{count:,} {name}" for name, count in counts.most_common()))
+    context.exit(bool(endings["broken"]))
+
+
+@main.command()
 @click.option("--sites", default=600)
 @click.option("--parameters", default=1_000_000)
 @click.option("--rate", "rate_bytes_s", type=parse_rate, default="500 kbit/s")

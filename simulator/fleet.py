@@ -39,7 +39,9 @@ class Event(NamedTuple):
     fields: dict[str, Any]
 
     def __str__(self) -> str:
-        details = " ".join(f"{key}={str(value)[:16] if 'digest' in key else value}" for key, value in self.fields.items())
+        details = " ".join(
+            f"{key}={str(value)[:16] if 'digest' in key else value}" for key, value in self.fields.items()
+        )
         return f"{self.time_s:10.2f} site-{self.site} {self.name} {details}"
 
 
@@ -139,6 +141,7 @@ class Fleet:
         self.network = Network(self.timeline, plan, Random(self.random.getrandbits(64)))
         self.machines = [Machine(i, Link(site.up_bytes_s, site.down_bytes_s)) for i, site in enumerate(plan.sites)]
         self.clones: list[Machine] = []
+        self.platters: list[tuple[int, Platter]] = []  # every disk that a site has ever had
         self.history: list[Event] = []
         self.finals: list[Final] = []  # every model that any life wrote
         self.watchers: list[Callable[[Machine, Event], None]] = []
@@ -158,6 +161,7 @@ class Fleet:
     def start(self, machine: Machine) -> None:
         if not machine.life:
             self.network.dark.discard(machine.site)
+            self.platters += [(machine.site, machine.books), (machine.site, machine.shelf)]
             machine.failure = None
             machine.life = Life(self, machine)
 

@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import heapq
 import itertools
+import math
 from asyncio import events
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
@@ -41,14 +42,13 @@ class Call:
 
 
 class Livelock(Exception):
-    """Callbacks keep scheduling each other while no time passes."""
+    """The run has made far more callbacks than it has any use for: something is spinning."""
 
 
 class Timeline:
-    MOST_CALLS_AT_ONE_INSTANT = 1_000_000
-
     def __init__(self) -> None:
         self.now_s = 0.0
+        self.calls_left = math.inf
         self.serials = itertools.count()
         self.ready: deque[Call] = deque()
         self.timers: list[tuple[float, int, Call]] = []
@@ -79,9 +79,10 @@ class Timeline:
 
     def _run_ready(self) -> None:
         ready, running = self.ready, None
-        for _ in range(self.MOST_CALLS_AT_ONE_INSTANT):
-            if not ready:
-                return
+        while ready:
+            self.calls_left -= 1
+            if self.calls_left < 0:
+                raise Livelock(f"sites are still busy at {self.now_s:.0f} s")
             call = ready.popleft()
             process = call.process
             if call.callback is None or not process.alive:
@@ -92,7 +93,6 @@ class Timeline:
             if process is not running:
                 events._set_running_loop(running := process)
             call.context.run(call.callback, *call.args)
-        raise Livelock(f"at {self.now_s:.1f} s, in {ready[0].callback}")
 
     def close(self) -> None:
         for process in self.processes:
@@ -145,7 +145,7 @@ class Process(asyncio.BaseEventLoop):
                 coroutine = self._tasks.pop().get_coro()
                 with contextlib.suppress(BaseException):
                     while coroutine is not None:
-                        coroutine.throw(asyncio.CancelledError())
+                        coroutine.throw(GeneratorExit())
         self.close()
 
     @contextlib.contextmanager

@@ -7,6 +7,7 @@ a site on a slow link sends it only once.
 
 import asyncio
 import math
+from functools import partial
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
@@ -36,36 +37,34 @@ class Copy:
         self.keepers: tuple[int, ...] = record.keepers or tuple(context.topology.keepers(record.site)[:KEEPERS])
         self.keeping: asyncio.Task[object] | None = None
         self.checked = False  # against the digest
-        self.summing: set[int] = set()  # the pieces that this site adds up
-        merge = context.plan.merge
-        self.supply = Supply(
-            context,
-            shelf,
-            copy_series(record.site, record.digest),
-            purpose=Purpose.SUM,
-            piece_bytes=merge.contribution_bytes / merge.pieces,
-            route=self._route,
-        )
+        series, merge = copy_series(record.site, record.digest), context.plan.merge
+        supply = partial(Supply, context, shelf, series, piece_bytes=merge.contribution_bytes / merge.pieces)
+        # Two, because a holder that is short of bytes turns down a keeper in order to serve the sum.
+        self.supply = supply(purpose=Purpose.SUM, route=self._adding_route)
+        self.intake = supply(purpose=Purpose.STORE, route=self._keeping_route)
 
     def is_whole(self) -> bool:
         return self.checked and self.supply.has(range(self._context.plan.merge.pieces))
 
     def is_arriving(self) -> bool:
         """Whether a peer does well to wait for pieces here: we can get them from their source."""
-        return bool(self.keeping) and self.record.site != self._context.me and self.supply.can_use(self.record.site)
+        return bool(self.keeping) and self.record.site != self._context.me and self.intake.can_use(self.record.site)
 
-    def _route(self, piece: int, owed: bool) -> list[int]:
-        context, site = self._context, self.record.site
-        if self.keeping:
-            relay = self.keepers[piece % len(self.keepers)]
-            direct = owed or relay == context.me or context.peers.is_slow(relay)
-            first = [site] if direct else [relay, site]
-            route = [*first, *rotated(self.keepers, piece)]
-        else:
-            route = context.peers.fast_first([site, *rotated(self.keepers, piece)])
-        if self.record.keepers:
-            route += eligible_keepers(context, self.record)
-        return [holder for holder in dict.fromkeys(route) if holder != context.me]
+    def close(self) -> None:
+        self.supply.close()
+        self.intake.close()
+
+    def _adding_route(self, piece: int, _: bool) -> list[int]:
+        return self._with_spares(self._context.peers.fast_first([self.record.site, *rotated(self.keepers, piece)]))
+
+    def _keeping_route(self, piece: int, owed: bool) -> list[int]:
+        site, relay = self.record.site, self.keepers[piece % len(self.keepers)]
+        first = [site] if owed or relay == self._context.me or self._context.peers.is_slow(relay) else [relay, site]
+        return self._with_spares([*first, *rotated(self.keepers, piece)])
+
+    def _with_spares(self, holders: list[int]) -> list[int]:
+        spares = eligible_keepers(self._context, self.record) if self.record.keepers else []
+        return [holder for holder in dict.fromkeys(holders + spares) if holder != self._context.me]
 
 
 class Copies:
@@ -91,7 +90,7 @@ class Copies:
         for copy in self.by_series.values():
             if copy.record.site == site and copy is not winner:
                 self._release(copy)
-                copy.supply.close()
+                copy.close()
         if winner and isinstance(decision, Record):
             winner.record, winner.keepers = decision, decision.keepers
             winner.supply.reroute()
@@ -133,14 +132,13 @@ class Copies:
 
     def _keep(self, copy: Copy) -> None:
         if not copy.keeping or (copy.keeping.done() and not copy.is_whole()):
-            copy.supply.purpose = Purpose.STORE
             copy.keeping = self._context.tasks.spawn(self._fetch(copy))
             self._set_aside()
             self.changed.fire()
-        copy.supply.reroute()
+        copy.intake.reroute()
 
     async def _fetch(self, copy: Copy) -> None:
-        context, plan, supply = self._context, self._context.plan, copy.supply
+        context, plan, supply = self._context, self._context.plan, copy.intake
         if (
             context.me in copy.keepers and not copy.record.keepers
         ):  # our third comes first, so that it soon outlives its site
@@ -159,8 +157,7 @@ class Copies:
         if copy.keeping:
             copy.keeping.cancel()
             copy.keeping = None
-            copy.supply.purpose = Purpose.SUM
-            copy.supply.keep_wanting_only(sorted(copy.summing))
+            copy.intake.abandon()
             self._set_aside()
 
     def _set_aside(self) -> None:

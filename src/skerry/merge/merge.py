@@ -70,8 +70,10 @@ class Merge:
         supply = self.spread.open_totals(decisions)
         self.server.opened.fire()
         totals = await supply.obtain(range(context.plan.merge.pieces))
-        for supply in (*self.sum.by_cell.values(), *(copy.supply for copy in self.copies.by_series.values())):
-            supply.close()
+        for cell_sums in self.sum.by_cell.values():
+            cell_sums.close()
+        for copy in self.copies.by_series.values():
+            copy.close()
         return await publish(context, self._codec, self._learner, self._offload, decisions, totals)
 
     def stop(self) -> None:

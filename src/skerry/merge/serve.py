@@ -86,7 +86,7 @@ class Server:
         if request.keeping:  # a fellow keeper may have been asked a moment before us
             await until(is_kept, copies.changed, timeout_s=min(request.hold_s, self._context.patience_s / 4))
         copy = copies.by_series.get(request.series)
-        return (copy.supply, True) if copy and copy.is_arriving() else (None, False)
+        return (copy.intake, True) if copy and copy.is_arriving() else (None, False)
 
     async def _named_supply(self, request: Pull) -> tuple[Supply | None, bool]:
         """A peer may learn a name before we do, from decisions that are on their way to us too."""

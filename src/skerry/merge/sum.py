@@ -3,7 +3,8 @@
 Every sum is a pure function of the decisions and the piece, so any member can redo a dead member's work.
 """
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
@@ -34,8 +35,8 @@ class Sum:
     def prefetch(self, record: Record, pieces: Sequence[int]) -> None:
         """Pull our pieces of a contribution, which need not be decided yet."""
         copy = self._copies.of(record)
-        copy.summing.update(pieces)
-        copy.supply.want(pieces)
+        if not copy.keeping:
+            copy.supply.want(pieces)
 
     def open_cell(self, cell: int, decisions: Sequence[Decision]) -> None:
         """Given a cell's decisions, its sums have a name and can be asked for."""
@@ -57,11 +58,9 @@ class Sum:
         sums = [self.by_cell[cell] for cell in range(len(self._context.topology.cells))]
         await self._add(series, sums, pieces, lambda piece, addends: self._codec.add_sums(piece, addends, total_weight))
 
-    def _add_contributions(self, records: list[Record], pieces: list[int]) -> Awaitable[None]:
-        for record in records:
-            self.prefetch(record, pieces)
+    async def _add_contributions(self, records: list[Record], pieces: list[int]) -> None:
         weights = [record.weight for record in records]
-        return self._add(
+        await self._add(
             self.by_cell[self._cell].series,
             [self._copies.of(record).supply for record in records],
             pieces,
@@ -75,14 +74,18 @@ class Sum:
         for supply in addends:
             supply.want(pieces)
         size = max(1, merge.batch_bytes * merge.pieces // merge.contribution_bytes)
-        for first in range(0, len(pieces), size):
-            batch = pieces[first : first + size]
-            rows = [await supply.obtain(batch) for supply in addends]
 
-            def add_batch(batch: list[int] = batch, rows: list[list[bytes]] = rows) -> dict[int, bytes]:
-                return {piece: add(piece, [row[place] for row in rows]) for place, piece in enumerate(batch)}
+        def add_batch(batch: list[int], rows: list[list[bytes]]) -> dict[int, bytes]:
+            return {piece: add(piece, [row[place] for row in rows]) for place, piece in enumerate(batch)}
 
-            await self._shelf.put(series, await self._offload(add_batch))
+        try:
+            for first in range(0, len(pieces), size):
+                batch = pieces[first : first + size]
+                rows = [await supply.obtain(batch) for supply in addends]
+                await self._shelf.put(series, await self._offload(partial(add_batch, batch, rows)))
+        finally:
+            for supply in addends:
+                supply.withdraw(pieces)
 
     def _is_working(self, site: int) -> bool:
         return self._context.peers.is_up(site) and not self._context.peers.is_slow(site)

@@ -2,7 +2,8 @@
 
 Each piece has a route: the sites to try, in order. The first that is up and has not lately turned us down is asked,
 and may hold the request while it gets the piece itself. Where the route reaches this site, it makes the piece. Pieces
-are pure functions of their names, so sites need not agree on who is dead, and making one twice is harmless.
+are pure functions of their names, so sites need not agree on who is dead, and making one twice is harmless. It does
+cost bytes, so a site gives up making a piece as soon as somebody earlier on the route is back.
 
 A piece is *owed* once a peer waits for it here. The route of an owed piece leads only to sites that rank before this
 one in a fixed order, so sites never wait for each other in a circle.
@@ -10,7 +11,7 @@ one in a fixed order, so sites never wait for each other in a circle.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from skerry.budget.meter import Purpose
@@ -21,14 +22,14 @@ from skerry.net.transport import Unreachable
 from skerry.waiting import Background, Backoff, Signal, change, now, until
 
 Route = Callable[[int, bool], Iterable[int]]  # takes a piece, and whether it is owed
-Make = Callable[[list[int]], Awaitable[None]]  # puts the pieces on the shelf
+Make = Callable[[list[int]], Coroutine[None, None, None]]  # puts the pieces on the shelf
 
 PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip
 
 
 @dataclass
 class _Flight:
-    source: int
+    source: int  # this site itself, for pieces that it is making
     pieces: list[int]
     task: asyncio.Task[object]
 
@@ -49,7 +50,6 @@ class Supply:
         self._piece_bytes = piece_bytes
         self._held = shelf.held[series]
         self._wanted: dict[int, bool] = {}  # whether each is owed
-        self._making: set[int] = set()
         self._flights: list[_Flight] = []
         self._refused_until: dict[int, float] = {}
         self._refusals: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5))
@@ -77,11 +77,17 @@ class Supply:
     def has(self, pieces: Iterable[int]) -> bool:
         return self._held.issuperset(pieces)
 
-    def keep_wanting_only(self, pieces: Iterable[int]) -> None:
-        self._wanted = {piece: self._wanted[piece] for piece in pieces if piece in self._wanted}
+    def withdraw(self, pieces: Iterable[int]) -> None:
+        """Ask for these no more, unless a peer waits for them."""
+        for piece in pieces:
+            if not self._wanted.get(piece, True):
+                del self._wanted[piece]
+        self.reroute()
+
+    def abandon(self) -> None:
+        self._wanted.clear()
         for flight in self._flights:
-            if not any(piece in self._wanted for piece in flight.pieces):
-                flight.task.cancel()
+            flight.task.cancel()
         self.reroute()
 
     def reroute(self) -> None:
@@ -109,18 +115,17 @@ class Supply:
     async def _pump(self) -> None:
         while True:
             self._wanted = {piece: owed for piece, owed in self._wanted.items() if piece not in self._held}
+            self._dispatch()
             if not self._wanted:
                 break
-            self._dispatch()
             expiry = min((moment for moment in self._refused_until.values() if moment > now()), default=None)
             await change(self._changed, self._context.peers.changed, deadline=expiry)
         self._pumping = False
 
     def _dispatch(self) -> None:
         context = self._context
-        for flight in self._flights:
-            if context.peers.is_slow(flight.source) and self._source(flight.pieces[0]) not in (flight.source, None):
-                flight.task.cancel()
+        for flight in filter(self._is_misplaced, self._flights):
+            flight.task.cancel()
         flying = {piece for flight in self._flights for piece in flight.pieces}
         queues: dict[int | None, list[int]] = defaultdict(list)
         for piece in self._wanted:
@@ -128,32 +133,31 @@ class Supply:
                 queues[self._source(piece)].append(piece)
         for source, queue in queues.items():
             if source == context.me:
-                self._start_making([piece for piece in queue if piece not in self._making])
+                assert self._make
+                self._launch(source, queue, self._make(queue))
             elif source is not None:
                 free = PULLS_PER_SOURCE - sum(flight.source == source for flight in self._flights)
                 for _, batch in zip(range(free), self._batches(queue), strict=False):
-                    self._start_pulling(source, batch)
+                    self._launch(source, batch, self._pull(source, batch))
+
+    def _is_misplaced(self, flight: _Flight) -> bool:
+        """Whether the pieces are better had from elsewhere by now."""
+        if flight.source == self._context.me:
+            missing = (piece for piece in flight.pieces if piece not in self._held)
+            return any(piece not in self._wanted or self._source(piece) != flight.source for piece in missing)
+        is_slow = self._context.peers.is_slow(flight.source)
+        return is_slow and self._source(flight.pieces[0]) not in (flight.source, None)
 
     def _batches(self, pieces: list[int]) -> Iterator[list[int]]:
         size = max(1, int(self._context.plan.merge.batch_bytes / self._piece_bytes))
         return (pieces[first : first + size] for first in range(0, len(pieces), size))
 
-    def _start_making(self, pieces: list[int]) -> None:
-        async def make_them(make: Make) -> None:
-            await make(pieces)
-            self._making.difference_update(pieces)
-            self.reroute()
-
-        if pieces and self._make:
-            self._making.update(pieces)
-            self._tasks.spawn(make_them(self._make))
-
-    def _start_pulling(self, source: int, pieces: list[int]) -> None:
+    def _launch(self, source: int, pieces: list[int], work: Coroutine[None, None, None]) -> None:
         def land(_: object) -> None:
             self._flights.remove(flight)
             self.reroute()
 
-        flight = _Flight(source, pieces, self._tasks.spawn(self._pull(source, pieces)))
+        flight = _Flight(source, pieces, self._tasks.spawn(work))
         flight.task.add_done_callback(land)
         self._flights.append(flight)
 

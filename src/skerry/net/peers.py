@@ -1,14 +1,14 @@
 """Typed calls to other sites, and what those calls have taught us about who is reachable, slow or finished.
 
 There are no heartbeats. A peer counts as up until a call to it fails. It is then probed at growing intervals, and
-at once when we hear from it.
+at once when we hear from it. Counting a healthy peer as down is costly, since others then redo its work.
 """
 
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from random import Random
 from statistics import median
 from typing import Any, TypeVar, overload
@@ -87,9 +87,7 @@ class Peers:
             if peer == self._me:
                 return await self._answer(peer, request)
             parcel = Parcel(msgspec.msgpack.encode(request), purpose, bulk)
-            patience_s = self._patience_s + hold_s
-            payload = await self._transport.call(peer, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
-            answer = _decoder(answer_type).decode(payload)
+            answer = _decoder(answer_type).decode(await self._call(peer, parcel, hold_s, expect_bytes))
         except (OverBudget, Refusal) as error:  # our own doing, so it says nothing about the peer
             raise Unreachable(str(error)) from error
         except (Unreachable, msgspec.DecodeError) as error:
@@ -134,6 +132,17 @@ class Peers:
         if not self.is_up(peer):
             self._nudges[peer].set()
 
+    async def _call(self, peer: int, parcel: Parcel, hold_s: float, expect_bytes: int) -> bytes:
+        """One broken connection says little about a peer, so it gets a second try. Silence does not."""
+        call = partial(self._transport.call, peer, parcel, expect_bytes=expect_bytes)
+        began = now()
+        try:
+            return await call(patience_s=self._patience_s + hold_s)
+        except Unreachable:
+            if parcel.bulk or not self.is_up(peer) or now() - began >= self._patience_s:
+                raise
+        return await call(patience_s=self._patience_s + hold_s)
+
     async def _hello(self, peer: int, purpose: Purpose) -> None:
         if standing := await self.try_ask(peer, Hello(self.standing), Standing, purpose):
             self.note(peer, standing)
@@ -152,14 +161,22 @@ class Peers:
         if self.is_up(peer):
             self._up_since.setdefault(peer, now())
             return
+        was_cut_off = len(self.down_since) > len(self._neighbours) / 3
         outage_s = now() - self.down_since.pop(peer)
         self._up_since[peer] = now()
         self._nudges[peer].set()
         self.changed.fire()
-        if outage_s > self._patience_s and now() >= self._next_sweep:  # whatever cut it off may have cut off others
+        if (was_cut_off or outage_s > self._patience_s) and now() >= self._next_sweep:
             self._next_sweep = now() + self._patience_s + outage_s / 8
-            for other in self.down_since:
-                self._nudges[other].set()
+            self._sweep(presume_up=was_cut_off)
+
+    def _sweep(self, *, presume_up: bool) -> None:
+        """Whatever cut one peer off may have cut off others. If it was many, the fault was probably our own."""
+        for peer in list(self.down_since):
+            self._nudges[peer].set()
+            if presume_up:
+                del self.down_since[peer]
+                self._tasks.spawn(self._hello(peer, Purpose.UPKEEP))
 
     async def _probe(self, peer: int) -> None:
         nudge = self._nudges[peer]

@@ -1,0 +1,217 @@
+"""A checker for each promise. They look at disks, wires and logs, and never ask a site whether it behaved.
+
+Those that concern a moment (an acknowledgement, a decision, a restart) run as the event is logged. The others run at
+the end.
+"""
+
+import traceback
+from collections import Counter
+
+import msgspec
+import numpy as np
+
+from simulator.disk import Platter
+from simulator.fleet import Event, Fleet, Machine
+from simulator.stand_ins import weight_of, weights_after
+from skerry.budget.meter import Purpose
+from skerry.fleet.cells import KEEPERS, majority
+from skerry.formats.manifest import Manifest, Record, contribution_digest
+from skerry.formats.messages import Memory
+from skerry.formats.shelf import copy_series, piece_key
+from skerry.node.site import Site
+
+MOST_RESTARTS = 3  # of one site; with more, a budget may be spent before the merge is done
+ROUNDING_ERROR = 0.02  # of values near 1; dropping or doubling one of 100 sites moves some value by more
+FLOAT_ERROR = 1e-6
+
+
+class Broken(Exception):
+    """A promise did not hold. The message starts with its name."""
+
+    @property
+    def promise(self) -> str:
+        return str(self).partition(":")[0]
+
+
+def require(holds: object, message: str) -> None:
+    if not holds:
+        raise Broken(message)
+
+
+class Checks:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet, self._plan = fleet, fleet.plan
+        self._index = {site.name: index for index, site in enumerate(fleet.plan.sites)}
+        self._decided: dict[str, object] = {}
+        self._faults: list[str] = []  # seen inside a site's own task, where raising would only stop that site
+        self._pieces: dict[tuple[int, bytes], list[bytes]] = {}  # of every contribution that was ever frozen
+        fleet.watchers.append(self._watch)
+
+    def safety(self, harmed: set[int]) -> None:
+        """Whatever the faults, and whether or not they have healed. `harmed` are the sites that they struck."""
+        for error in self._fleet.timeline.errors:
+            raise Broken(f"no crashes: {''.join(traceback.format_exception(error))}")
+        for fault in self._faults:
+            raise Broken(fault)
+        self._stays_within_budget()
+        self._healthy_sites_are_included(harmed)
+        if self._fleet.finals:
+            manifest = self._fleet.finals[0].manifest
+            self._one_model(manifest)
+            self._lists_each_site_once(manifest)
+            self._keeps_what_was_saved(manifest)
+            self._is_the_weighted_average(manifest)
+            self._tells_the_excluded(manifest)
+
+    def progress(self) -> str:
+        """After healing, everyone finishes, or waits for a contribution whose holders are gone. Says which."""
+        fleet = self._fleet
+        decisions = [event.fields["outcome"] for event in fleet.events("decided")]
+        if "contributed" not in decisions and len(self._decided) == len(fleet.machines):
+            require(
+                all(m.failure or not m.life for m in fleet.machines), "progress: nobody contributed, yet sites wait"
+            )
+            return "nobody contributed"
+        for machine in fleet.machines:
+            require(not machine.failure, f"progress: site-{machine.site} gave up: {machine.failure}")
+        stalled = {m.site: m.life.ask(Site.status) for m in fleet.machines if m.life and not m.final}
+        if not stalled:
+            return "finished"
+        restarts = max(Counter(event.site for event in fleet.events("started")).values()) - 1
+        if restarts > MOST_RESTARTS and any(map(self._is_spent, fleet.running())):
+            return "out of budget after too many restarts"
+        waits = {waiting.what for status in stalled.values() for waiting in status.waiting}
+        lost = [name for name in self._decided if self._is_lost(name)]
+        first = next(iter(stalled.values()))
+        require(lost, f"progress: sites {list(stalled)} have not finished; {first}")
+        require(
+            any(f"the contribution of {name}" in waits for name in lost),
+            f"progress: the contributions of {lost} are lost, but sites say that they wait for {waits}",
+        )
+        return "waiting for a lost contribution"
+
+    def _watch(self, machine: Machine, event: Event) -> None:
+        try:
+            match event.name, event.fields:
+                case "frozen", {"digest": digest}:
+                    self._note_frozen(machine, bytes.fromhex(digest))
+                case "decided", {"of": name}:
+                    first = self._decided.setdefault(name, event.fields)
+                    require(first == event.fields, f"one decision: {first}, and then {event.fields}")
+                case "saved", {"keepers": keepers, "digest": digest}:
+                    self._saved_means_three_disks(machine.site, keepers, bytes.fromhex(digest))
+                case "caught_up", {"bytes_spent": spent}:
+                    self._meter_survives(machine.site, spent)
+                case "failed", {"cause": cause}:
+                    require("another copy" in cause or "every site was excluded" in cause, f"no crashes: {cause}")
+        except Broken as fault:
+            self._faults.append(f"{fault} (at {event.time_s:.2f} s)")
+
+    def _note_frozen(self, machine: Machine, digest: bytes) -> None:
+        early_s = self._plan.cutoff_s - self._fleet.now_s
+        require(
+            early_s < self._plan.link.patience_s, f"the run's clock: site-{machine.site} froze {early_s:.0f} s early"
+        )
+        written = {key: value for _, entries in machine.shelf.history for key, value in entries.items() if value}
+        pieces = [written[key] for key in self._keys(machine.site, digest) if key in written]
+        require(contribution_digest(pieces) == digest, f"saved: site-{machine.site} announced what it had not synced")
+        self._pieces[machine.site, digest] = pieces
+
+    def _saved_means_three_disks(self, site: int, keepers: tuple[str, ...], digest: bytes) -> None:
+        peers = {self._index[keeper] for keeper in keepers} - {site}
+        require(len(peers) >= KEEPERS, f"saved: site-{site} counts {keepers} as three peers")
+        for peer in sorted(peers):
+            writes = [platter for owner, platter in self._fleet.platters if owner == peer]
+            require(
+                any(all(key in platter.values for key in self._keys(site, digest)) for platter in writes),
+                f"saved: site-{peer} acknowledged site-{site} without its bytes on disk",
+            )
+            require(
+                any(_has_decision(platter, site, digest) for platter in writes),
+                f"saved: site-{peer} acknowledged site-{site} without the decision on disk",
+            )
+
+    def _meter_survives(self, site: int, spent_bytes: int) -> None:
+        forgotten_bytes = self._fleet.network.sent_bytes[site].total() - spent_bytes
+        require(
+            forgotten_bytes <= self._plan.budget.margin_bytes,
+            f"budget: site-{site} has forgotten {forgotten_bytes} bytes of its earlier lives, more than the margin",
+        )
+
+    def _stays_within_budget(self) -> None:
+        for site, sent in zip(self._plan.sites, self._fleet.network.sent_bytes, strict=True):
+            require(
+                sent.total() <= site.budget_bytes, f"budget: {site.name} sent {sent.total()} of {site.budget_bytes}"
+            )
+
+    def _healthy_sites_are_included(self, harmed: set[int]) -> None:
+        """A healthy site needs a healthy majority, with two more to keep its contribution, for this to hold."""
+        for event in self._fleet.events("decided"):
+            site = self._index[event.fields["of"]]
+            members = self._fleet.topology.members(site)
+            is_safe = site not in harmed and len(set(members) - harmed) >= max(majority(len(members)), KEEPERS)
+            require(event.fields["outcome"] != "excluded" or not is_safe, f"fairness: healthy {event.fields}")
+
+    def _one_model(self, manifest: Manifest) -> None:
+        first = self._fleet.finals[0]
+        for final in self._fleet.finals:
+            same = final.manifest == manifest and final.state["weight"].tobytes() == first.state["weight"].tobytes()
+            require(same, f"one model: site-{final.site} and site-{first.site} differ")
+
+    def _lists_each_site_once(self, manifest: Manifest) -> None:
+        listed = Counter(entry.site for entry in (*manifest.contributors, *manifest.excluded))
+        require(listed == Counter(list(self._index)), f"counted once: the manifest lists {listed}")
+
+    def _keeps_what_was_saved(self, manifest: Manifest) -> None:
+        digests = {entry.site: entry.digest for entry in manifest.contributors}
+        for event in self._fleet.events("acknowledged_by"):
+            name = self._plan.sites[event.site].name
+            require(digests.get(name) == event.fields["digest"], f"saved: what {name} had acknowledged was dropped")
+
+    def _is_the_weighted_average(self, manifest: Manifest) -> None:
+        """Near a plain average of the trained weights, and exactly the codec's sum of the frozen bytes."""
+        codec, final = self._fleet.codec, self._fleet.finals[0].state["weight"]
+        entries = {self._index[entry.site]: entry for entry in manifest.contributors}
+        weights = [weight_of(site) for site in entries]
+        require([entry.weight for entry in entries.values()] == weights, "average: the manifest's weights are wrong")
+        trained = [weights_after(codec.layout, site, entry.steps)["weight"] for site, entry in entries.items()]
+        error = np.abs(final - np.average(np.array(trained, np.float64), axis=0, weights=weights)).max()
+        require(error <= (ROUNDING_ERROR if self._plan.merge.bits else FLOAT_ERROR), f"average: off by {error:.3g}")
+
+        def total(piece: int) -> bytes:
+            sums = []
+            for cell in self._plan.cells:
+                sites = [site for site in cell if site in entries]
+                parts = [self._pieces[site, bytes.fromhex(entries[site].digest)][piece] for site in sites]
+                sums.append(codec.add_parts(piece, parts, [weight_of(site) for site in sites]))
+            return codec.add_sums(piece, sums, sum(weights))
+
+        exact = codec.assemble([*map(total, range(codec.pieces))], sum(weights), weights_after(codec.layout, 0, 0))
+        require(exact["weight"].tobytes() == final.tobytes(), "average: not the exact sum of the contributions")
+
+    def _tells_the_excluded(self, manifest: Manifest) -> None:
+        reasons = {self._index[entry.site]: entry.reason for entry in manifest.excluded}
+        for event in self._fleet.events("finished"):
+            told = [notice.fields["reason"] for notice in self._fleet.events("excluded", event.site)]
+            expected = ("excluded", {reasons[event.site]}) if event.site in reasons else ("contributed", set())
+            require((event.fields["outcome"], set(told)) == expected, f"told: site-{event.site} heard {told}")
+
+    def _is_spent(self, machine: Machine) -> bool:
+        assert machine.life
+        return not machine.life.site.ledger.affords(2 * self._plan.merge.batch_bytes, Purpose.SUM, bulk=True)
+
+    def _is_lost(self, name: str) -> bool:
+        """Whether some piece of a decided contribution is on the disk of no running site."""
+        decided = next(event.fields for event in self._fleet.events("decided") if event.fields["of"] == name)
+        shelves = [machine.shelf.values for machine in self._fleet.running()]
+        keys = self._keys(self._index[name], bytes.fromhex(decided["digest"])) if "digest" in decided else []
+        return not all(any(shelf.get(key) for shelf in shelves) for key in keys)
+
+    def _keys(self, site: int, digest: bytes) -> list[str]:
+        return [piece_key(copy_series(site, digest), piece) for piece in range(self._plan.merge.pieces)]
+
+
+def _has_decision(platter: Platter, site: int, digest: bytes) -> bool:
+    versions = [stored for _, entries in platter.history if (stored := entries.get(f"cell/{site}"))]
+    slots = [msgspec.msgpack.decode(stored, type=Memory).slots.get(site) for stored in versions]
+    return any(slot and isinstance(slot.decided, Record) and slot.decided.digest == digest for slot in slots)

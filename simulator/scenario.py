@@ -1,0 +1,253 @@
+"""From a seed to a fleet, a series of faults, their healing, and the verdict."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+
+from blake3 import blake3
+
+from simulator.checks import Broken, Checks
+from simulator.faults import DiskFate, Heal, Trouble
+from simulator.fleet import Event, Fleet, Machine, simulate
+from simulator.loop import Livelock
+from simulator.network import Noise
+from simulator.plans import HOUR_S, Setting
+from skerry.fleet.cells import KEEPERS, majority
+from skerry.planning.forecast import forecast
+
+MOST_CALLS_A_SITE = 150_000  # of callbacks; some twenty times the usual
+LONGEST_FAULT_S = 24 * HOUR_S
+SETTLING_S = 6 * 24 * HOUR_S  # retries back off in proportion to the outage, so healing can take days to be noticed
+DISK_FATES: list[DiskFate] = ["intact", "intact", "intact", "empty", "empty", "old", "old", "corrupt", "torn"]
+TRIGGERS = "caught_up", "frozen", "holding", "stored", "decided", "acknowledged_by", "saved", "manifest", "finished"
+
+
+@dataclass(frozen=True)
+class Outcome:
+    seed: int
+    setting: Setting
+    ending: str
+    broken: Broken | None
+    faults: Counter[str]
+    fingerprint: str  # of the whole history
+
+
+def draw_setting(random: Random) -> Setting:
+    size = random.random()
+    if size < 0.5:
+        sites = cell_size = random.randint(4, 7)
+    elif size < 0.93:
+        sites, cell_size = random.randint(8, 14), random.choice([4, 4, 5, 6, 8])
+    elif size < 0.99:
+        sites, cell_size = random.randint(15, 26), random.choice([5, 7, 8, 16])
+    else:
+        sites, cell_size = random.randint(27, 100), random.choice([8, 10])
+    lossless = random.random() < 0.25
+    return Setting(
+        sites=sites,
+        cell_size=cell_size,
+        budget_models=12 if lossless else 5,
+        precision="lossless" if lossless else random.choice([None, None, 4.0, 8.0]),
+        rate_bytes_s=random.choice([62_500, 250_000]),
+        round_trip_s=random.choice([0.05, 0.6, 1.2]),
+        packet_overhead_bytes=random.choice([0, 60]),
+        linger_s=2 * SETTLING_S,
+        steps=32,
+    )
+
+
+class Storm:
+    """Draws faults. Most fall in the merge, many at the very moment of an event or a write."""
+
+    def __init__(self, fleet: Fleet, random: Random) -> None:
+        self.trouble = Trouble(fleet)
+        self._fleet, self._random = fleet, random
+        self._window_s = forecast(fleet.plan).window_s
+        self._unhealed = 0
+        self._gone: set[int] = set()
+        self._over = False
+        kinds: dict[Callable[[int], Heal], int] = {
+            self._crash: 8,
+            self._crash_at_an_operation: 6,
+            self._crash_again_and_again: 1,
+            self._die: 3,
+            self._restart_everyone: 2,
+            self._clone: 2,
+            self.trouble.pause: 2,
+            self.trouble.fill_disk: 2,
+            self._rot: 1,
+            self._partition: 4,
+            self._flap: 2,
+            self._cut_one_way: 3,
+            self._noise: 3,
+            self._slow_down: 2,
+            self._shift_clock: 3,
+            self._break_trainer: 1,
+            self.trouble.gossip_greedily: 1,
+        }
+        enabled = random.sample(list(kinds), random.choice([2, 4, len(kinds)]))  # a few kinds at a time go deeper
+        count = random.choice([0, 1, 2, 2, 3, 3, 4, 5, 6, 8]) + len(fleet.machines) // 10
+        for kind in random.choices(enabled, [kinds[kind] for kind in enabled], k=count):
+            self._schedule(kind)
+
+    def run(self) -> None:
+        """Let the faults strike and pass."""
+        self._fleet.run_for(self._fleet.plan.cutoff_s + 4 * self._window_s)
+        self._over = True
+        while self._unhealed:
+            self._fleet.run_for(self._window_s)
+
+    def _schedule(self, kind: Callable[[int], Heal]) -> None:
+        fleet, random = self._fleet, self._random
+        site = random.randrange(len(fleet.machines))
+        strike = partial(self._strike, partial(kind, site))
+        choice = random.random()
+        if choice < 0.15:
+            fleet.timeline.at(random.choice([random.uniform(0, 5), random.uniform(0, fleet.plan.cutoff_s)]), strike)
+        elif choice < 0.6:
+            fleet.timeline.at(fleet.plan.cutoff_s + random.uniform(-0.3, 1.5) * self._window_s, strike)
+        else:
+            name, witness = random.choice(TRIGGERS), random.choice([site, *fleet.topology.keepers(site)[:2]])
+
+            def watch(machine: Machine, event: Event) -> None:
+                if event.name == name and machine.site == witness:
+                    fleet.watchers.remove(watch)
+                    fleet.timeline.after(random.choice([0, 0, random.uniform(0, 2)]), strike)
+
+            fleet.watchers.append(watch)
+
+    def _strike(self, fault: Callable[[], Heal], lasts_s: float | None = None) -> None:
+        if self._over:
+            return
+        history = self._fleet.history
+        known = len(history)
+        heal = fault()
+        self._heal_after(lasts_s or self._duration_s(), heal, history[known : known + 1])
+
+    def _heal_after(self, delay_s: float, heal: Heal, notes: list[Event]) -> None:
+        self._unhealed += 1
+        self._fleet.timeline.after(delay_s, self._heal, heal, notes)
+
+    def _heal(self, heal: Heal, notes: list[Event]) -> None:
+        self._unhealed -= 1
+        for note in notes:
+            self._fleet.history.append(Event(self._fleet.now_s, note.site, note.name.replace("FAULT", "END OF"), {}))
+        heal()
+        for site in self._gone:
+            self._fleet.crash(self._fleet.machines[site])
+
+    def _duration_s(self) -> float:
+        if self._random.random() < 0.08:
+            return self._random.choice([HOUR_S, LONGEST_FAULT_S])
+        return math.exp(self._random.uniform(math.log(0.1), math.log(4 * self._window_s)))
+
+    def _crash(self, site: int) -> Heal:
+        return self.trouble.crash(site, power_loss=self._random.random() < 0.5, disk=self._random.choice(DISK_FATES))
+
+    def _crash_at_an_operation(self, site: int) -> Heal:
+        count = int(math.exp(self._random.uniform(0, 6))) - 1
+        self.trouble.at_operation(site, count, partial(self._strike, partial(self._crash, site)))
+        return lambda: None
+
+    def _crash_again_and_again(self, site: int) -> Heal:
+        delay_s = 0.0
+        for _ in range(self._random.randint(2, 8)):
+            down_s = self._random.uniform(0.1, 5)
+            self._fleet.timeline.after(delay_s, self._strike, partial(self._crash, site), down_s)
+            delay_s += down_s + self._random.uniform(0, self._window_s / 4)
+        return lambda: None
+
+    def _die(self, site: int) -> Heal:
+        """For good. Each cell keeps a majority, and one more for a member that must catch up."""
+        members = self._fleet.topology.members(site)
+        if len(set(members) - self._gone - {site}) >= max(majority(len(members)) + 1, KEEPERS):
+            self._gone.add(site)
+            self.trouble.crash(site, power_loss=self._random.random() < 0.5)
+        return lambda: None
+
+    def _restart_everyone(self, site: int) -> Heal:
+        sites = self._random.choice([range(len(self._fleet.machines)), self._fleet.topology.members(site)])
+        power_loss, unlucky = self._random.random() < 0.5, self._random.choice(DISK_FATES)
+        starts = [self.trouble.crash(s, power_loss=power_loss, disk=unlucky if s == site else "intact") for s in sites]
+
+        def heal() -> None:
+            for start in starts:
+                self._heal_after(self._random.uniform(0, 30), start, [])
+
+        return heal
+
+    def _clone(self, site: int) -> Heal:
+        return self.trouble.clone(site, self._random.choice(["intact", "old", "empty"]))
+
+    def _rot(self, site: int) -> Heal:
+        return self.trouble.rot_shelf(site, self._random.choice([0.05, 0.5, 1]))
+
+    def _some_sites(self, site: int, most_share: float) -> list[int]:
+        pool = self._random.choice([range(len(self._fleet.machines)), self._fleet.topology.members(site)])
+        return [site, *self._random.sample(pool, self._random.randint(0, int(most_share * len(pool))))]
+
+    def _partition(self, site: int) -> Heal:
+        if self._random.random() < 0.15:
+            return self.trouble.isolate([site, *self._fleet.topology.keepers(site)[:KEEPERS]])
+        return self.trouble.isolate(self._some_sites(site, 0.5))
+
+    def _flap(self, site: int) -> Heal:
+        sites, period_s = self._some_sites(site, 0.3), self._random.uniform(1, 3 * self._fleet.plan.link.patience_s)
+        for turn in range(self._random.randint(2, 12)):
+            down_s = self._random.uniform(0.2, 0.8) * period_s
+            self._fleet.timeline.after(turn * period_s, self._strike, partial(self.trouble.isolate, sites), down_s)
+        return lambda: None
+
+    def _cut_one_way(self, site: int) -> Heal:
+        others = self._random.choice([self._some_sites(site, 1), range(len(self._fleet.machines))])
+        outgoing, firewall = self._random.random() < 0.5, self._random.random() < 0.3
+        return self.trouble.cut_one_way(site, others, outgoing=outgoing, firewall=firewall)
+
+    def _noise(self, _: int) -> Heal:
+        """Never for long: it strikes every message, so days of it would only measure how fast a budget burns."""
+        lost, late, repeated = (self._random.choice([0, 0.002, 0.02]) for _ in range(3))
+        noise = Noise(lost, late, repeated, latest_s=self._random.choice([0.5, 4]) * self._fleet.plan.link.patience_s)
+        self._strike(partial(self.trouble.add_noise, noise), self._random.uniform(0.1, 2) * self._window_s)
+        return lambda: None
+
+    def _slow_down(self, site: int) -> Heal:
+        return self.trouble.slow_down(site, self._random.choice([0.03, 0.25]))
+
+    def _shift_clock(self, site: int) -> Heal:
+        """Fewer than half of a cell's clocks are wrong at once."""
+        members = self._fleet.topology.members(site)
+        wrong = sum(self._fleet.machines[member].clock_error_s != 0 for member in members)
+        if wrong + 1 > (majority(len(members)) - 1) // 2:
+            return lambda: None
+        return self.trouble.shift_clock(site, self._random.choice([-1, 1]) * self._random.choice([60, 5 * HOUR_S]))
+
+    def _break_trainer(self, site: int) -> Heal:
+        self.trouble.break_trainer(site)
+        return self.trouble.crash(site)
+
+
+def run_seed(seed: int) -> tuple[Outcome, list[Event]]:
+    random = Random(seed)
+    setting = draw_setting(random)
+    with simulate(setting.plan(), seed) as fleet:
+        checks, storm = Checks(fleet), Storm(fleet, random)
+        fleet.timeline.calls_left = MOST_CALLS_A_SITE * setting.sites
+        broken, ending = None, "broken"
+        try:
+            storm.run()
+            fleet.finish(SETTLING_S)
+            fleet.run_for(HOUR_S)
+            checks.safety(storm.trouble.harmed)
+            ending = checks.progress()
+        except Broken as error:
+            broken = error
+        except Livelock as error:
+            broken = Broken(f"progress: {error}")
+        faults = Counter(event.name[6:] for event in fleet.history if event.name.startswith("FAULT"))
+        fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
+        return Outcome(
+            seed, setting, ending, broken and broken.with_traceback(None), faults, fingerprint
+        ), fleet.history
