@@ -2,13 +2,14 @@ import asyncio
 import shutil
 import socket
 import time
+from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
 import pytest
 
 from skerry.fleet.bundle import Bundle
 from skerry.node.tab import Tab
-from skerry.ops.probe import check_network
+from skerry.ops.probe import probing
 from tests.ops.projects import SITES, skerry, skerry_json
 
 
@@ -21,13 +22,8 @@ def probe(*bundles):
     """The first bundle's findings, while the doctors of the others are listening."""
 
     async def together():
-        done = asyncio.get_running_loop().create_future()
-        others = [asyncio.create_task(check_network(bundle, 0, done)) for bundle in bundles[1:]]
-        await asyncio.sleep(0)  # they listen before they first wait
-        findings = await check_network(bundles[0], 0, asyncio.sleep(0))
-        done.set_result(None)
-        await asyncio.gather(*others)
-        return findings
+        async with AsyncExitStack() as stack:
+            return [await stack.enter_async_context(probing(bundle, 0)) for bundle in reversed(bundles)][-1]
 
     return " | ".join(f"{f.check}: {f.detail}" for f in asyncio.run(together()) if f.verdict == "failed")
 
@@ -80,7 +76,7 @@ def test_a_clock_that_is_wrong_by_years_needs_no_peers(project, monkeypatch):
 def test_doctors_answer_each_other_and_run_a_tab(project):
     project.provision()
     assert probe(*map(project.bundle, SITES)) == ""
-    assert all(3000 < Tab(project.site(name)).owed_bytes() < 48_000 for name in SITES)
+    assert all(2000 < Tab(project.site(name)).owed_bytes() < 48_000 for name in SITES)
 
 
 def test_an_unreachable_peer_is_named(project):

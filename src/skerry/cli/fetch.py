@@ -10,8 +10,9 @@ import click
 import uvloop
 from rich.progress import Progress
 
-from skerry.cli.output import bundle_argument, console, json_option, list_names, out_option, print_json
+from skerry.cli.output import bundle_argument, console, json_option, out_option, print_json
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.units import list_names
 from skerry.ops.fetch import Fetched, fetch
 from skerry.report.record import FINAL_FILE
 

@@ -37,8 +37,3 @@ def print_table(rows: Iterable[Sequence[object]], header: Sequence[str] = ()) ->
         column.overflow = "fold"
     for line in console().render_lines(table, pad=False):
         click.echo("".join(segment.text for segment in line).rstrip())
-
-
-def list_names(names: Sequence[str], most: int | None = 20) -> str:
-    shown = names[:most]
-    return ", ".join(shown) + (f" and {len(names) - len(shown)} more" if len(shown) < len(names) else "")

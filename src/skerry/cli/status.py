@@ -7,9 +7,9 @@ from pathlib import Path
 import click
 import msgspec
 
-from skerry.cli.output import bundle_argument, json_option, list_names, print_json, print_table
+from skerry.cli.output import bundle_argument, json_option, print_json, print_table
 from skerry.fleet.bundle import Bundle
-from skerry.fleet.units import format_bytes, format_duration, format_time
+from skerry.fleet.units import format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.node.inspection import STATUS
 from skerry.node.snapshot import Snapshot
@@ -69,8 +69,8 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         f"{format_bytes(site.bytes_spent)} of {format_bytes(site.budget_bytes)} spent ({purposes or 'idle'})",
     )
     if site.elapsed_s >= plan.cutoff_s:
-        saved = "saved" if site.saved else "not saved"
-        yield "Merge", f"contribution {saved}; holds {site.pieces_held} of the {site.pieces} pieces of the result"
+        saved = "contribution saved; " if site.saved else ""
+        yield "Merge", f"{saved}holds {site.pieces_held} of the {site.pieces} pieces of the result"
         yield "Outcome", site.outcome + (f": {site.reason}" if site.reason else "")
     if site.model_digest:
         yield "Model", site.model_digest

@@ -7,6 +7,7 @@ spelling has two likely meanings, such as "800 Mb" or "1,500 MB", it is refused,
 import math
 import re
 import unicodedata
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
@@ -135,6 +136,11 @@ def format_time(unix_s: float) -> str:
 def format_address(address: tuple[str, int]) -> str:
     host, port = address
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def list_names(names: Sequence[str], most: int | None = 20) -> str:
+    shown = names[:most]
+    return ", ".join(shown) + (f" and {len(names) - len(shown)} more" if len(shown) < len(names) else "")
 
 
 def _tidy(text: str) -> str:

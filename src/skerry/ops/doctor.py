@@ -11,7 +11,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes
 from skerry.formats.plan import OBSERVER
 from skerry.ops.finding import Finding
-from skerry.ops.probe import check_network
+from skerry.ops.probe import probing
 from skerry.planning.forecast import forecast
 
 
@@ -24,9 +24,8 @@ async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
 
     if not os.access(bundle.path, os.W_OK):
         return [Finding("disk", "failed", f"this user may not write to {bundle.path}; change its owner")]
-    here = asyncio.ensure_future(asyncio.to_thread(check_here))
-    network = await check_network(bundle, wait_s, meanwhile=here)
-    return [*await here, *network]
+    async with probing(bundle, wait_s) as network:  # first, since loading torch would hold up the handshakes
+        return [*await asyncio.to_thread(check_here), *network]
 
 
 def _finding(name: str, check: Callable[[Bundle], str], bundle: Bundle) -> Finding:
@@ -52,7 +51,7 @@ def _check_version(bundle: Bundle) -> str:
 
 
 def _check_model(bundle: Bundle) -> str:
-    from skerry.tasks.loading import load_task  # these import torch, which can go on while peers are being asked
+    from skerry.tasks.loading import load_task  # imports torch
     from skerry.training.initial import planned_model
 
     planned_model(bundle, load_task(bundle.task))

@@ -9,7 +9,7 @@ import random
 import shutil
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,12 +18,14 @@ import msgspec
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest, Record, build_manifest
+from skerry.formats.messages import Hello, Standing
 from skerry.formats.plan import Plan
 from skerry.formats.shelf import DECISIONS, copy_series, decode_decisions, totals_series
+from skerry.net.transport import Unreachable
 from skerry.node.inspection import SUMMARY
 from skerry.node.snapshot import Snapshot
 from skerry.ops.download import Downloader
-from skerry.ops.observer import Caller, observing
+from skerry.ops.observer import Caller, Survey, observing
 from skerry.report.record import (
     AUDIT_FILE,
     AUDIT_FOLDER,
@@ -57,47 +59,58 @@ class Fetched:
 
 async def fetch(bundle: Bundle, out: Path, *, audit: int, wait: bool, progress: Progress) -> Fetched:
     """Does only what is still missing from `out`, apart from the summaries, which it always asks for again."""
+    plan = bundle.plan
+    manifest = _fetched_before(out, plan)
     async with observing(bundle) as observer:
-        _claim(out, bundle.plan)
-        if wait:
+        if wait and not manifest:
             await _await_merge(observer)
         fresh, unreachable = await _gather_summaries(observer, wait)
+        if not manifest:
+            _check_one_model(fresh, unreachable)
+        write_atomically(out / PLAN_FILE, msgspec.json.encode(plan))
         summaries = _update_summaries(out, fresh)
         with closing(SqliteDisk(out / PARTIAL_DIR / "pieces.db")) as disk:
 
             def downloader(what: str, pieces: int) -> Downloader:
                 return Downloader(observer, disk, progress(what, pieces))
 
-            manifest = read_manifest(out / FINAL_FILE) if (out / FINAL_FILE).exists() else None
-            manifest = manifest or await _fetch_model(bundle, out, fresh, unreachable, downloader)
-            missing = await _fetch_audit(bundle.plan, manifest, out, audit, downloader) if audit else 0
+            manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
+            missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
     shutil.rmtree(out / PARTIAL_DIR)
     return Fetched(manifest, summaries, unreachable, missing)
 
 
-def _claim(out: Path, plan: Plan) -> None:
+def _fetched_before(out: Path, plan: Plan) -> Manifest | None:
+    has_model = (out / FINAL_FILE).exists()
     if (out / PLAN_FILE).exists():
         if (other := read_json(out / PLAN_FILE, Plan)) != plan:
             raise BadInput(f'--out: {out} holds another run, "{other.name}"; choose a new folder')
-    elif (out / FINAL_FILE).exists():
+    elif has_model:
         raise BadInput(f"--out: {out} already holds a {FINAL_FILE}; choose a new folder")
-    write_atomically(out / PLAN_FILE, msgspec.json.encode(plan))
+    return read_manifest(out / FINAL_FILE) if has_model else None
 
 
 async def _await_merge(observer: Caller) -> None:
-    """Sleeps until the cutoff, and then asks one site at a time, ever less often."""
-    plan = observer.plan
+    """From the cutoff on, asks one site at a time, ever less often. Past the deadline, gives up if all are gone."""
+    plan, everyone = observer.plan, range(len(observer.plan.sites))
+
+    async def has_finished(site: int) -> bool | None:
+        with suppress(Unreachable):
+            return (await observer.ask(site, Hello(Standing()), Standing)).finished
+        return None
+
     await asyncio.sleep(plan.start_unix_s + plan.cutoff_s - time.time())
     pause_s, longest_s = max(1.0, plan.merge.store_s / 4), max(1.0, plan.merge.linger_s / 8)
-    while True:
-        answers, _ = await observer.survey(SUMMARY, [random.randrange(len(plan.sites))])
-        if any(snapshot.site.model_digest for snapshot in answers.values()):
-            return
+    while not (answer := await has_finished(random.choice(everyone))):
+        if answer is None and time.time() > plan.start_unix_s + plan.duration_s:
+            answers = await asyncio.gather(*map(has_finished, everyone))
+            if True in answers or False not in answers:
+                return
         await asyncio.sleep(min(pause_s, longest_s))
         pause_s *= 1.2
 
 
-async def _gather_summaries(observer: Caller, wait: bool) -> tuple[dict[str, Snapshot], dict[str, str]]:
+async def _gather_summaries(observer: Caller, wait: bool) -> Survey:
     """Sites finish a little apart, and then take a moment to score the model. `wait` gives them a grace period."""
     plan = observer.plan
     snapshots, unreachable = await observer.survey(SUMMARY, range(len(plan.sites)))
@@ -117,22 +130,20 @@ def _update_summaries(out: Path, fresh: dict[str, Snapshot]) -> dict[str, Snapsh
 
 
 async def _fetch_model(
-    bundle: Bundle,
-    out: Path,
-    snapshots: dict[str, Snapshot],
-    unreachable: dict[str, str],
-    downloader: Callable[[str, int], Downloader],
+    bundle: Bundle, out: Path, snapshots: dict[str, Snapshot], downloader: Callable[[str, int], Downloader]
 ) -> Manifest:
     plan = bundle.plan
-    digest, sources = _finished_sites(plan, snapshots, unreachable)
+    sites = {index: snapshots[site.name].site for index, site in enumerate(plan.sites) if site.name in snapshots}
+    finished = {index: site for index, site in sites.items() if site.model_digest}
+    sources = sorted(finished, key=lambda index: finished[index].bytes_spent - finished[index].budget_bytes)
     initial = await asyncio.to_thread(_initial_weights, bundle, out / INITIAL_FILE)
 
     async def whole(what: str, series: str, count: int, total_bytes: int) -> list[bytes]:
         held = await downloader(what, count).get(series, range(count), total_bytes // count, sources)
         if len(held) < count:
             raise RunFailed(
-                f"got {len(held)} of the {count} pieces of {what} before the sites stopped answering or ran out of "
-                "budget. Run the same command again, and it goes on from there"
+                f"the sites served only {len(held)} of the {count} pieces of {what}. They may be cut off, out of "
+                "budget, or restarted without most of their cell. Fetch again later to go on from here"
             )
         return [held[piece] for piece in range(count)]
 
@@ -141,17 +152,15 @@ async def _fetch_model(
     totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
     total_weight = sum(decision.weight for decision in decisions if isinstance(decision, Record))
     state = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight, initial)
-    if state_digest(plan.layout, state) != digest:
+    if (digest := state_digest(plan.layout, state)) != finished[sources[0]].model_digest:
         raise RunFailed(f"the pieces do not add up to the model that the sites hold; delete {out} and fetch again")
     manifest = build_manifest(plan, decisions, digest)
     write_state(out / FINAL_FILE, plan.layout, state, manifest)
     return manifest
 
 
-def _finished_sites(plan: Plan, snapshots: dict[str, Snapshot], unreachable: dict[str, str]) -> tuple[str, list[int]]:
-    """The final model's digest, and the sites that hold it, those with the most budget left first."""
-    finished = {name: snapshot.site for name, snapshot in snapshots.items() if snapshot.site.model_digest}
-    digests = {str(site.model_digest): name for name, site in finished.items()}
+def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]) -> None:
+    digests = {snapshot.site.model_digest: name for name, snapshot in snapshots.items() if snapshot.site.model_digest}
     if len(digests) > 1:
         raise RunFailed(f"a promise is broken: {' and '.join(digests.values())} hold different final models")
     if not snapshots:
@@ -160,16 +169,10 @@ def _finished_sites(plan: Plan, snapshots: dict[str, Snapshot], unreachable: dic
             f"no site answered ({name}: {reason}). A finished site stops after lingering; "
             "start `skerry node` again on most sites of one cell, and they serve the result again"
         )
-    if not finished:
+    if not digests:
         raise RunFailed(
             f"none of the {len(snapshots)} sites that answered has finished; see `skerry status`, or add --wait"
         )
-    left_bytes = {
-        index: finished[site.name].budget_bytes - finished[site.name].bytes_spent
-        for index, site in enumerate(plan.sites)
-        if site.name in finished
-    }
-    return next(iter(digests)), sorted(left_bytes, key=left_bytes.__getitem__, reverse=True)
 
 
 def _initial_weights(bundle: Bundle, path: Path) -> State:

@@ -1,9 +1,13 @@
 """Asking sites questions without taking part in the run. The observer does it, and so does `doctor`."""
 
 import asyncio
+import multiprocessing
 import resource
 from collections.abc import AsyncIterator, Iterable
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
+from functools import partial
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -20,7 +24,10 @@ from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachabl
 from skerry.node.inspection import read_answer
 from skerry.node.snapshot import Snapshot
 
+SITES_A_SHARE = 128
+
 T = TypeVar("T")
+Survey = tuple[dict[str, Snapshot], dict[str, str]]  # by name: the snapshots, and why the other sites gave none
 
 
 class Caller:
@@ -41,9 +48,7 @@ class Caller:
         except msgspec.DecodeError:
             raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
 
-    async def survey(self, question: Inspect, sites: Iterable[int]) -> tuple[dict[str, Snapshot], dict[str, str]]:
-        """Each site's snapshot by its name, and for each of the others, why there is none."""
-
+    async def survey(self, question: Inspect, sites: Iterable[int]) -> Survey:
         async def inspect(site: int) -> Snapshot | str:
             try:
                 return read_answer(await self.ask(site, question, bytes))
@@ -84,10 +89,25 @@ async def observing(bundle: Bundle) -> AsyncIterator[Caller]:
         yield caller
 
 
-def survey_fleet(bundle: Bundle, question: Inspect) -> tuple[dict[str, Snapshot], dict[str, str]]:
-    async def survey() -> tuple[dict[str, Snapshot], dict[str, str]]:
-        async with observing(bundle) as observer:
-            return await observer.survey(question, range(len(bundle.plan.sites)))
+def survey_fleet(bundle: Bundle, question: Inspect) -> Survey:
+    """A thousand handshakes take seconds of one core, so a large fleet is shared out among processes."""
+    sites = range(len(bundle.plan.sites))
+    shares = [sites[first : first + SITES_A_SHARE] for first in sites[::SITES_A_SHARE]]
+    survey = partial(_survey_share, bundle.path, question)
+    if len(shares) == 1:
+        return survey(sites)
+    with ProcessPoolExecutor(len(shares), multiprocessing.get_context("fork")) as pool:
+        snapshots, unreachable = zip(*pool.map(survey, shares), strict=True)
+    return (
+        {name: snapshot for share in snapshots for name, snapshot in share.items()},
+        {name: reason for share in unreachable for name, reason in share.items()},
+    )
+
+
+def _survey_share(bundle_path: Path, question: Inspect, sites: range) -> Survey:
+    async def survey() -> Survey:
+        async with observing(Bundle.open(bundle_path)) as observer:
+            return await observer.survey(question, sites)
 
     return uvloop.run(survey())
 

@@ -9,8 +9,8 @@ import os
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Awaitable
-from contextlib import AsyncExitStack, suppress
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from importlib.metadata import version
 
@@ -20,7 +20,7 @@ from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.errors import RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.cells import Topology
-from skerry.fleet.units import format_address, format_bytes, format_duration, format_time
+from skerry.fleet.units import format_address, format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER
 from skerry.net.transport import Parcel, Refusal, Unreachable
 from skerry.node.inspection import PULSE, Pulse, pulse
@@ -39,24 +39,26 @@ class _Reply:
     version: str
 
 
-async def check_network(bundle: Bundle, wait_s: float, meanwhile: Awaitable[object]) -> list[Finding]:
-    """Keeps trying peers for `wait_s`, and keeps answering them until `meanwhile` is done too."""
+@asynccontextmanager
+async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]:
+    """Tries peers for up to `wait_s`, and goes on answering them until the block ends."""
     probe = _Probe(bundle, wait_s)
     if bundle.index == OBSERVER:
         async with observing(bundle) as observer:
-            return await probe.ask_all(observer, list(range(len(bundle.plan.sites))))
+            yield await probe.ask_all(observer, list(range(len(bundle.plan.sites))))
+        return
     peers, tab = Topology(bundle.plan.cells).neighbours(bundle.index), Tab(bundle.path)
     limit_bytes = min(PEER_BYTES * len(peers), _spare_bytes(bundle) - tab.owed_bytes())
     if limit_bytes < PEER_BYTES * len(peers) / 3:
         detail = "asking them again would use up bytes that the merge needs; see `skerry status`"
-        return [Finding("peers", "not checked", detail), _check_clock(bundle, [])]
+        yield [Finding("peers", "not checked", detail), _check_clock(bundle, [])]
+        return
     with tab.running_up(limit_bytes) as allowance:
         async with AsyncExitStack() as stack:
             caller, port = await probe.open(stack, allowance)
             findings = await probe.ask_all(caller, peers)
-            await asyncio.gather(meanwhile, asyncio.sleep(0.2 + 2 * bundle.plan.link.round_trip_s))
-    cost = f"these checks sent {format_bytes(allowance.sent_bytes)}, which the site's budget will pay"
-    return [port, *findings, Finding("budget", "ok", cost)]
+            cost = f"asking sent {format_bytes(allowance.sent_bytes)}, which the site's budget will pay"
+            yield [port, *findings, Finding("budget", "ok", cost)]
 
 
 def _spare_bytes(bundle: Bundle) -> int:
@@ -124,7 +126,7 @@ class _Probe:
             reason = "nothing listens there; start `skerry node` or `doctor`" if reason == NOT_LISTENING else reason
             groups[reason].append(f"{self._name(peer)} ({format_address(self._bundle.addresses[peer])})")
         return [
-            Finding("peers", "not checked" if nobody_yet else "failed", f"{', '.join(names)} unreachable: {reason}")
+            Finding("peers", "not checked" if nobody_yet else "failed", f"{list_names(names)} unreachable: {reason}")
             for reason, names in groups.items()
         ]
 
@@ -154,5 +156,5 @@ def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:
 
 def _check_versions(replies: dict[str, _Reply]) -> list[Finding]:
     ours = version("skerry")
-    others = ", ".join(f"{name} has {reply.version}" for name, reply in replies.items() if reply.version != ours)
+    others = list_names([f"{name} has {reply.version}" for name, reply in replies.items() if reply.version != ours])
     return [Finding("version", "failed", f"this site has skerry {ours}, but {others}; install one")] if others else []
