@@ -1,11 +1,30 @@
 """The least of a plan and a meter that a transport needs, for measuring and testing it alone."""
 
+import multiprocessing
+import os
+import signal
 from collections import Counter
+from collections.abc import Callable
 
+from skerry import linux
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import BudgetPlan, LinkPlan, MergePlan, Plan, SitePlan, TrainingPlan
+
+FORKS = multiprocessing.get_context("fork")
+
+
+def fork(work: Callable[..., None], *arguments: object) -> multiprocessing.process.BaseProcess:
+    """Run `work` in a process that dies with this one."""
+    parent = os.getpid()
+
+    def run() -> None:
+        linux.follow_parent(parent, signal.SIGKILL)
+        work(*arguments)
+
+    (process := FORKS.Process(target=run, daemon=True)).start()
+    return process
 
 
 def bare_plan(sites: int, rate_bytes_s: float, link: LinkPlan) -> Plan:

@@ -25,8 +25,8 @@ from typing import Generic, Self, TypeVar
 import torch
 from threadpoolctl import threadpool_limits
 
+from skerry import linux
 from skerry.errors import BadInput, RunFailed
-from skerry.lab import linux
 
 T = TypeVar("T")
 _SPIN_S = 0.5
@@ -110,6 +110,7 @@ class SiteProcess:
                 linux.follow_parent(parent, signal.SIGKILL)
                 enter()
                 _detach(log)
+                linux.share_one_heap()
                 threading.Thread(target=_keep_small, daemon=True).start()
                 os._exit(_exit_status(run))
             finally:
@@ -167,7 +168,7 @@ def _detach(log: Path) -> None:
 def _keep_small() -> None:
     while True:
         time.sleep(_TRIM_EVERY_S)
-        linux.release_free_memory()
+        linux.release_freed_memory()
 
 
 def _exit_status(run: Callable[[], int]) -> int:

@@ -18,9 +18,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from skerry import linux
 from skerry.errors import RunFailed
-from skerry.lab import linux
 
+_NEW_USERS, _NEW_NETWORK = 0x10000000, 0x40000000  # CLONE_NEWUSER and CLONE_NEWNET
 _ROUTER = ipaddress.IPv4Address("10.200.0.1")
 _ROUTER_MAC, _HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 _ETHERNET_HEADER_BYTES = 14
@@ -50,7 +51,7 @@ class Network:
         self._hosts = []
         for _ in rates:
             with self._visiting():
-                linux.unshare(linux.CLONE_NEWNET)
+                linux.call("unshare", _NEW_NETWORK)
                 self._hosts.append(_current_namespace())
         _batch("ip", (line for host in range(len(rates)) for line in self._router_side(host)))
         _batch("tc", (line for host, rate in enumerate(rates) for line in (*_redirect(host), *self._shape(host, rate))))
@@ -63,7 +64,7 @@ class Network:
 
     def enter(self, host: int) -> None:
         """Move the calling process onto a host. Call it in a child, right after the fork."""
-        linux.setns(self._hosts[host])
+        linux.call("setns", self._hosts[host], _NEW_NETWORK)
 
     def set_rates(self, host: int, rates: Rates) -> None:
         _batch("tc", self._shape(host, rates))
@@ -90,7 +91,7 @@ class Network:
         try:
             yield
         finally:
-            linux.setns(self._router)
+            linux.call("setns", self._router, _NEW_NETWORK)
 
     def _shape(self, host: int, rates: Rates) -> list[str]:
         least_burst_bytes = 2 * (_MTU_BYTES + _ETHERNET_HEADER_BYTES + self._overhead_bytes)
@@ -141,7 +142,7 @@ def _lossy_table(loss: float) -> str:
 def _become_router() -> None:
     user, group = os.getuid(), os.getgid()
     try:
-        linux.unshare(linux.CLONE_NEWUSER | linux.CLONE_NEWNET)
+        linux.call("unshare", _NEW_USERS | _NEW_NETWORK)
         Path("/proc/self/setgroups").write_text("deny")
         Path("/proc/self/uid_map").write_text(f"0 {user} 1")
         Path("/proc/self/gid_map").write_text(f"0 {group} 1")
