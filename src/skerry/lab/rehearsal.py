@@ -21,7 +21,7 @@ from skerry.lab.conductor import Cast, Conductor
 from skerry.lab.faults import Faults
 from skerry.lab.forks import Job, in_fork
 from skerry.lab.links import KernelLinks, Links
-from skerry.lab.outlook import outlook
+from skerry.lab.outlook import allow_for_crowding, outlook
 from skerry.lab.progress import Display
 from skerry.lab.survey import Survey, score_model, survey
 from skerry.ops.provision import write_bundles
@@ -58,6 +58,7 @@ def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summ
 
 def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options, screen: Console) -> Summary:
     """Starts as soon as the sites can be ready, whatever the plan says."""
+    plan = allow_for_crowding(plan, fleet, task)
     strikes = options.faults.strikes(plan)
     with own_folder(out, _OWN_FILES), ExitStack() as jobs:
         for line in outlook(plan, task, out):

@@ -20,7 +20,8 @@ from skerry.training.recipe import Recipe
 
 TIMED_STEPS, MOST_TIMING_S = 20, 2.0
 PROVISION_S, FORK_S, MEETING_S = 0.015, 0.03, 1.0  # processor time for each site
-STEP_OVERHEAD = 1.8  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
+MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
+STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,11 @@ class Survey:
     def training_s(self, steps: int) -> float:
         """The least time in which this machine takes that many steps at every site."""
         return STEP_OVERHEAD * steps * self.step_s * self.sites / self.cores
+
+    @property
+    def merge_s(self) -> float:
+        """The least time in which this machine does all sites' work in the merge."""
+        return (MERGE_S + MERGE_A_BYTE_S * self.layout.model_bytes) * self.sites / self.cores
 
     @property
     def start_gap_s(self) -> float:
