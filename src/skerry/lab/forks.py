@@ -110,7 +110,6 @@ class SiteProcess:
                 linux.follow_parent(parent, signal.SIGKILL)
                 enter()
                 _detach(log)
-                linux.share_one_heap()
                 threading.Thread(target=_keep_small, daemon=True).start()
                 os._exit(_exit_status(run))
             finally:
