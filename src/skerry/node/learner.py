@@ -25,7 +25,8 @@ class FolderLearner:
     async def freeze(self) -> Trained:
         """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
         desk, merge = self._desk, self._bundle.plan.merge
-        await desk.wait_for(lambda: desk.status.state not in ACTIVE, merge.grace_s / 2)
+        stepping = (*ACTIVE, "stalled")  # it also looks stalled when the whole machine has just woken up
+        await desk.wait_for(lambda: desk.status.state not in stepping, min(desk.patience_s, merge.grace_s / 2))
         await desk.wait_for(lambda: desk.status.state not in WRITING, merge.store_deadline_s / 2)
         checkpoint = await asyncio.to_thread(self._checkpoints.last, weights_only=True)
         if checkpoint is None or checkpoint.label.steps == 0:

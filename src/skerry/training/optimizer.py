@@ -25,6 +25,7 @@ RATE = 0.15  # a typical step, as a share of the tensor's initial spectral norm
 VECTOR_SCALE = 0.02  # stands in for that norm, for each value of a bias or a gain
 CLIP = 3.0  # the longest step, in typical steps
 NORM_MEMORY_STEPS = 400
+OUTLIER = 30.0  # one gradient counts towards the mean norm as no more than this many typical ones
 DIRECTIONS = 12
 DAMPING = 0.02  # a direction that holds this share of the gradients is halved
 SAMPLES = 4  # the most that are sent of one matrix at a time
@@ -64,7 +65,8 @@ class FleetSGD(torch.optim.Optimizer):
         for p, norm in zip(gradients, norms, strict=True):
             state = self._state(p)
             state["steps"] += 1
-            state["norm"] += (norm - state["norm"]) / min(state["steps"], NORM_MEMORY_STEPS)
+            counted = min(norm, OUTLIER * state["norm"] or norm)
+            state["norm"] += (counted - state["norm"]) / min(state["steps"], NORM_MEMORY_STEPS)
             rates.append(1 / max(state["norm"], coding.TINY))
         length = math.hypot(*(norm * rate for norm, rate in zip(norms, rates, strict=True))) / math.sqrt(len(rates))
         size = self.param_groups[0]["lr"] * CLIP / max(length, CLIP)
@@ -88,10 +90,9 @@ class FleetSGD(torch.optim.Optimizer):
         for p in self._matrices:
             state = self._state(p)
             gathered = state.setdefault("samples", torch.zeros(SAMPLES, p[0].numel(), device=p.device))
-            counts.append(int(affordable + random.random()) if gathered.any() and gathered.isfinite().all() else 0)
+            counts.append(int(affordable + random.random()) if gathered.any() else 0)
             if counts[-1]:
                 samples.append(gathered[: counts[-1]].float().cpu().numpy())
-                del state["samples"]
                 state["samples"] = torch.zeros_like(gathered, dtype=torch.float32)
         norms = np.array([self._state(p)["norm"] for p in self._tensors], np.float32)
         return msgspec.msgpack.encode(News(norms.tobytes(), bytes(counts), coding.pack(samples)))
@@ -105,7 +106,7 @@ class FleetSGD(torch.optim.Optimizer):
             self._learn(self._state(p), torch.from_numpy(samples).to(p.device))
         for p, norm in zip(self._tensors, coding.floats(news.norms, len(self._tensors)).tolist(), strict=True):
             if norm > 0:
-                self._state(p)["norm"] = (self._state(p)["norm"] + norm) / 2
+                self._state(p)["norm"] = ((self._state(p)["norm"] or norm) + norm) / 2
 
     def _state(self, p: Tensor) -> dict[str, Any]:
         state: dict[str, Any] = self.state[p]

@@ -6,7 +6,6 @@ always consistent. While it waits for a step to fall due, the run takes gossip t
 
 import math
 import time
-from collections import deque
 from collections.abc import Iterator
 from functools import partial
 
@@ -18,7 +17,7 @@ from skerry.formats.manifest import Manifest
 from skerry.node import trainer_messages as messages
 from skerry.node.checkpoints import Checkpoints
 from skerry.node.folder import StateFolder
-from skerry.node.snapshot import TrainerState, TrainerStatus
+from skerry.node.snapshot import TrainerState
 from skerry.tasks.model import load_state
 from skerry.tensors.files import read_manifest, read_state
 from skerry.training.checkpointer import Checkpointer
@@ -26,12 +25,11 @@ from skerry.training.exchanges import Exchanges
 from skerry.training.feed import Batch, Loader
 from skerry.training.link import Link
 from skerry.training.pace import Pace
+from skerry.training.reporter import Reporter
 from skerry.training.scoring import score_final_model
 from skerry.training.trainee import Trainee
 
-REPORT_EVERY_S = 1.0
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
-LOSSES_AVERAGED = 32
 
 
 class Run:
@@ -43,22 +41,19 @@ class Run:
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan), Exchanges(link.emit)
-        self._state: TrainerState = "waiting"
-        self._problem: str | None = None
-        self._warning: str | None = None
+        self._reporter = Reporter(bundle.plan, trainee, self._checkpointer, link)
         self._start_monotonic_s = math.inf
-        self._report_at_s = self._check_at_s = self._step_s = 0.0
-        self._step_began_s: float | None = None
-        self._losses: deque[Tensor | float] = deque(maxlen=LOSSES_AVERAGED)
-        self._accuracy: float | None = None
-        self._rollbacks = 0
-        self._stepped = self._checked = self._finished = False
+        self._step_began_s: float | None = None  # set while the user's loop holds a batch
+        self._check_at_s = 0.0
+        self._stepped = False  # in this life
+        self._checked = False  # the weights are sound, and no step has followed
+        self._finished = False
         self._frozen = bundle.salvaged_state_dir is not None
         if (checkpoint := self._checkpointer.last()) is not None:
             trainee.resume(checkpoint)
             link.emit("resumed", steps=trainee.steps)
             self._frozen |= not checkpoint.rest
-        self._enter("done" if self._frozen else "waiting")
+        self._reporter.enter("done" if self._frozen else "waiting")
 
     @property
     def steps(self) -> int:
@@ -73,11 +68,11 @@ class Run:
 
     def record_loss(self, loss: Tensor | float) -> None:
         """Show this step's loss in the site's status and history. Does not wait for the GPU."""
-        self._losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
+        self._reporter.losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
 
     def record_accuracy(self, percent: float | None) -> None:
         """Show how the site's own model does on held-out rows."""
-        self._accuracy = percent
+        self._reporter.accuracy = percent
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
         """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
@@ -103,7 +98,7 @@ class Run:
         self._begin()
         self._freeze()
         while not self._finished:
-            self._listen(REPORT_EVERY_S)
+            self._listen(math.inf)
         load_state(self._trainee.model, read_state(self._bundle.final_path))
         self.manifest = read_manifest(self._bundle.final_path)
         try:
@@ -115,18 +110,18 @@ class Run:
     def leave(self, problem: str | None) -> None:
         """Called by `join`. A step that failed halfway is no state to resume from, so that makes no checkpoint."""
         if not self._frozen and problem is None:
-            self._enter("stopping")
+            self._reporter.enter("stopping")
             self._end_step()
             if self._stepped:
                 self._checkpoint()
         self._checkpointer.wait()
         if not self._frozen:
-            self._problem = problem or self._problem
-            self._enter("stopped" if problem is None else "failed")
+            self._reporter.problem = problem or self._reporter.problem
+            self._reporter.enter("stopped" if problem is None else "failed")
 
     def _begin(self) -> None:
         self._end_step()  # of a loop that was left with `break`
-        if self._state == "waiting":
+        if self._reporter.state == "waiting":
             self._trainee.enter_loop()
             while self._elapsed_s() < 0:
                 self._listen(-self._elapsed_s())
@@ -151,7 +146,7 @@ class Run:
     def _end_step(self) -> None:
         if self._step_began_s is None:
             return
-        self._step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
+        self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
         self._stepped, self._checked = True, False
         self._trainee.steps += 1
         self._trainee.mixer.after_step(self.progress)
@@ -170,13 +165,13 @@ class Run:
         changed = self._stepped or self._elapsed_s() < self._plan.cutoff_s
         while (wait_s := self._plan.cutoff_s - self._elapsed_s()) > 0:
             self._listen(wait_s)
-        self._enter("freezing")
+        self._reporter.enter("freezing")
         self._exchanges.drop_all()
         if changed:
             self._checkpoint(weights_only=True)
         self._checkpointer.wait()
         self._frozen = True
-        self._enter("done")
+        self._reporter.enter("done")
 
     def _checkpoint(self, *, weights_only: bool = False) -> None:
         if self._ensure_sound():
@@ -188,23 +183,25 @@ class Run:
         sound = self._checked = self._trainee.soundness.holds(self.steps)
         self._check_at_s = time.monotonic() + (time.thread_time() - began_cpu_s) / CHECK_SHARE
         if not sound:
-            bad_steps = self.steps
-            self._exchanges.drop_all()
-            self._trainee.roll_back(self._checkpointer.last())
-            self._trainee.mixer.resume(self._clock_progress())
-            self._losses.clear()
-            self._rollbacks += 1
-            self._problem = f"its weights were non-finite or exploding at step {bad_steps}, and were rolled back"
-            self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
-            self._pace.note_rollback(self._trainee.feed.drawn, self._elapsed_s())
-            self._follow_mixer()
+            self._roll_back()
         return sound
+
+    def _roll_back(self) -> None:
+        bad_steps, reporter = self.steps, self._reporter
+        self._exchanges.drop_all()
+        self._trainee.roll_back(self._checkpointer.last())
+        self._trainee.mixer.resume(self._clock_progress())
+        self._pace.note_rollback(self._trainee.feed.drawn, self._elapsed_s())
+        self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
+        reporter.losses.clear()
+        reporter.rollbacks += 1
+        reporter.problem = f"its weights were non-finite or exploding at step {bad_steps}, and were rolled back"
+        self._follow_mixer()
 
     def _listen(self, timeout_s: float) -> None:
         """Wait that long at most for the daemon to say something, and deal with all that it has said."""
-        if time.monotonic() >= self._report_at_s:
-            self._report()
-        message = self._link.receive(min(timeout_s, REPORT_EVERY_S))
+        self._reporter.report_if_due()
+        message = self._link.receive(min(timeout_s, self._reporter.every_s))
         while message is not None:
             match message:
                 case messages.Clock(start_monotonic_s):
@@ -219,47 +216,21 @@ class Run:
             message = self._link.receive(0)
 
     def _take_turn(self, turn: messages.Turn) -> bytes | None:
-        if self._state not in ("training", "catching_up"):
+        if self._reporter.state not in ("training", "catching_up"):
             return None
         if not (self._checked or self._ensure_sound()):
             return None
         with self._trainee.soundness.gossiping():
             said = self._exchanges.take_turn(self._trainee.mixer, turn)
-        if self._state == "catching_up" and not self._trainee.mixer.behind:
+        if self._reporter.state == "catching_up" and not self._trainee.mixer.behind:
             self._checkpoint()  # or a crash or a rollback would make peers pay for it again
         self._follow_mixer()
         return said
 
     def _follow_mixer(self) -> None:
         state: TrainerState = "catching_up" if self._trainee.mixer.behind else "training"
-        if self._state not in (state, "freezing", "stopping"):
-            self._enter(state)
-
-    def _enter(self, state: TrainerState) -> None:
-        self._state = state
-        self._report()
-
-    def _report(self) -> None:
-        self._report_at_s = time.monotonic() + min(REPORT_EVERY_S, self._plan.cutoff_s / 100)
-        gossip = self._trainee.mixer.report()
-        if gossip.warning and not self._warning:
-            self._link.emit("drift_warning", drift=gossip.drift, warning=gossip.warning)
-        self._warning = gossip.warning
-        losses = [loss for loss in map(float, self._losses) if math.isfinite(loss)]
-        status = TrainerStatus(
-            state=self._state,
-            problem=self._problem or self._checkpointer.problem,
-            warning=gossip.warning,
-            steps=self.steps,
-            checkpoint_steps=self._checkpointer.durable_steps,
-            step_s=self._step_s,
-            loss=sum(losses) / len(losses) if losses else None,
-            accuracy=self._accuracy,
-            drift=gossip.drift if gossip.exchanges else None,
-            exchanges=gossip.exchanges,
-            rollbacks=self._rollbacks,
-        )
-        self._link.send(messages.Report(status))
+        if self._reporter.state not in (state, "freezing", "stopping"):
+            self._reporter.enter(state)
 
     def _elapsed_s(self) -> float:
         """Minus infinity until the daemon has the run's clock from its cell, and infinity once it has the result."""
