@@ -42,7 +42,7 @@ def test_every_plan_fits_its_budget_and_deadline_with_the_merge_as_the_larger_sh
 def test_the_reference_budget_goes_nearly_all_to_gossip_and_the_merge():
     expected = forecast(plan_for(request()))
     assert expected.floor_s <= 2.2 * expected.model_time_s
-    assert expected.bytes_by_purpose["gossip"] >= 1.85 * M
+    assert expected.bytes_by_purpose["gossip"] >= 1.8 * M
 
 
 def test_no_other_precision_allows_much_more_gossip():

@@ -15,11 +15,11 @@ from skerry.tensors.sizes import Sizes
 
 SEGMENT_BYTES = 1448
 HEADER_BYTES = 52  # IP and TCP, with timestamps
-ACKS_A_SEGMENT = 0.8
+ACKS_A_SEGMENT = 0.6
 TLS_SHARE = 0.005
-CALL_BYTES, CALL_PACKETS = 350, 3  # a small request and its answer
+CALL_BYTES, CALL_PACKETS = 420, 3  # a small request and its answer
 HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
-CALLS_A_MEMBER = 7  # to announce, decide and learn
+CALLS_A_MEMBER = 4  # to announce, decide and learn
 DECISION_BYTES = 60
 REPAIR_CONTRIBUTIONS, REPAIR_TOTALS = 1.5, 0.25  # what standing in for failed peers can cost one site
 WINDOW_OVER_FLOOR = 1.08

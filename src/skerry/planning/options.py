@@ -18,7 +18,7 @@ from skerry.tensors.sizes import Sizes
 
 PIECES_A_COLUMN = 8
 MOST_VALUES_A_PIECE = 65536
-GOSSIP_OVER_MERGE = 0.97  # gossip and upkeep stay this far below the merge, in case it is cheaper than forecast
+GOSSIP_OVER_MERGE = 0.94  # the most for gossip and upkeep; sites that die at the cutoff gossip, but never merge
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 KERNEL_BYTES = 32_000  # that sockets may send after the meter has said stop
 

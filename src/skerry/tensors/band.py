@@ -6,7 +6,7 @@ number of pieces would give some pieces only its dead columns.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import ml_dtypes
@@ -18,6 +18,8 @@ from skerry.tensors.planes import Segment
 from skerry.tensors.state import State
 
 Arrays = dict[str, NDArray[Any]]
+
+_CHUNK = 1 << 18  # values worked on at once, so that temporaries stay small beside a large model
 
 
 class Band(ABC):
@@ -42,21 +44,23 @@ class Band(ABC):
             yield tensor, flat[start : start + tensor.size]
             start += tensor.size
 
-    def changes(self, state: State, initial: State) -> NDArray[np.float64]:
+    def changes(self, state: State, initial: State, dtype: np.dtype[Any]) -> NDArray[Any]:
         """Unchanged values give exactly zero, even the infinities of an attention mask."""
-        flat = self.blank(np.dtype(np.float64))
+        flat = self.blank(dtype)
         for tensor, view in self.views(flat):
-            now, before = state[tensor.name].reshape(-1), initial[tensor.name].reshape(-1)
-            changed = (now != before) & ~(np.isnan(now) & np.isnan(before))
-            np.subtract(now, before, out=view, where=changed, dtype=np.float64)
+            for change, now, before in _chunks(view, state[tensor.name], initial[tensor.name]):
+                changed = (now != before) & ~(np.isnan(now) & np.isnan(before))
+                change[:] = np.subtract(now, before, out=np.zeros(len(now)), where=changed, dtype=np.float64)
         return flat
 
     def moved(self, initial: State, changes: NDArray[np.float64]) -> Arrays:
-        """The initial tensors plus these changes, which are used up as scratch space."""
-        return {
-            tensor.name: _move(tensor, initial[tensor.name].reshape(-1), change).reshape(tensor.shape)
-            for tensor, change in self.views(changes)
-        }
+        """The initial tensors plus these changes, by the rule for each one's dtype."""
+        state = {tensor.name: np.empty(tensor.shape, tensor.dtype) for tensor in self.tensors}
+        for tensor, view in self.views(changes):
+            move = _move_floats if tensor.is_float else _move_integers
+            for after, before, change in _chunks(state[tensor.name], initial[tensor.name], view):
+                after[:] = move(before, change)
+        return state
 
     @abstractmethod
     def add_parts(self, parts: Sequence[Segment], weights: Sequence[int]) -> Segment: ...
@@ -65,15 +69,19 @@ class Band(ABC):
     def add_sums(self, sums: Sequence[Segment], total_weight: int) -> Segment: ...
 
     @abstractmethod
-    def assemble(self, totals: Sequence[Segment], total_weight: int, initial: State) -> Arrays: ...
+    def assemble(self, totals: Iterable[Segment], total_weight: int, initial: State) -> Arrays: ...
 
 
-def _move(tensor: TensorSpec, before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
-    if not tensor.is_float:
-        return (before.astype(np.int64) + np.rint(change).astype(np.int64)).astype(before.dtype)
-    unchanged = change == 0
+def _chunks(*arrays: NDArray[Any]) -> Iterator[list[NDArray[Any]]]:
+    flats = [array.reshape(-1) for array in arrays]
+    for start in range(0, len(flats[0]), _CHUNK):
+        yield [flat[start : start + _CHUNK] for flat in flats]
+
+
+def _move_floats(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
     largest = float(ml_dtypes.finfo(before.dtype).max)  # type: ignore[no-untyped-call]
-    np.add(change, before, out=change)
-    after = change.clip(-largest, largest, out=change).astype(before.dtype)
-    np.copyto(after, before, where=unchanged)
-    return after
+    return np.where(change == 0, before, np.clip(change + before, -largest, largest).astype(before.dtype))
+
+
+def _move_integers(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
+    return (before.astype(np.int64) + np.rint(change).astype(np.int64)).astype(before.dtype)

@@ -58,15 +58,19 @@ class Codec:
         if len(totals) != self.pieces:
             raise MalformedPiece(f"expected {self.pieces} pieces, not {len(totals)}")
         state = dict(initial)
-        for band, segments in self._by_band(totals):
-            state |= band.assemble(segments, total_weight, initial)
+        for index, band in enumerate(self._bands):
+            state |= band.assemble((self._decode(total)[index] for total in totals), total_weight, initial)
         return {tensor.name: state[tensor.name] for tensor in self.layout.tensors}
 
     def _by_band(self, pieces: Sequence[bytes]) -> list[tuple[Band, list[Segment]]]:
+        decoded = [self._decode(piece) for piece in pieces]
+        return [(band, [segments[index] for segments in decoded]) for index, band in enumerate(self._bands)]
+
+    def _decode(self, piece: bytes) -> list[Segment]:
         try:
-            decoded = [_DECODER.decode(piece) for piece in pieces]
+            segments = _DECODER.decode(piece)
         except msgspec.DecodeError as error:
             raise MalformedPiece(str(error)) from error
-        if any(len(segments) != len(self._bands) for segments in decoded):
-            raise MalformedPiece(f"expected {len(self._bands)} segments")
-        return [(band, [segments[index] for segments in decoded]) for index, band in enumerate(self._bands)]
+        if len(segments) != len(self._bands):
+            raise MalformedPiece(f"expected {len(self._bands)} segments, not {len(segments)}")
+        return segments

@@ -1,6 +1,6 @@
 """Bands that travel without rounding, and are added in float64 in the order given."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -39,7 +39,7 @@ class ValueBand(Band):
             total += values
         return _pack((total / float(total_weight)).astype(self.dtype))
 
-    def assemble(self, totals: Sequence[Segment], total_weight: int, initial: State) -> Arrays:
+    def assemble(self, totals: Iterable[Segment], total_weight: int, initial: State) -> Arrays:
         flat = self.blank(self.dtype)
         for piece, total in enumerate(totals):
             flat[self.places(piece)] = self._unpack([total], self.dtype)[0]
@@ -74,7 +74,7 @@ class ChangeBand(ValueBand):
         super().__init__(tensors, pieces, "float64")
 
     def _flatten(self, state: State, initial: State) -> NDArray[Any]:
-        return self.changes(state, initial)
+        return self.changes(state, initial, _FLOAT64)
 
     def _unflatten(self, flat: NDArray[Any], initial: State) -> Arrays:
         return self.moved(initial, flat)

@@ -10,7 +10,7 @@ sixteenths: value i of a piece has the spacing 2 ** ((level + i % 16) // 16). A 
 
 import bisect
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors.band import Arrays, Band
-from skerry.tensors.planes import LEVEL_LIMIT, Segment, pack, unpack
+from skerry.tensors.planes import Segment, pack, unpack
 from skerry.tensors.state import State
 
 LEVELS_PER_BIT = 16
@@ -37,19 +37,19 @@ class GridBand(Band):
         self, state: State, initial: State, weight: int, grid_weight: float, room_bytes: int, seed: int
     ) -> list[Segment]:
         """Round onto the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`."""
-        flat = self.changes(state, initial)
+        flat = self.changes(state, initial, np.dtype(np.float32))
         for tensor, view in self.views(flat):
-            view *= weight * self._magnification(tensor)
-        peak = max(flat.max(), -flat.min())
-        if not peak < 2.0 ** (LEVEL_LIMIT // LEVELS_PER_BIT - 16):
+            view *= self._magnification(tensor)
+        peak = weight * float(max(flat.max(), -flat.min()))
+        if not math.isfinite(peak):
             raise ValueError("a contribution must be finite")
         random = np.random.default_rng(seed)
 
         def rounded(piece: int, level: int) -> Segment:
-            scaled = flat[self.places(piece)] / self._spacings(level)
+            scaled = flat[self.places(piece)] * (weight / self._spacings(level))
             return _pack(np.floor(scaled + random.random(self.count)).astype(np.int64), level)
 
-        finest = max(-LEVEL_LIMIT, (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT)
+        finest = (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT
         level = self._estimate_level(rounded, finest, room_bytes)
         return self._fit(rounded, level + round(LEVELS_PER_BIT * math.log2(grid_weight / weight)), room_bytes)
 
@@ -59,7 +59,7 @@ class GridBand(Band):
     def add_sums(self, sums: Sequence[Segment], total_weight: int) -> Segment:
         return _pack(*self._add(sums))
 
-    def assemble(self, totals: Sequence[Segment], total_weight: int, initial: State) -> Arrays:
+    def assemble(self, totals: Iterable[Segment], total_weight: int, initial: State) -> Arrays:
         flat = self.blank(np.dtype(np.float64))
         for piece, total in enumerate(totals):
             multiples, level = self._add([total])

@@ -7,7 +7,7 @@ import zstandard
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-LEVEL_LIMIT = 3200
+_LEVEL_LIMIT = 3200  # beyond any float32 times any weight
 _WORTH_CODING_BYTES = 32
 _WINDOW_LOG = 17
 # Short matches in noise cost more than they save, so leave everything but long runs to the Huffman coder.
@@ -23,7 +23,7 @@ class MalformedPiece(ValueError):
 class Segment(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """One band's share of one piece: numbers of `width` bytes each. Width 0 stands for all zeros."""
 
-    level: Annotated[int, Meta(ge=-LEVEL_LIMIT, le=LEVEL_LIMIT)] = 0
+    level: Annotated[int, Meta(ge=-_LEVEL_LIMIT, le=_LEVEL_LIMIT)] = 0
     width: Annotated[int, Meta(ge=0, le=64)] = 0
     body: bytes = b""
 

@@ -12,10 +12,10 @@ LARGEST_EXACT_BUFFER = 16384  # values; a larger float buffer is most likely fro
 SEGMENT_OVERHEAD_BYTES = 10  # at most
 LIGHT_SITE = 0.5  # a site below this share of the typical weight uses the grid of one at that share
 
-# Measured by experiments/encodings/sizes.py on trained sites of uneven weight.
-_LIGHT_SITES_SAVE_BITS = 0.35
-_SUM_EXTRA_BITS = 1.5
-_CODED_SHARE = {"float16": 0.88, "bfloat16": 0.7, "float32": 0.85, "float64": 0.92}
+# Measured by experiments/merge/encodings_of_a_run.py on trained sites of uneven weight.
+_LIGHT_SITES_SAVE_BITS = 0.45
+_SUM_EXTRA_BITS = 0.6
+_CODED_SHARE = {"float16": 0.88, "bfloat16": 0.7, "float32": 0.84, "float64": 0.92}
 _CODED_SUM_SHARE = 0.7
 _EXACT_CHANGE_BYTES = 7
 
