@@ -34,7 +34,8 @@ class Copy:
     def __init__(self, context: Context, shelf: Shelf, record: Record) -> None:
         self._context = context
         self.record = record
-        self.keepers: tuple[int, ...] = record.keepers or tuple(context.topology.keepers(record.site)[:KEEPERS])
+        self.relays = tuple(context.topology.keepers(record.site)[:KEEPERS])  # a substitute is too far behind to be one
+        self.keepers = record.keepers or self.relays
         self.keeping: asyncio.Task[object] | None = None
         self.checked = False  # against the digest
         series, merge = copy_series(record.site, record.digest), context.plan.merge
@@ -58,8 +59,9 @@ class Copy:
         return self._with_spares(self._context.peers.fast_first([self.record.site, *rotated(self.keepers, piece)]))
 
     def _keeping_route(self, piece: int, owed: bool) -> list[int]:
-        site, relay = self.record.site, self.keepers[piece % len(self.keepers)]
-        first = [site] if owed or relay == self._context.me or self._context.peers.is_slow(relay) else [relay, site]
+        context, site, relay = self._context, self.record.site, self.relays[piece % KEEPERS]
+        direct = owed or relay == context.me or relay not in self.keepers or context.peers.is_slow(relay)
+        first = [site] if direct else [relay, site]
         return self._with_spares([*first, *rotated(self.keepers, piece)])
 
     def _with_spares(self, holders: list[int]) -> list[int]:
@@ -139,10 +141,8 @@ class Copies:
 
     async def _fetch(self, copy: Copy) -> None:
         context, plan, supply = self._context, self._context.plan, copy.intake
-        if (
-            context.me in copy.keepers and not copy.record.keepers
-        ):  # our third comes first, so that it soon outlives its site
-            third = range(copy.keepers.index(context.me), plan.merge.pieces, len(copy.keepers))
+        if context.me in copy.relays and not copy.record.keepers:  # our third comes first, to get it off its site
+            third = range(copy.relays.index(context.me), plan.merge.pieces, KEEPERS)
             supply.want(third)
             head_start_s = plan.merge.store_s / KEEPERS - 3 * plan.link.round_trip_s
             await until(lambda: supply.has(third), self._shelf.changed[supply.series], timeout_s=head_start_s)

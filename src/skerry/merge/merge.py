@@ -130,6 +130,9 @@ class Merge:
         self.past_cutoff.set()
         context.account.book.start_merge()
         context.account.review()
+        if self._clock.elapsed_s() > context.plan.cutoff_s + context.patience_s:
+            context.peers.step_back()  # others have taken over our work, and are further along with it
+        context.tasks.spawn(self.sum.take_over())
         await self.decide.keep_time()
 
     async def _is_cell_half_decided(self) -> None:
@@ -144,7 +147,7 @@ class Merge:
         self.copies.settle(site)
         if isinstance(decision, Record):
             context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
-            if self._voter.life and not context.peers.finished:
+            if self._voter.life:
                 self.sum.prefetch(decision, self.sum.own_pieces())
             if site == context.me:
                 await self.store.collect_acknowledgements(decision)

@@ -1,7 +1,10 @@
 """Spread: getting every cell's decisions and the finished sum to this site, and building the final model from them.
 
-A piece of the total is made in its home cell. In each other cell one member pulls it from there, and the rest of that
-cell pull it from that member. None of this needs a quorum: a latecomer can get it all from any finished peer.
+A piece of the total is made in its home cell. In each other cell the piece's first worker pulls it from there. The second
+worker pulls it from the first, and passes it on to the rest. That extra hop deals a seat's pieces out over the whole
+cell: when a death delays one seat's sums in every cell, no member is left with all of its sending still to do.
+
+None of this needs a quorum: a latecomer can get it all from any finished peer.
 """
 
 from collections.abc import Iterator
@@ -69,6 +72,10 @@ class Spread:
 
     def _totals_route(self, piece: int, owed: bool) -> Iterator[int]:
         context, home = self._context, self._context.topology.home(piece)
+        first, second = context.topology.workers(self._cell, piece)[:2]
+        passes_on = len(context.topology.cells) > 1 and not context.peers.is_slow(second)
+        if passes_on and not owed and context.me not in (first, second):
+            yield second
         for worker in routes.workers(context, self._cell, piece, owed):
             if worker == context.me and home != self._cell:
                 yield from routes.workers(context, home, piece, owed)

@@ -22,7 +22,7 @@ from skerry.merge.learner import Learner, NothingToContribute, Offload
 from skerry.merge.routes import eligible_keepers
 from skerry.merge.shelf import Shelf
 from skerry.tensors.codec import Codec
-from skerry.waiting import Signal, race, until
+from skerry.waiting import Signal, now, race, until
 
 FROZEN = "frozen"  # a series whose one piece is the record of this site's contribution
 
@@ -37,7 +37,7 @@ class Placement:
         self._done: list[int] = []
         self._unwilling: set[int] = set()
         self._replaced = False  # a keeper, part-way through
-        self._announced = decided
+        self._announced, self._due = decided, now() + context.plan.merge.store_s
         self._changed = Signal()
 
     async def run(self) -> tuple[int, ...]:
@@ -71,10 +71,10 @@ class Placement:
         return sum(keeper in self._done for keeper in self._choose()) >= KEEPERS - 1
 
     def _announce(self, keepers: tuple[int, ...]) -> None:
-        """Let the cell start pulling just before the keepers are done, so that links do not idle during the vote."""
+        """Let the cell start pulling just before the keepers are done, or are due to be, so that no link idles."""
         context = self._context
         behind = sum(self._progress(keeper) < nearly_whole(context.plan) for keeper in keepers)
-        if not self._announced and behind <= self._replaced:
+        if not self._announced and (behind <= self._replaced or now() >= self._due):
             self._announced = True
             context.peers.tell(context.members, Announce(self._record, keepers), Purpose.STORE)
 

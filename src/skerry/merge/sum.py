@@ -11,21 +11,25 @@ from skerry.cell.context import Context
 from skerry.formats.manifest import Decision, Record
 from skerry.formats.shelf import cell_sum_series
 from skerry.merge import routes
-from skerry.merge.copies import Copies
+from skerry.merge.copies import Copies, Copy
 from skerry.merge.learner import Offload
 from skerry.merge.shelf import Shelf
 from skerry.merge.supply import Supply
 from skerry.tensors.codec import Codec
+from skerry.waiting import change
 
 
 class Sum:
     def __init__(self, context: Context, shelf: Shelf, copies: Copies, codec: Codec, offload: Offload) -> None:
         self._context, self._shelf, self._copies, self._codec, self._offload = context, shelf, copies, codec, offload
         self._cell = context.topology.cell_of(context.me)
+        self._prefetched: dict[Copy, None] = {}  # a set that keeps its order
         self.by_cell: dict[int, Supply] = {}
 
     def own_pieces(self) -> list[int]:
         """Those that this site is the first to be asked for. A slow site leaves them to its substitutes."""
+        if self._context.peers.finished:
+            return []
         context, seat = self._context, self._context.topology.seat_of(self._context.me)
         columns, pieces = context.topology.columns, context.plan.merge.pieces
         seats = [s for s, site in enumerate(context.members[:columns]) if s == seat or not self._is_working(site)]
@@ -35,6 +39,7 @@ class Sum:
     def prefetch(self, record: Record, pieces: Sequence[int]) -> None:
         """Pull our pieces of a contribution, which need not be decided yet."""
         copy = self._copies.of(record)
+        self._prefetched[copy] = None
         if not copy.keeping:
             copy.supply.want(pieces)
 
@@ -51,8 +56,25 @@ class Sum:
             route=lambda piece, owed: routes.workers(context, cell, piece, owed),
             make=lambda pieces: self._add_contributions(records, pieces),
         )
-        if cell == self._cell and not context.peers.finished:
-            self.by_cell[cell].want(self.own_pieces())
+        self._start(cell, self.own_pieces())
+
+    async def take_over(self) -> None:
+        """Start on a failed member's pieces before anybody asks, and drop them if it returns. Runs until cancelled."""
+        pieces = self.own_pieces()
+        while await change(self._context.peers.changed):
+            pieces, before = self.own_pieces(), pieces
+            if pieces != before:
+                for supply in (*self.by_cell.values(), *(copy.supply for copy in self._prefetched)):
+                    supply.withdraw(set(before) - set(pieces))
+                for copy in self._prefetched:
+                    self.prefetch(copy.record, pieces)
+                for cell in self.by_cell:
+                    self._start(cell, pieces)
+
+    def _start(self, cell: int, pieces: list[int]) -> None:
+        """Make our own cell's sums of these pieces; of another cell's, fetch those whose home is here."""
+        at_home = [piece for piece in pieces if self._context.topology.home(piece) == self._cell]
+        self.by_cell[cell].want(pieces if cell == self._cell else at_home)
 
     async def add_cells(self, series: str, total_weight: int, pieces: list[int]) -> None:
         sums = [self.by_cell[cell] for cell in range(len(self._context.topology.cells))]

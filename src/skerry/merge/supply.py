@@ -69,9 +69,13 @@ class Supply:
             self._tasks.spawn(self._pump())
 
     async def obtain(self, pieces: Sequence[int]) -> list[bytes]:
+        def has_or_was_withdrawn() -> bool:
+            missing = [piece for piece in pieces if piece not in self._held]
+            return not missing or any(piece not in self._wanted for piece in missing)
+
         while len(found := await self._shelf.get(self.series, pieces if self.has(pieces) else ())) < len(pieces):
             self.want(pieces)
-            await until(lambda: self.has(pieces), self._shelf.changed[self.series])
+            await until(has_or_was_withdrawn, self._shelf.changed[self.series], self._changed)
         return [found[piece] for piece in pieces]
 
     def has(self, pieces: Iterable[int]) -> bool:

@@ -117,6 +117,10 @@ class Peers:
         for peer in filter(self.is_up, self._neighbours):
             self._tasks.spawn(self._hello(peer, purpose))
 
+    def step_back(self) -> None:
+        """Tell the neighbours to give our share of the merge's work to others."""
+        self.greet(msgspec.structs.replace(self.standing, slow=True), Purpose.STORE)
+
     def note(self, peer: int, standing: Standing) -> None:
         news = standing.slow and peer not in self._slow
         if news:

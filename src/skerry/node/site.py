@@ -119,7 +119,7 @@ class Site:
             await checks.sleep()
             if self._host.transport.is_slow():
                 self._host.emit("slow")
-                self.peers.greet(msgspec.structs.replace(self.peers.standing, slow=True), Purpose.STORE)
+                self.peers.step_back()
 
     async def _report(self) -> None:
         """Log whatever the site has been waiting for since the last look."""
