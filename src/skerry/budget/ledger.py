@@ -28,10 +28,10 @@ class Ledger:
         self._inherited = 0  # the part of `spent` that earlier lives account for
         self._earlier: Counter[Purpose] = Counter()
         self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
-        self._finished = False
+        self._merging = self._finished = False
         self.spent = self.reserved = self.witnessed = 0
         self.this_life: Counter[Purpose] = Counter()
-        self.set_aside_bytes = 0  # for serving the copies that the site keeps; storing may not use them
+        self.set_aside_bytes = 0  # for the sum and the spread; storing may not use what they have yet to
 
     def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
         """Start from what the disk says."""
@@ -61,7 +61,8 @@ class Ledger:
         return self.spent + amount <= (self.witnessed if bulk else max(self.reserved, self.witnessed))
 
     def start_merge(self) -> None:
-        self._least_tranche = self._plan.tranche_bytes
+        self._merging = True
+        self._least_tranche = max(self._least_tranche, self._plan.tranche_bytes)
 
     def finish(self) -> None:
         """Open half of what is left, so that the site can serve latecomers after its cell has gone."""
@@ -95,10 +96,13 @@ class Ledger:
                 return bulk_room - self._plan.merge_bytes - max(0, self._unused(Purpose.OBSERVER))
             case Purpose.OBSERVER if self._finished:
                 return bulk_room
+            case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled
+                return min(bulk_room, self._unused(purpose) - self._plan.observer_bytes // 4)
             case Purpose.OBSERVER | Purpose.STRANGERS:
                 return min(bulk_room, self._unused(purpose))
             case Purpose.STORE if bulk:
-                return bulk_room - self.set_aside_bytes
+                served = sum(self._earlier[use] + self.this_life[use] for use in (Purpose.SUM, Purpose.SPREAD))
+                return bulk_room - max(0, self.set_aside_bytes - served)
             case _:
                 return bulk_room if bulk else self._control_limit - self.spent
 
