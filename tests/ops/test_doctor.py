@@ -12,6 +12,10 @@ from skerry.node.tab import Tab
 from skerry.ops.probe import probing
 from tests.ops.projects import SITES, skerry, skerry_json
 
+ROW_1500_IS_NAN = (
+    "return torch.utils.data.StackDataset([torch.ones(32) / (row - 1500) for row in range(2000)], [0] * 2000)"
+)
+
 
 def failures(bundle_path, status=1):
     checks = skerry_json("doctor", bundle_path, "--wait", "0 s", status=status)["checks"]
@@ -48,6 +52,7 @@ def test_the_first_site_of_a_rollout_is_healthy_and_keeps_no_state(project):
         ("-> nn.Module:\n", "-> nn.Module:\n    torch.rand(1)\n", "model", "other initial weights"),
         ("generator=random), labels", "generator=random), labels + 1", "data", "label 6"),
         ("centres[labels] +", "centres[labels] / 0 +", "data", "NaN or infinity"),
+        ("return _made_up_rows(2000, class_mix", ROW_1500_IS_NAN + "  #", "data", "row 1500"),
         ("    class_mix = ", "    open('/no/such/data.csv')\n    class_mix = ", "data", "/no/such/data.csv"),
     ],
 )

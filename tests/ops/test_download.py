@@ -48,7 +48,7 @@ def test_in_a_large_fleet_no_site_pays_for_more_than_a_piece(tmp_path):
 
 
 def test_a_download_that_was_cut_off_goes_on_where_it_stopped(tmp_path):
-    assert len(download(tmp_path, Sites(2, 3))) == 25
+    assert len(download(tmp_path, Sites(2, 3))) == 15
     again = Sites(99, 99)
     assert download(tmp_path, again) == PIECES
-    assert again.served.total() == 35
+    assert again.served.total() == 45

@@ -1,5 +1,6 @@
 """`skerry status`"""
 
+import dataclasses
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -13,7 +14,7 @@ from skerry.fleet.units import format_bytes, format_duration, format_time, list_
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.node.inspection import STATUS
 from skerry.node.snapshot import Snapshot
-from skerry.ops.standing import FleetStanding, Need, fleet_standing, is_overdue, needs, own_snapshot, problems
+from skerry.ops.standing import FleetStanding, Need, Trend, fleet_standing, is_overdue, needs, own_snapshot, problems
 
 MOST_ROWS = 20
 
@@ -92,16 +93,8 @@ def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
     print_table(_fleet_rows(bundle.plan, fleet, None if every_site else MOST_ROWS))
     if fleet.trend:
         click.echo()
-        print_table(
-            (
-                [
-                    format_duration(t.elapsed_s),
-                    *map(_figure, (t.median_loss, t.worst_loss, t.median_drift, t.worst_drift)),
-                ]
-                for t in fleet.trend
-            ),
-            header=("Up to", "Median loss", "Worst loss", "Median drift", "Worst drift"),
-        )
+        header = ("Up to", "Median loss", "Worst loss", "Median drift", "Worst drift", "Median accuracy")
+        print_table(map(_trend_line, fleet.trend), header)
     if fleet.sites and (every_site or len(bundle.plan.sites) <= MOST_ROWS):
         click.echo()
         print_table(map(_site_line, fleet.sites.values()), header=("Site", "Phase", "Steps", "Loss", "Drift", "Spent"))
@@ -118,8 +111,14 @@ def _fleet_rows(plan: Plan, fleet: FleetStanding, most: int | None) -> Iterator[
             "Budget",
             f"{top.site} has spent most: {format_bytes(top.bytes_spent)} of {format_bytes(top.budget_bytes)}",
         )
+        if set(fleet.phases) != {"finished"}:
+            watched_bytes = max(
+                s.site.bytes_by_purpose.get("observer", 0) for s in fleet.sites.values() if not s.site.model_digest
+            )
+            allowed = format_bytes(plan.budget.observer_bytes)
+            yield "Watching", f"has cost a site up to {format_bytes(watched_bytes)} of the {allowed} that it may"
     for need in fleet.waiting[:most]:
-        yield "Waiting", f"{_describe(need)} (says {need.waiting_sites} of the sites)"
+        yield "Waiting", f"{_describe(need)} (at {need.waiting_sites} of the sites)"
     troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
     yield from _grouped("Excluded", fleet.excluded.items(), most)
     yield from _grouped("Problem", troubles, most)
@@ -135,6 +134,11 @@ def _grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | 
         yield label, f"{list_names(names, most)}: {reason}"
     if most and len(groups) > most:
         yield label, "and more; --all lists them"
+
+
+def _trend_line(trend: Trend) -> list[str]:
+    elapsed_s, *figures = dataclasses.astuple(trend)
+    return [format_duration(elapsed_s), *map(_figure, figures)]
 
 
 def _site_line(snapshot: Snapshot) -> list[object]:

@@ -68,6 +68,7 @@ class _SiteCollector(Collector):
             ("unreachable_peers", "Peers that did not answer when last asked", len(site.unreachable)),
             ("steps", "Training steps taken", trainer.steps),
             ("loss", "Recent training loss", trainer.loss),
+            ("accuracy_percent", "Of this site's own model, on some held-out rows", trainer.accuracy),
             ("drift", "Distance to peers' models, as measured by exchanges", trainer.drift),
             ("exchanges", "Completed gossip exchanges", trainer.exchanges),
             ("rollbacks", "Returns to a checkpoint after unsound weights", trainer.rollbacks),

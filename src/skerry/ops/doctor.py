@@ -17,9 +17,11 @@ from skerry.planning.forecast import forecast
 
 async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
     def check_here() -> list[Finding]:
-        checks = {"bundle": _check_bundle, "version": _check_version, "model": _check_model}
+        from skerry.ops.task_checks import check_data, check_model  # imports torch
+
+        checks = {"bundle": _check_bundle, "version": _check_version, "model": check_model}
         if bundle.index != OBSERVER:
-            checks |= {"data": _check_data, "disk": _check_disk}
+            checks |= {"data": check_data, "disk": _check_disk}
         return [_finding(name, check, bundle) for name, check in checks.items()]
 
     if not os.access(bundle.path, os.W_OK):
@@ -48,29 +50,6 @@ def _check_version(bundle: Bundle) -> str:
     if ours != theirs:
         raise BadInput(f"this machine has skerry {ours}, but the bundle is from {theirs}; install that version")
     return f"skerry {ours}, as ashore"
-
-
-def _check_model(bundle: Bundle) -> str:
-    from skerry.tasks.loading import load_task  # imports torch
-    from skerry.training.initial import planned_model
-
-    planned_model(bundle, load_task(bundle.task))
-    source = f"from {bundle.init_from}" if bundle.init_from else "from the seed"
-    return f"{bundle.plan.layout.size:,} values, with the planned initial weights, {source}"
-
-
-def _check_data(bundle: Bundle) -> str:
-    from skerry.tasks.data import row_count
-    from skerry.tasks.loading import load_task
-    from skerry.tasks.scoring import check_fit
-    from skerry.training.scoring import site_info
-
-    task, site = load_task(bundle.task), site_info(bundle)
-    model, data, heldout = task.build_model(), task.site_data(site), task.site_heldout(site)
-    check_fit(task, model, data, f"the data of {bundle.name}")
-    if heldout is not None:
-        check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
-    return f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
 
 
 def _check_disk(bundle: Bundle) -> str:

@@ -1,7 +1,6 @@
 """Pulling pieces from many sites at once, onto a disk, so that a download that is cut off loses nothing."""
 
 import asyncio
-import math
 from collections import deque
 from collections.abc import Callable, Sequence
 
@@ -11,7 +10,8 @@ from skerry.net.transport import Unreachable
 from skerry.ops.observer import Caller
 from skerry.storage.disk import Disk
 
-MOST_AT_ONCE = 32
+MOST_AT_ONCE = 64
+TURNS_A_SOURCE = 8  # a cut loses what is in flight, so no source is asked for its whole share at once
 
 
 class Downloader:
@@ -29,7 +29,7 @@ class Downloader:
             self._on_piece()
         missing = deque(piece for piece in pieces if piece not in held)
         fitting = self._observer.plan.merge.batch_bytes // max(1, piece_bytes)
-        batch_size = max(1, min(fitting, math.ceil(len(missing) / max(1, len(sources)))))
+        batch_size = max(1, min(fitting, len(missing) // max(1, TURNS_A_SOURCE * len(sources))))
 
         async def take_turn(source: int) -> bool:
             """Whether the source is worth asking again."""

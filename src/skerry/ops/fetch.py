@@ -166,7 +166,7 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
     if not snapshots:
         name, reason = next(iter(unreachable.items()))
         raise RunFailed(
-            f"no site answered ({name}: {reason}). A finished site stops after lingering; "
+            f"no site answered ({name}: {reason}). If they have finished and stopped lingering, "
             "start `skerry node` again on most sites of one cell, and they serve the result again"
         )
     if not digests:

@@ -1,7 +1,9 @@
 """Asking sites questions without taking part in the run. The observer does it, and so does `doctor`."""
 
 import asyncio
+import errno
 import multiprocessing
+import os
 import resource
 from collections.abc import AsyncIterator, Iterable
 from concurrent.futures import ProcessPoolExecutor
@@ -44,7 +46,10 @@ class Caller:
             answer = await self._transport.call(site, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
             return msgspec.msgpack.decode(answer, type=form)
         except Unreachable as error:
-            raise Unreachable(str(error).removeprefix(f"{self.plan.sites[site].name}: ")) from None
+            reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
+            if self._purpose is Purpose.OBSERVER and reason == os.strerror(errno.ECONNRESET):
+                reason = "it hung up, as a site does once it has sent the observer all that the plan allows"
+            raise Unreachable(reason) from None
         except msgspec.DecodeError:
             raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
 

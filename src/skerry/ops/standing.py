@@ -26,13 +26,14 @@ class Need:
 
 @dataclass(frozen=True)
 class Trend:
-    """The fleet around one moment. Half of the sites are above the median."""
+    """The fleet in the period that ends at `elapsed_s`."""
 
     elapsed_s: float
     median_loss: float | None
     worst_loss: float | None
     median_drift: float | None
     worst_drift: float | None
+    median_accuracy: float | None  # of the sites' own models
 
 
 @dataclass(frozen=True)
@@ -106,6 +107,7 @@ def _trend(points: list[Progress]) -> list[Trend]:
             max(point.elapsed_s for point in period),
             *_median_and_worst(point.loss for point in period),
             *_median_and_worst(point.drift for point in period),
+            _median_and_worst(point.accuracy for point in period)[0],
         )
         for _, period in sorted(periods.items())
     ]

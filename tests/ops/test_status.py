@@ -1,0 +1,65 @@
+import subprocess
+import sys
+
+from skerry.formats.status import SiteStatus, Waiting
+from skerry.node.inspection import STATUS, answer_inspection, read_answer
+from skerry.node.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
+from tests.ops.projects import skerry
+
+STALLED = Waiting("the contribution of [red]west", ("[red]west", "south"))
+
+
+def snapshot(name, losses=(), warning=None, **changes):
+    site = {
+        "site": name, "phase": "summing", "elapsed_s": 80.0, "clock_error_s": 0.0, "budget_bytes": 10**7,
+        "bytes_spent": 10**6, "bytes_by_purpose": {}, "saved": True, "outcome": "contributed", "reason": None,
+        "pieces_held": 3, "pieces": 32, "waiting": (), "unreachable": (), "model_digest": None,
+    }  # fmt: skip
+    history = tuple(Progress(step * 1.0, step, loss, None) for step, loss in enumerate(losses, 1))
+    trainer = TrainerStatus(state="done", warning=warning)
+    return Snapshot(
+        time=0, pid=1, running=True, site=SiteStatus(**site | changes), trainer=trainer, history=history, score=None
+    )
+
+
+def test_a_killed_node_is_not_shown_as_running(project):
+    project.provision()
+    write_snapshot(project.bundle("north").status_path, snapshot("north", waiting=(STALLED,), elapsed_s=150.0))
+    output = skerry("status", project.site("north"))
+    assert "not running" in output and "OVERDUE by 60 s" in output
+    assert "for the contribution of [red]west; cannot reach [red]west, south" in output
+    assert project.status("north")["running"] is False
+
+
+def test_the_observer_sums_up_the_fleet(project, monkeypatch):
+    project.provision()
+    snapshots = {
+        "north": snapshot("north", [1.0] * 8, waiting=(STALLED,), clock_error_s=-7200.0),
+        "east": snapshot("east", [1.0] * 7 + [50.0], warning="drifting apart", waiting=(STALLED,)),
+        "south": snapshot("south", [1.0] * 8, outcome="excluded", reason="it was silent"),
+    }
+    monkeypatch.setattr("skerry.ops.observer.survey_fleet", lambda *_: (snapshots, {"west": "no reply"}))
+    lines = [" ".join(line.split()) for line in skerry("status", project.observer).splitlines()]
+    assert {
+        "Run first-run: 3 of 4 sites answered",
+        "Waiting for the contribution of [red]west; cannot reach [red]west, south (at 2 of the sites)",
+        "Excluded south: it was silent",
+        "Problem east: drifting apart",
+        "Problem north: its clock is -7200 s off its cell's",
+        "No answer west: no reply",
+        "8 s 1 50 - - -",
+    } <= set(lines)
+
+
+def test_an_answer_thins_the_history_but_keeps_its_end():
+    whole = snapshot("north", range(100))
+    answer = read_answer(answer_inspection(STATUS, lambda: whole))
+    assert answer.site == whole.site
+    assert 6 <= len(answer.history) <= 12 and answer.history[-1] == whole.history[-1]
+
+
+def test_help_and_status_never_load_torch(project):
+    project.provision()
+    for arguments in (["--help"], ["status", project.site("north")], ["status", project.observer]):
+        command = [sys.executable, "-X", "importtime", "-m", "skerry", *arguments]
+        assert "torch" not in subprocess.run(command, capture_output=True, text=True, check=True).stderr
