@@ -1,5 +1,6 @@
 import itertools
 import random
+import weakref
 from collections import Counter
 
 import numpy as np
@@ -66,3 +67,8 @@ def test_state_keeps_its_types_and_is_a_copy():
 def test_state_that_would_need_a_pickle_is_refused():
     with pytest.raises(BadInput, match="cannot hold a function"):
         flatten({"schedule": lambda: 0})
+
+
+def test_a_copy_is_freed_without_waiting_for_the_collector():
+    copy = weakref.ref(flatten([np.zeros(3)])["0"])
+    assert copy() is None

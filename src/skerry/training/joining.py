@@ -15,7 +15,7 @@ from torch.optim import Optimizer
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.node.folder import StateFolder
-from skerry.tasks.model import convert
+from skerry.tasks.batchnorm import convert
 from skerry.training.initial import check_layout, initial_weights
 from skerry.training.link import DaemonGone, Link, Stopped
 from skerry.training.run import Run

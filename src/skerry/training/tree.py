@@ -22,52 +22,54 @@ OUTLINE = "outline"
 
 def flatten(tree: object) -> State:
     """A copy, which later steps do not change."""
-    arrays: dict[str, NDArray[Any]] = {}
-
-    def keep(array: NDArray[Any]) -> str:
-        arrays[name := str(len(arrays))] = array
-        return name
-
-    def outline(value: object) -> object:
-        match value:
-            case torch.Tensor():
-                return ["tensor", keep(to_numpy(value.detach()))]
-            case np.ndarray():
-                return ["array", keep(value.copy())]
-            case np.generic():
-                return ["scalar", keep(np.array(value))]
-            case None | bool() | int() | float() | str():
-                return value
-            case Mapping():
-                kind = "counter" if isinstance(value, Counter) else "dict"
-                return [kind, [[outline(key), outline(item)] for key, item in value.items()]]
-            case list() | tuple():
-                return ["list" if isinstance(value, list) else "tuple", [outline(item) for item in value]]
-        raise BadInput(
-            f"A checkpoint cannot hold a {type(value).__name__}. "
-            "Keep only tensors, numbers, text, lists and dicts in each state_dict()."
-        )
-
-    arrays[OUTLINE] = np.frombuffer(json.dumps(outline(tree)).encode(), np.uint8)
-    return arrays
+    arrays: list[NDArray[Any]] = []
+    outline = json.dumps(_outline(tree, arrays)).encode()
+    return {OUTLINE: np.frombuffer(outline, np.uint8), **{str(place): array for place, array in enumerate(arrays)}}
 
 
 def unflatten(arrays: State) -> Any:
-    def rebuild(value: Any) -> Any:
-        match value:
-            case ["tensor", name]:
-                return to_torch(arrays[name])
-            case ["array", name]:
-                return arrays[name]
-            case ["scalar", name]:
-                return arrays[name][()]
-            case ["dict" | "counter" as kind, pairs]:
-                items = {rebuild(key): rebuild(item) for key, item in pairs}
-                return Counter(items) if kind == "counter" else items
-            case ["list", items]:
-                return [rebuild(item) for item in items]
-            case ["tuple", items]:
-                return tuple(rebuild(item) for item in items)
-        return value
+    return _rebuild(json.loads(arrays[OUTLINE].tobytes()), arrays)
 
-    return rebuild(json.loads(arrays[OUTLINE].tobytes()))
+
+def _outline(value: object, arrays: list[NDArray[Any]]) -> object:
+    match value:
+        case torch.Tensor():
+            return _keep("tensor", to_numpy(value.detach()), arrays)
+        case np.ndarray():
+            return _keep("array", value.copy(), arrays)
+        case np.generic():
+            return _keep("scalar", np.array(value), arrays)
+        case None | bool() | int() | float() | str():
+            return value
+        case Mapping():
+            kind = "counter" if isinstance(value, Counter) else "dict"
+            return [kind, [[_outline(key, arrays), _outline(item, arrays)] for key, item in value.items()]]
+        case list() | tuple():
+            return ["list" if isinstance(value, list) else "tuple", [_outline(item, arrays) for item in value]]
+    raise BadInput(
+        f"A checkpoint cannot hold a {type(value).__name__}. "
+        "Keep only tensors, numbers, text, lists and dicts in each state_dict()."
+    )
+
+
+def _keep(kind: str, array: NDArray[Any], arrays: list[NDArray[Any]]) -> list[str]:
+    arrays.append(array)
+    return [kind, str(len(arrays) - 1)]
+
+
+def _rebuild(value: Any, arrays: State) -> Any:
+    match value:
+        case ["tensor", name]:
+            return to_torch(arrays[name])
+        case ["array", name]:
+            return arrays[name]
+        case ["scalar", name]:
+            return arrays[name][()]
+        case ["dict" | "counter" as kind, pairs]:
+            items = {_rebuild(key, arrays): _rebuild(item, arrays) for key, item in pairs}
+            return Counter(items) if kind == "counter" else items
+        case ["list", items]:
+            return [_rebuild(item, arrays) for item in items]
+        case ["tuple", items]:
+            return tuple(_rebuild(item, arrays) for item in items)
+    return value
