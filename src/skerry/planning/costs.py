@@ -22,6 +22,7 @@ HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
 CALLS_A_MEMBER = 4  # to announce, decide and learn
 DECISION_BYTES = 60
 REPAIR_CONTRIBUTIONS, REPAIR_TOTALS = 1.5, 0.25  # what standing in for failed peers can cost one site
+LAST_HOLDER_CONTRIBUTIONS = KEEPERS + 1.5  # its group's four, and what it sends before it knows that it is alone
 WINDOW_OVER_FLOOR = 1.08
 WINDOW_ROUND_TRIPS = 20
 PIECE_WORK_S = 0.002  # of arithmetic, hashing and syncing that the link does not hide
@@ -94,8 +95,12 @@ class Costs:
         }
 
     def repair_bytes(self, sizes: Sizes, batch_bytes: int) -> int:
+        """At least enough for the last of four holders to send all four contributions, and leave the rest to others."""
         payload_bytes = REPAIR_CONTRIBUTIONS * sizes.contribution_bytes + REPAIR_TOTALS * sizes.total_bytes(self.sites)
-        return self.bulk_bytes(payload_bytes, batch_bytes)
+        planned = self.merge_bytes(sizes, batch_bytes, busiest=True)
+        alone_bytes = self.bulk_bytes(LAST_HOLDER_CONTRIBUTIONS * sizes.contribution_bytes, batch_bytes)
+        alone_bytes -= planned[Purpose.SUM] + planned[Purpose.SPREAD]
+        return max(self.bulk_bytes(payload_bytes, batch_bytes), alone_bytes)
 
     def floor_s(self, sizes: Sizes, batch_bytes: int) -> float:
         """The least that the merge can take: the busiest site's bytes over the slowest link."""

@@ -7,6 +7,8 @@ All sites follow one plan, so it is made for the smallest budget and the slowest
 import math
 from dataclasses import dataclass
 
+import msgspec
+
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.gossip import GossipPlan
@@ -67,11 +69,14 @@ class Options:
         allowance_bytes = request.gossip_bytes or max(0, min(left_bytes, smaller_share_bytes))
         gossip = self._gossip(allowance_bytes, cutoff_s)
         spent_bytes = gossip_bytes(gossip, request.packet_overhead_bytes)
+        spare_bytes = left_bytes - allowance_bytes
+        watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
+        budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes)
         return Option(
             self._plan(cutoff_s, gossip, self._merge(bits, sizes), budget),
             gossip_bytes=spent_bytes,
             merge_is_larger=spent_bytes <= smaller_share_bytes,
-            spare_bytes=left_bytes - allowance_bytes,
+            spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
 
