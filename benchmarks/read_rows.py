@@ -42,9 +42,8 @@ def timed(what, job):
     began_s, began_cpu_s = time.perf_counter(), time.process_time()
     result = job()
     peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000
-    print(
-        f"{what}: {time.perf_counter() - began_s:.3f} s, {time.process_time() - began_cpu_s:.3f} CPU s, peak {peak_mb:.0f} MB"
-    )
+    took_s, cpu_s = time.perf_counter() - began_s, time.process_time() - began_cpu_s
+    print(f"{what}: {took_s:.3f} s, {cpu_s:.3f} CPU s, peak {peak_mb:.0f} MB")
     return result
 
 

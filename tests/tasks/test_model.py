@@ -114,3 +114,14 @@ def test_a_run_starts_from_an_earlier_model(path, tmp_path):
 def test_a_model_that_cannot_be_merged_is_refused(model, message):
     with pytest.raises(BadInput, match=message):
         layout_of(model)
+
+
+def test_converted_batchnorm_trains_on_one_row_and_loads_into_the_plain_model():
+    task = load_task("skerry.tasks.vibration")
+    model, plain, rows = initial_model(task, 0), task.build_model(), torch.randn(6, 2, 128)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for batch in (rows, rows[:1]):
+        model(batch).square().mean().backward()
+        optimizer.step()
+    plain.load_state_dict(model.state_dict())
+    assert torch.equal(plain.eval()(rows), model.eval()(rows))

@@ -77,7 +77,11 @@ def _as_rows(given_features: object, given_labels: object, place: str) -> Rows:
 
 def _as_tensor(given: object, place: str) -> Tensor:
     try:
-        values = given.detach() if isinstance(given, Tensor) else torch.from_numpy(np.require(given, requirements=["C", "W"]))
+        values = (
+            given.detach()
+            if isinstance(given, Tensor)
+            else torch.from_numpy(np.require(given, requirements=["C", "W"]))
+        )
     except (TypeError, ValueError) as error:
         raise BadInput(f"{place} are not an array of numbers. Encode any text, and give all rows one shape.") from error
     if values.ndim == 0:

@@ -15,6 +15,7 @@ from torch import Tensor, nn
 
 from skerry.errors import BadInput
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.tasks.batchnorm import convert
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tensors.files import read_manifest
@@ -29,11 +30,6 @@ _seeding = threading.Lock()  # the generators that `build_model` may draw on bel
 def initial_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
     """The same weights at every site, ready to train in a fleet."""
     return convert(unconverted_model(task, seed, init_from))
-
-
-def convert(model: nn.Module) -> nn.Module:
-    """Applies the default conversions in place. They keep the state dict, and what the model computes in eval mode."""
-    return model
 
 
 def unconverted_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:

@@ -1,0 +1,27 @@
+"""The default conversion of BatchNorm layers.
+
+Sites normalise by their own batches, and the merge averages their running statistics: under skew, none of the frozen,
+shared or per-row statistics in journal/batchnorm.md did reliably better. What is converted is the one case that plain
+PyTorch refuses, and that a site with a handful of rows meets on every pass: a batch with one value for each channel.
+"""
+
+from functools import partial
+
+from torch import Tensor, nn
+from torch.nn.functional import batch_norm
+
+BatchNorm = nn.BatchNorm1d | nn.BatchNorm2d | nn.BatchNorm3d
+
+
+def convert(model: nn.Module) -> nn.Module:
+    """In place. The model keeps its parameters, its state dict, and what it computes in eval mode."""
+    for norm in model.modules():
+        if isinstance(norm, BatchNorm) and type(norm).forward is nn.BatchNorm1d.forward and norm.track_running_stats:
+            norm.forward = partial(_forward, norm)  # type: ignore[method-assign]
+    return model
+
+
+def _forward(norm: BatchNorm, input: Tensor) -> Tensor:
+    if norm.training and input.numel() == norm.num_features:
+        return batch_norm(input, norm.running_mean, norm.running_var, norm.weight, norm.bias, eps=norm.eps)
+    return type(norm).forward(norm, input)
