@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from skerry.report.summary import traffic_of
+from skerry.report.verify import verify
 from tests.lab.rehearsals import SKERRY, Rehearsal, failed, skerry, statuses, write_fleet
 
 
@@ -48,7 +49,7 @@ def test_a_merge_without_a_quorum_ends_with_what_it_waits_for(tmp_path):
     assert run.process.returncode == 1
     assert "waiting for a quorum of its cell: site-0, site-1" in run.process.stderr
     assert (run.summary["finished"], run.summary["unfinished"]) == (0, ["site-2", "site-3"])
-    assert failed(run.out) == {"finished"}
+    assert [promise.status for promise in verify(run.out).promises] == [*["not checked"] * 3, "failed", "not checked"]
 
 
 @pytest.mark.skipif(not can_shape_links(), reason="needs user namespaces, iproute2 and nftables")

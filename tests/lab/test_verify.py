@@ -1,8 +1,6 @@
 """One rehearsal of two cells, and `verify` on honest and on tampered copies of its folder."""
 
-import fcntl
 import json
-import os
 import shutil
 import sqlite3
 from contextlib import closing
@@ -21,6 +19,8 @@ from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.state import tensors_digest
 from tests.lab.rehearsals import Rehearsal, failed, skerry, statuses
 
+pytestmark = pytest.mark.xdist_group("two cells")
+
 FAULTS = [
     {"kind": "kill", "sites": [0], "at": "checkpoint", "lasts": "0.5s"},
     {"kind": "kill", "sites": [3], "at": "saved"},
@@ -28,18 +28,11 @@ FAULTS = [
 ]
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def rehearsed(tmp_path_factory):
-    """Parallel workers share one run."""
-    base = tmp_path_factory.getbasetemp()
-    folder = (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / "two-cells"
-    folder.mkdir(exist_ok=True)
-    with (folder / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (folder / "out").exists():
-            run = Rehearsal(folder, FAULTS, sites=10, merge={"cell_size": 5, "precision": "8 bits"})
-            assert run.process.returncode == 0, run.process.stderr
-    return folder / "out"
+    run = Rehearsal(tmp_path_factory.mktemp("run"), FAULTS, sites=10, merge={"cell_size": 5, "precision": "8 bits"})
+    assert run.process.returncode == 0, run.process.stderr
+    return run.out
 
 
 @pytest.fixture

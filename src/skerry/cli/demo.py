@@ -39,4 +39,4 @@ def command(out: Path | None, seed: int | None, as_json: bool) -> None:
         print_summary(summary)
         click.echo()
         print_verdict(verdict)
-    sys.exit(0 if verdict.ok else 1)
+    sys.exit(0 if verdict.ok and summary.succeeded else 1)

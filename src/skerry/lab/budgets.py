@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 from msgspec import Struct
 from rich.console import Console
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import Budget
 from skerry.lab.outlook import fitting_duration_s
@@ -62,6 +62,8 @@ def compare_budgets(
                 continue
             duration_s = duration_s or min(fleet.run.duration_s, fitting_duration_s(fleet))
             summary = rehearse(fleet, folder, Options(duration_s=duration_s, baseline=baseline is None), screen)
+            if not summary.finished:
+                raise RunFailed(f"No site finished; see `skerry verify {folder}`.")
             baseline = baseline or (folder / BASELINE_FILE).read_bytes()
             (folder / BASELINE_FILE).write_bytes(baseline)
             problem = None if summary.succeeded else f"the rehearsal failed; see `skerry verify {folder}`"

@@ -25,6 +25,7 @@ TICK_S, TICK_A_SITE_S = 0.02, 0.0001
 MEASURING_SHARE = 0.03  # of one core
 STOP_WAIT_S = 30.0
 LEAST_STALL_S = 10.0
+_SCORED = {"scored", "score_failed"}
 _MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "manifest", "finished"}
 
 
@@ -142,11 +143,12 @@ class Conductor:
     def _over(self) -> bool:
         """Past the deadline a merge is given up only once it stalls, so that a busy machine does not fail it."""
         plan, members = self._plan, self._members.values()
-        if len(members) < len(plan.sites):  # sites elsewhere may need ours for as long as they linger
-            done = all(member.lost or (member.settled and not member.running) for member in members)
-        else:
-            done = all(member.settled for member in members)
-        if done and self._agenda.empty():
+        if all(member.gone for member in members) and not any(member.standing == "finished" for member in members):
+            return True
+        if not self._agenda.empty():
+            return False
+        others_may_need_ours = len(members) < len(plan.sites)  # for as long as they linger
+        if all(member.gone or (member.standing == "finished" and not others_may_need_ours) for member in members):
             return True
         stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s
         return time.time() > max(plan.start_unix_s + plan.duration_s, self._last_progress_unix_s + stall_s)
@@ -154,7 +156,7 @@ class Conductor:
     def _wind_down(self) -> None:
         members = self._members.values()
         self._measure(members)
-        self._wait_for(lambda member: member.standing != "finished" or bool(member.seen & {"scored", "score_failed"}))
+        self._wait_for(lambda member: member.lost or member.standing != "finished" or bool(member.seen & _SCORED))
         for member in members:
             member.ask_to_stop()
         self._wait_for(lambda member: False)

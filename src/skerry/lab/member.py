@@ -49,9 +49,9 @@ class Member:
         return any(strike.fault.kind in _DISABLING and strike.lasts_s is None for strike in self._strikes)
 
     @property
-    def settled(self) -> bool:
-        """Whether there is nothing more to wait for from this site."""
-        return self._holds_model or self.lost or (self._process is None and not self._under("kill"))
+    def gone(self) -> bool:
+        """Lost, or ended by itself."""
+        return self.lost or (self._process is None and not self._under("kill"))
 
     @property
     def standing(self) -> str:

@@ -70,7 +70,7 @@ def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options
         cast = Cast(out.absolute(), plan, range(task.sites), strikes, options.own_trainer_processes, task.start_gap_s)
         peak_memory_bytes = in_fork(lambda: _conduct(fleet, cast, options, screen))
         summary = conclude(out, fleet.run.task, peak_memory_bytes)
-        if baseline:
+        if baseline and summary.finished:
             screen.print("Waiting for the baseline.")
             write_json(out / record.BASELINE_FILE, baseline.result())
     return summary

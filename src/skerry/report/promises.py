@@ -81,6 +81,8 @@ def everyone_finished(run: RunRecord) -> Check:
             waits = site.snapshot.site.waiting if site.snapshot else ()
             why = "".join(f", and waits for {wait.what} ({listed(wait.sites)})" for wait in waits[:1])
             problems.append(f"{site.name} has no final model{why}")
+    if not run.finished and not problems:
+        problems.append("every site was lost")
     return judged(4, "finished", problems, "every surviving site holds the final model")
 
 

@@ -16,6 +16,7 @@ PROMISES = (
     "Excluded sites are told so",
     "Bytes stay within the budget, and accuracy within 2 points of centralized training",
 )
+_NEEDED = {1: {"file", "average"}, 2: {"counted"}, 3: {"resumed"}, 4: {"told"}, 5: {"budget", "accuracy"}}
 _MOST_LISTED = 5
 
 
@@ -47,7 +48,10 @@ def verdict_of(
     for number, text in enumerate(PROMISES, 1):
         own = [check for check in checks if check.promise == number]
         found = {check.status for check in own}
-        status: Status = "failed" if "failed" in found else "passed" if found == {"passed"} else "not checked"
+        complete = _NEEDED[number] <= {check.name for check in own}
+        status: Status = (
+            "failed" if "failed" in found else "passed" if complete and found == {"passed"} else "not checked"
+        )
         promises.append(Promise(number, text, status, own))
     return Verdict(all(check.status != "failed" for check in checks), kind, promises, manifest)
 
