@@ -38,7 +38,7 @@ show the second-simplest version failing.
 The cell's memory holds byte ceilings beside ballots, and every answer to a catch-up or a tranche carries the member's
 clock. So one round gives a restarted site its votes, its meter and the time.
 
-For the meter we first wanted two or three witnesses, since a call to 19 members costs 6.6 kB. But a restarted site
+For the meter we first wanted just two witnesses, since a call to 19 members costs 6.6 kB. But a restarted site
 would then have to hear from all but one of its cell to be sure of the highest mark, which with 5% of sites dead fails in
 half of all cells. Naming the witnesses in a majority's record would work, as in Vertical Paxos, but it is a second
 protocol to save about 1% of the stand-in's budget and nothing that shows at 200 MB. We kept the majority.
