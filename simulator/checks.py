@@ -20,7 +20,10 @@ from skerry.formats.messages import Memory
 from skerry.formats.shelf import copy_series, piece_key
 from skerry.node.site import Site
 
-MOST_RESTARTS = 3  # of one site; with more, a budget may be spent before the merge is done
+# Each of these wastes the bytes in flight, so no budget outlasts any number of them. Both limits are for one site.
+MOST_RESTARTS = 3
+MOST_RESETS = 20
+OUT_OF_BUDGET = "out of budget after more restarts or resets than the limit"
 ROUNDING_ERROR = 0.02  # of values near 1; dropping or doubling one of 100 sites moves some value by more
 FLOAT_ERROR = 1e-6
 
@@ -77,9 +80,8 @@ class Checks:
         stalled = {m.site: m.life.ask(Site.status) for m in fleet.machines if m.life and not m.final}
         if not stalled:
             return "finished"
-        restarts = max(Counter(event.site for event in fleet.events("started")).values()) - 1
-        if restarts > MOST_RESTARTS and any(map(self._is_spent, fleet.running())):
-            return "out of budget after too many restarts"
+        if self._is_past_limits() and any(map(self._is_spent, fleet.running())):
+            return OUT_OF_BUDGET
         waits = {waiting.what for status in stalled.values() for waiting in status.waiting}
         lost = [name for name in self._decided if self._is_lost(name)]
         first = next(iter(stalled.values()))
@@ -196,9 +198,16 @@ class Checks:
             expected = ("excluded", {reasons[event.site]}) if event.site in reasons else ("contributed", set())
             require((event.fields["outcome"], set(told)) == expected, f"told: site-{event.site} heard {told}")
 
+    def _is_past_limits(self) -> bool:
+        starts = Counter(event.site for event in self._fleet.events("started"))
+        return (
+            max(starts.values()) - 1 > MOST_RESTARTS
+            or max(self._fleet.network.resets.values(), default=0) > MOST_RESETS
+        )
+
     def _is_spent(self, machine: Machine) -> bool:
         assert machine.life
-        return not machine.life.site.ledger.affords(2 * self._plan.merge.batch_bytes, Purpose.SUM, bulk=True)
+        return not machine.life.site.ledger.affords(2 * self._plan.merge.batch_bytes, Purpose.STORE, bulk=True)
 
     def _is_lost(self, name: str) -> bool:
         """Whether some piece of a decided contribution is on the disk of no running site."""

@@ -30,6 +30,7 @@ from skerry.tensors.state import State
 T = TypeVar("T")
 SYNC_S = 0.001, 0.02  # the range of an fsync
 FREEZE_S = 0.05, 0.5
+MOST_CALLS_A_PAIR = 20_000  # callbacks for each site and neighbour; about twenty times the usual
 
 
 class Event(NamedTuple):
@@ -138,6 +139,7 @@ class Fleet:
         self.topology = Topology(plan.cells)
         self.random = Random(seed)
         self.timeline = Timeline()
+        self.timeline.calls_left = MOST_CALLS_A_PAIR * len(plan.sites) * (len(plan.cells[0]) + len(plan.cells))
         self.network = Network(self.timeline, plan, Random(self.random.getrandbits(64)))
         self.machines = [Machine(i, Link(site.up_bytes_s, site.down_bytes_s)) for i, site in enumerate(plan.sites)]
         self.clones: list[Machine] = []
@@ -204,7 +206,7 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
     fleet = Fleet(plan, seed, codec_type(plan))
     with (
         mock.patch("skerry.merge.merge.Codec", lambda *_: fleet.codec),
-        mock.patch("skerry.merge.serve.len", true_length, create=True),  # it prices an answer before sending it
+        mock.patch("skerry.merge.thrift.len", true_length, create=True),  # it prices an answer before sending it
     ):
         gc.disable()  # most of a run's objects live to its end, and looking them over would double its cost
         try:

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from skerry.fleet.cells import CELL_SIZE
 from skerry.fleet.config import Precision
 from skerry.formats.layout import Layout, TensorSpec
@@ -27,8 +29,18 @@ class Setting:
     duration_s: float = HOUR_S
     linger_s: float | None = None
     steps: int | None = 48  # a round of gossip for every four
+    spare_models: float = 0.0  # added to each budget after planning, and only for the merge
 
     def plan(self) -> Plan:
+        plan = self._planned()
+        spare_bytes = round(self.spare_models * plan.layout.model_bytes)
+        return replace(
+            plan,
+            sites=tuple(replace(site, budget_bytes=site.budget_bytes + spare_bytes) for site in plan.sites),
+            budget=replace(plan.budget, merge_bytes=plan.budget.merge_bytes + spare_bytes),
+        )
+
+    def _planned(self) -> Plan:
         layout = Layout((TensorSpec("weight", (self.parameters,), "float32"),))
         budget_bytes = round(self.budget_models * layout.model_bytes)
         sites = tuple(

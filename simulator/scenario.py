@@ -3,13 +3,13 @@
 import math
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from random import Random
 
 from blake3 import blake3
 
-from simulator.checks import Broken, Checks
+from simulator.checks import OUT_OF_BUDGET, Broken, Checks
 from simulator.faults import DiskFate, Heal, Trouble
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.loop import Livelock
@@ -18,9 +18,9 @@ from simulator.plans import HOUR_S, Setting
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.planning.forecast import forecast
 
-MOST_CALLS_A_SITE = 150_000  # of callbacks; some twenty times the usual
 LONGEST_FAULT_S = 24 * HOUR_S
 SETTLING_S = 6 * 24 * HOUR_S  # retries back off in proportion to the outage, so healing can take days to be noticed
+SPARE_MODELS = 40
 DISK_FATES: list[DiskFate] = ["intact", "intact", "intact", "empty", "empty", "old", "old", "corrupt", "torn"]
 TRIGGERS = "caught_up", "frozen", "holding", "stored", "decided", "acknowledged_by", "saved", "manifest", "finished"
 
@@ -230,11 +230,22 @@ class Storm:
 
 
 def run_seed(seed: int) -> tuple[Outcome, list[Event]]:
+    """A run that may fairly end out of budget is run again with bytes to spare, and must then end well."""
+    outcome, history = _run(seed, spare_models=0)
+    if outcome.ending == OUT_OF_BUDGET:
+        ample, ample_history = _run(seed, SPARE_MODELS)
+        if ample.ending == OUT_OF_BUDGET:
+            return replace(ample, ending="broken", broken=Broken("progress: no budget is enough")), ample_history
+        if ample.broken:
+            return ample, ample_history
+    return outcome, history
+
+
+def _run(seed: int, spare_models: float) -> tuple[Outcome, list[Event]]:
     random = Random(seed)
-    setting = draw_setting(random)
+    setting = replace(draw_setting(random), spare_models=spare_models)
     with simulate(setting.plan(), seed) as fleet:
         checks, storm = Checks(fleet), Storm(fleet, random)
-        fleet.timeline.calls_left = MOST_CALLS_A_SITE * setting.sites
         broken, ending = None, "broken"
         try:
             storm.run()
@@ -243,11 +254,9 @@ def run_seed(seed: int) -> tuple[Outcome, list[Event]]:
             checks.safety(storm.trouble.harmed)
             ending = checks.progress()
         except Broken as error:
-            broken = error
+            broken = error.with_traceback(None)
         except Livelock as error:
             broken = Broken(f"progress: {error}")
-        faults = Counter(event.name[6:] for event in fleet.history if event.name.startswith("FAULT"))
+        faults = Counter(event.name.removeprefix("FAULT ") for event in fleet.history if "FAULT" in event.name)
         fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
-        return Outcome(
-            seed, setting, ending, broken and broken.with_traceback(None), faults, fingerprint
-        ), fleet.history
+        return Outcome(seed, setting, ending, broken, faults, fingerprint), fleet.history

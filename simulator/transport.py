@@ -165,7 +165,8 @@ class SimulatedTransport:
 
     def _accept(self, caller: End, accepted: asyncio.Future[bool]) -> None:
         size_bytes = self._handshake_bytes()
-        if self in self._network.listeners[self.site] and self._meter.affords(size_bytes, Purpose.UPKEEP, bulk=False):
+        is_wanted = caller.open and self in self._network.listeners[self.site]
+        if is_wanted and self._meter.affords(size_bytes, Purpose.UPKEEP, bulk=False):
             self._record(size_bytes, Purpose.UPKEEP)
             self._adopt(caller.other)
             sent_s = self.link.send(self._timeline.now_s, size_bytes, bulk=False)
@@ -255,8 +256,11 @@ class SimulatedTransport:
         noise, bulk = network.noise, chunk.room is not None
         heard = network.passes(self.site, far.site) and (far.process.alive or far.site not in network.dark)
         stuck = not heard or (bulk and (far.process.paused or not network.passes(far.site, self.site)))
-        if (stuck and waited_s >= self._patience_s) or (noise and network.random.random() < noise.lost):
-            self._hang_up(end, "connection lost")
+        if stuck and waited_s >= self._patience_s:
+            self._hang_up(end, "timed out")
+        if noise and end.open and network.random.random() < noise.lost:
+            network.resets.update((self.site, far.site))
+            self._hang_up(end, "reset")
         if not end.open:
             if chunk.room:
                 settle(chunk.room, None)
@@ -298,6 +302,9 @@ class SimulatedTransport:
     def _record(self, size_bytes: int, purpose: Purpose) -> None:
         self._meter.record(size_bytes, purpose)
         self._network.sent_bytes[self.site][purpose] += size_bytes
+        if not self._meter.affords(self._wire_bytes(0), Purpose.UPKEEP, bulk=False):
+            for end in list(self._ends):
+                self._hang_up(end, "the budget is spent")
 
     def _wire_bytes(self, payload_bytes: int) -> int:
         stream_bytes = payload_bytes + FRAMING_BYTES * (1 + payload_bytes // CHUNK_BYTES)

@@ -34,13 +34,6 @@ def test_a_site_out_of_bulk_bytes_can_still_vote():
     assert not ledger.affords(PLAN.last_reserve_bytes + 1, Purpose.DECIDE, bulk=False)
 
 
-def test_storing_leaves_what_is_set_aside_for_serving():
-    ledger = Ledger(PLAN, BUDGET)
-    ledger.set_aside_bytes = 7000
-    spend_all(ledger, Purpose.STORE, bulk=True)
-    assert ledger.affords(7000, Purpose.SUM, bulk=True)
-
-
 @settings(derandomize=True, deadline=None)
 @given(st.lists(st.one_of(st.integers(1, 9000), st.sampled_from(["intact", "empty", "old"])), max_size=80))
 def test_no_history_of_restarts_forgets_bulk_bytes(history):

@@ -31,7 +31,6 @@ class Ledger:
         self._merging = self._finished = False
         self.spent = self.reserved = self.witnessed = 0
         self.this_life: Counter[Purpose] = Counter()
-        self.set_aside_bytes = 0  # for the sum and the spread; storing may not use what they have yet to
 
     def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
         """Start from what the disk says."""
@@ -68,7 +67,6 @@ class Ledger:
         """Open half of what is left, so that the site can serve latecomers after its cell has gone."""
         self._finished = True
         self._least_tranche = max(self._plan.tranche_bytes, (self._bulk_limit - self.spent) // 2)
-        self.set_aside_bytes = 0
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
         """The mark to write to disk now, if one is due."""
@@ -100,9 +98,6 @@ class Ledger:
                 return min(bulk_room, self._unused(purpose) - self._plan.observer_bytes // 4)
             case Purpose.OBSERVER | Purpose.STRANGERS:
                 return min(bulk_room, self._unused(purpose))
-            case Purpose.STORE if bulk:
-                served = sum(self._earlier[use] + self.this_life[use] for use in (Purpose.SUM, Purpose.SPREAD))
-                return bulk_room - max(0, self.set_aside_bytes - served)
             case _:
                 return bulk_room if bulk else self._control_limit - self.spent
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from skerry.budget.account import Account
-from skerry.fleet.cells import Topology
+from skerry.fleet.cells import Topology, majority
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.net.peers import Peers
@@ -31,6 +31,9 @@ class Context:
     @property
     def patience_s(self) -> float:
         return self.plan.link.patience_s
+
+    def reaches_quorum(self) -> bool:
+        return sum(map(self.peers.is_up, self.members)) >= majority(len(self.members))
 
     def backoff(self, patiences: float, growth: float = 2.0) -> Backoff:
         return Backoff(patiences * self.patience_s, self.random, growth)

@@ -28,10 +28,6 @@ class Member:
         self._round = 0
         self.caught_up = asyncio.Event()
 
-    def reaches_quorum(self) -> bool:
-        members = self._context.members
-        return sum(map(self._context.peers.is_up, members)) >= majority(len(members))
-
     async def stay_caught_up(self) -> None:
         for _ in range(LIVES_BEFORE_YIELDING):
             await self._catch_up()

@@ -38,6 +38,7 @@ class Copy:
         self.keepers = record.keepers or self.relays
         self.keeping: asyncio.Task[object] | None = None
         self.checked = False  # against the digest
+        self.sent_to: dict[int, int] = {}  # by piece
         series, merge = copy_series(record.site, record.digest), context.plan.merge
         supply = partial(Supply, context, shelf, series, piece_bytes=merge.contribution_bytes / merge.pieces)
         # Two, because a holder that is short of bytes turns down a keeper in order to serve the sum.
@@ -48,8 +49,21 @@ class Copy:
         return self.checked and self.supply.has(range(self._context.plan.merge.pieces))
 
     def is_arriving(self) -> bool:
-        """Whether a peer does well to wait for pieces here: we can get them from their source."""
-        return bool(self.keeping) and self.record.site != self._context.me and self.intake.can_use(self.record.site)
+        """Whether a peer does well to wait for pieces here: we can get them from nearer their source."""
+        me, site = self._context.me, self.record.site
+        sources = [site] if me in self.relays else [site, *self._original_keepers()]
+        return bool(self.keeping) and site != me and any(map(self.intake.can_use, sources))
+
+    def is_decided(self) -> bool:
+        return bool(self.record.keepers)
+
+    def only_here(self) -> set[int]:
+        """The pieces that no peer in reach is known to have. A substitute has only what it was sent."""
+        context, pieces = self._context, range(self._context.plan.merge.pieces)
+        others = {self.record.site, *self._original_keepers()} - {context.me}
+        if any(map(context.peers.is_up, others)) or not (self.supply.is_open() and self.supply.has(pieces)):
+            return set()
+        return set(pieces) - {piece for piece, peer in self.sent_to.items() if context.peers.is_up(peer)}
 
     def close(self) -> None:
         self.supply.close()
@@ -62,7 +76,13 @@ class Copy:
         context, site, relay = self._context, self.record.site, self.relays[piece % KEEPERS]
         direct = owed or relay == context.me or relay not in self.keepers or context.peers.is_slow(relay)
         first = [site] if direct else [relay, site]
-        return self._with_spares([*first, *rotated(self.keepers, piece)])
+        substitutes = rotated([keeper for keeper in self.keepers if keeper not in self.relays], piece)
+        if context.me in substitutes and not owed:  # or each would pull all of it from what may be its last holder
+            first.insert(0, substitutes[0])
+        return self._with_spares([*first, *rotated(self._original_keepers(), piece), *substitutes])
+
+    def _original_keepers(self) -> list[int]:
+        return [keeper for keeper in self.keepers if keeper in self.relays]
 
     def _with_spares(self, holders: list[int]) -> list[int]:
         spares = eligible_keepers(self._context, self.record) if self.record.keepers else []
@@ -130,12 +150,12 @@ class Copies:
         context, merge = self._context, self._context.plan.merge
         if copy.supply.has(range(merge.pieces)):
             return True
-        return copy.supply.is_open() and context.account.affords(merge.contribution_bytes, Purpose.STORE, bulk=True)
+        needed_bytes = merge.contribution_bytes + merge.total_bytes  # to serve it, and to do our part in the spread
+        return copy.supply.is_open() and context.account.affords(needed_bytes, Purpose.STORE, bulk=True)
 
     def _keep(self, copy: Copy) -> None:
         if not copy.keeping or (copy.keeping.done() and not copy.is_whole()):
             copy.keeping = self._context.tasks.spawn(self._fetch(copy))
-            self._set_aside()
             self.changed.fire()
         copy.intake.reroute()
 
@@ -158,9 +178,3 @@ class Copies:
             copy.keeping.cancel()
             copy.keeping = None
             copy.intake.abandon()
-            self._set_aside()
-
-    def _set_aside(self) -> None:
-        """Enough for any two of a contribution's four holders to serve it between them."""
-        kept = 1 + sum(bool(copy.keeping) for copy in self.by_series.values())
-        self._context.account.book.set_aside_bytes = kept * self._context.plan.merge.contribution_bytes // 2

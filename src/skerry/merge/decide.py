@@ -40,13 +40,15 @@ class Decide:
     async def keep_time(self) -> None:
         """Counts ticks instead of reading a clock, so that time spent paused counts for nothing."""
         context, merge = self._context, self._context.plan.merge
-        tick_s = merge.grace_s / TICKS_PER_GRACE
         while undecided := self.undecided():
-            if not self._member.reaches_quorum():
+            if not context.reaches_quorum():
                 self._waited_s = 0
-                await until(self._member.reaches_quorum, context.peers.changed)
+                await until(context.reaches_quorum, context.peers.changed)
+            if not self._waited_s:  # a site's silence counts only if we have been asking
+                context.peers.look_again()
             if len(undecided) <= len(context.members) / 2:
                 self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
+            tick_s = max(merge.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
             await asyncio.sleep(tick_s)
             self._waited_s += tick_s
             self._ticked.fire()
@@ -83,7 +85,7 @@ class Decide:
             if others:
                 await self._ask(site if site in others else context.random.choice(others), site)
             else:
-                await until(self._member.reaches_quorum, context.peers.changed)
+                await until(context.reaches_quorum, context.peers.changed)
                 retries.reset()
 
     async def _close(self, site: int) -> None:

@@ -11,10 +11,9 @@ from skerry.formats.shelf import DECISIONS
 from skerry.merge.copies import Copies
 from skerry.merge.shelf import Shelf
 from skerry.merge.supply import Supply
+from skerry.merge.thrift import Thrift
 from skerry.net.transport import Refusal
 from skerry.waiting import Signal, now, until
-
-FRAMING_SHARE = 0.1
 
 
 def purpose_of(peer: int, request: Pull) -> Purpose:
@@ -33,6 +32,7 @@ class Server:
     ) -> None:
         """`supply` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
         self._context, self._shelf, self._voter, self._copies, self._supply = context, shelf, voter, copies, supply
+        self._thrift = Thrift(context, copies.by_series)
         self.opened = Signal()  # fire it when `supply` knows a new name, or when the site has finished
         self.last_served_at = float("-inf")
 
@@ -45,8 +45,7 @@ class Server:
             return Pieces({}, False, context.peers.standing)
         coming = peer != OBSERVER and await self._wait_for(request)
         pieces = await self._shelf.get(request.series, request.pieces)
-        cost = int(sum(map(len, pieces.values())) * (1 + FRAMING_SHARE))
-        if pieces and not context.account.affords(cost, purpose, bulk=purpose is not Purpose.DECIDE):
+        if pieces and purpose is not Purpose.DECIDE and not self._thrift.take(peer, request.series, pieces, purpose):
             return Pieces({}, False, context.peers.standing)
         if pieces:
             self.last_served_at = now()

@@ -47,7 +47,7 @@ class Peers:
         self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(self._patience_s / 8, random))
         self._nudges: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
         self._up_since: dict[int, float] = {}
-        self._next_sweep = 0.0
+        self._next_sweep = self._sweep_gap_s = 0.0
         rates = [min(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
         usual = median(rates)
         self._slow = {site for site in (me, *neighbours) if rates[site] < usual / 2}
@@ -136,6 +136,12 @@ class Peers:
         if not self.is_up(peer):
             self._nudges[peer].set()
 
+    def look_again(self) -> None:
+        """Probe those that are down as if they had only just failed, however long the intervals had grown."""
+        for peer in self.down_since:
+            self._retries[peer].reset()
+            self._nudges[peer].set()
+
     async def _call(self, peer: int, parcel: Parcel, hold_s: float, expect_bytes: int) -> bytes:
         """One broken connection says little about a peer, so it gets a second try. Silence does not."""
         call = partial(self._transport.call, peer, parcel, expect_bytes=expect_bytes)
@@ -171,7 +177,10 @@ class Peers:
         self._nudges[peer].set()
         self.changed.fire()
         if (was_cut_off or outage_s > self._patience_s) and now() >= self._next_sweep:
-            self._next_sweep = now() + self._patience_s + outage_s / 8
+            if now() - self._next_sweep > self._sweep_gap_s:
+                self._sweep_gap_s = 0.0
+            self._sweep_gap_s = max(2 * self._sweep_gap_s, self._patience_s + outage_s / 8)  # in case a peer flickers
+            self._next_sweep = now() + self._sweep_gap_s
             self._sweep(presume_up=was_cut_off)
 
     def _sweep(self, *, presume_up: bool) -> None:

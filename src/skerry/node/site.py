@@ -151,7 +151,7 @@ class Site:
     def _waiting(self) -> tuple[Waiting, ...]:
         if self.finished.is_set():
             return ()
-        if not self._voter.life or not self._member.reaches_quorum():
+        if not self._voter.life or not self._context.reaches_quorum():
             down = [site for site in self._context.members if not self.peers.is_up(site)]
             return (Waiting("a quorum of its cell", self._context.names(down)),)
         return tuple(self._merge.waiting()) if self._merge.past_cutoff.is_set() else ()

@@ -1,0 +1,194 @@
+"""The hard cases, told one step at a time. Every story ends with all the checkers."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from simulator.checks import Checks
+from simulator.faults import Trouble
+from simulator.fleet import simulate
+from simulator.network import Noise
+from simulator.plans import HOUR_S, Setting
+from skerry.node.site import Site
+
+DAY_S = 24 * HOUR_S
+
+
+@contextmanager
+def story(sites=8, **setting):
+    with simulate(Setting(sites, linger_s=10 * DAY_S, **setting).plan(), seed=1) as fleet:
+        checks, trouble = Checks(fleet), Trouble(fleet)
+        fleet.run_for(10)
+        yield fleet, trouble
+        fleet.finish(within_s=5 * DAY_S)
+        checks.safety(trouble.harmed)
+        assert checks.progress() == "finished"
+
+
+def run_to(fleet, event, site=None):
+    if event == "cutoff":
+        fleet.run_for(fleet.plan.cutoff_s - 1 - fleet.now_s)
+    else:
+        assert fleet.run_until(lambda: fleet.events(event, site), within_s=DAY_S)
+
+
+def contributors(fleet):
+    assert fleet.finish(within_s=5 * DAY_S)
+    return {int(entry.site.removeprefix("site-")) for entry in fleet.finals[0].manifest.contributors}
+
+
+def status(fleet, site):
+    return fleet.machines[site].life.ask(Site.status)
+
+
+def holders(fleet, site):
+    return [site, *fleet.topology.keepers(site)[:3]]
+
+
+@pytest.mark.parametrize("precision", [None, "lossless"])
+def test_without_faults_everyone_is_saved_and_exits(precision):
+    with simulate(Setting(12, cell_size=4, budget_models=12, precision=precision).plan(), seed=1) as fleet:
+        checks = Checks(fleet)
+        fleet.run_for(DAY_S)
+        checks.safety(harmed=set())
+        assert len(fleet.events("saved")) == len(fleet.events("exited")) == len(fleet.finals) == 12
+
+
+@pytest.mark.parametrize("moment", ["saved", "manifest"])
+@pytest.mark.parametrize("sites", [8, 16])
+def test_a_site_and_two_keepers_die_for_good_just_after_saved(sites, moment):
+    with story(sites) as (fleet, trouble):
+        run_to(fleet, moment)
+        saved = fleet.events("saved")[0].site
+        for site in holders(fleet, saved)[:3]:
+            trouble.crash(site, power_loss=True)
+        assert saved in contributors(fleet)
+
+
+def test_all_four_holders_cut_off_are_named_and_one_is_enough():
+    with story(12) as (fleet, trouble):
+        run_to(fleet, "saved")
+        saved = fleet.events("saved")[0].site
+        heals = [trouble.isolate([site]) for site in holders(fleet, saved)]
+        fleet.run_for(HOUR_S)
+        assert not fleet.finals
+        for site in set(range(12)) - set(holders(fleet, saved)):
+            waiting = {item.what: set(item.sites) for item in status(fleet, site).waiting}
+            assert waiting[f"the contribution of site-{saved}"] >= {f"site-{h}" for h in holders(fleet, saved)}
+        heals.pop()()
+        assert fleet.run_until(lambda: len(fleet.finals) == 9, within_s=DAY_S)
+        for heal in heals:
+            heal()
+        assert saved in contributors(fleet)
+
+
+def test_a_minority_cut_off_before_the_cutoff_is_told_when_it_returns():
+    with story(14, cell_size=7) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.isolate([0, 1, 2])
+        assert fleet.run_until(lambda: len(fleet.finals) == 11, within_s=HOUR_S)
+        assert status(fleet, 0).outcome == "unknown"
+        heal()
+        assert contributors(fleet) == set(range(3, 14))
+        assert status(fleet, 0).reason == "its cell could not reach it after the cutoff"
+
+
+@pytest.mark.parametrize("outage_s", [HOUR_S, DAY_S])
+def test_an_even_split_waits_and_then_includes_everyone(outage_s):
+    with story() as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.isolate(range(4))
+        fleet.run_for(outage_s)
+        assert not fleet.events("decided")
+        assert status(fleet, 0).waiting[0].what == "a quorum of its cell"
+        heal()
+        assert contributors(fleet) == set(range(8))
+
+
+@pytest.mark.parametrize("disk", ["empty", "old", "corrupt"])
+@pytest.mark.parametrize("moment", ["cutoff", "frozen", "stored", "saved", "manifest", "finished"])
+def test_a_site_returns_with_a_bad_disk(moment, disk):
+    with story(6) as (fleet, trouble):
+        run_to(fleet, moment, site=0)
+        restart = trouble.crash(0, disk=disk)
+        fleet.run_for(1)
+        restart()
+        assert contributors(fleet) >= set(range(1, 6))
+
+
+def test_lost_disks_do_not_refill_a_greedy_sites_budget():
+    with story(6) as (fleet, trouble):
+        trouble.gossip_greedily(0)
+        for _ in range(3):
+            fleet.run_for(fleet.plan.cutoff_s / 4)
+            trouble.crash(0, disk="empty")()
+        assert contributors(fleet) == set(range(6))
+
+
+def test_a_site_killed_again_and_again_in_training_still_contributes():
+    with story(6) as (fleet, trouble):
+        for _ in range(10):
+            fleet.run_for(60)
+            trouble.crash(0)()
+        assert contributors(fleet) == set(range(6))
+
+
+@pytest.mark.parametrize("moment", ["cutoff", "frozen", "holding", "stored", "saved", "manifest"])
+def test_the_whole_fleet_restarts_one_site_at_a_time(moment):
+    with story() as (fleet, trouble):
+        run_to(fleet, moment)
+        restarts = [trouble.crash(site, power_loss=True, disk="empty" if site == 0 else "intact") for site in range(8)]
+        for restart in restarts:
+            fleet.run_for(3)
+            restart()
+        assert contributors(fleet) >= set(range(1, 8))
+
+
+def test_a_site_with_a_broken_trainer_still_keeps_and_is_told():
+    with story(4) as (fleet, trouble):
+        trouble.break_trainer(0)
+        trouble.crash(0)()
+        assert contributors(fleet) == {1, 2, 3}
+        assert status(fleet, 0).reason == "its trainer is broken"
+
+
+@pytest.mark.parametrize("error_s", [-5 * HOUR_S, 5 * HOUR_S])
+def test_a_wrong_clock_excludes_nobody(error_s):
+    with story(5) as (fleet, trouble):
+        trouble.shift_clock(0, error_s)
+        trouble.crash(0)()
+        assert contributors(fleet) == set(range(5))
+
+
+@pytest.mark.parametrize("firewall", [False, True])
+@pytest.mark.parametrize("outgoing", [False, True])
+def test_one_sites_one_way_link_excludes_nobody_else(outgoing, firewall):
+    with story() as (fleet, trouble):
+        heal = trouble.cut_one_way(0, [1, 2, 3], outgoing=outgoing, firewall=firewall)
+        trouble.crash(0)()
+        fleet.run_for(2 * HOUR_S)
+        heal()
+        assert contributors(fleet) >= set(range(1, 8))
+
+
+def test_of_two_copies_of_a_site_one_stops():
+    with story(6) as (fleet, trouble):
+        heal = trouble.clone(0, "intact")
+        run_to(fleet, "failed")
+        assert "another copy" in fleet.events("failed")[0].fields["cause"]
+        heal()
+
+
+def test_reset_connections_do_not_start_substitutes():
+    with story(6) as (fleet, trouble):
+        run_to(fleet, "saved")
+        trouble.add_noise(Noise(lost=0.02))
+
+
+def test_sites_that_were_cut_off_do_not_redo_everyones_work():
+    with story(12) as (fleet, trouble):
+        run_to(fleet, "manifest")
+        heals = [trouble.isolate([site]) for site in (0, 1, 2)]
+        fleet.run_for(5 * fleet.plan.link.patience_s)
+        for heal in heals:
+            heal()
