@@ -25,7 +25,7 @@ def on_loop(test):
     async def watched(**arguments):
         unseen = []
         asyncio.get_running_loop().set_exception_handler(lambda _, context: unseen.append(context))
-        await asyncio.wait_for(test(**arguments), 120)
+        await asyncio.wait_for(test(**arguments), 60)
         assert not unseen
 
     return functools.wraps(test)(lambda **arguments: uvloop.run(watched(**arguments)))

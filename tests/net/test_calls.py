@@ -7,7 +7,7 @@ import pytest
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.errors import RunFailed
 from skerry.formats.plan import OBSERVER
-from skerry.net import tcp
+from skerry.net import pacing, tcp
 from skerry.net.transport import Unreachable
 from tests.net.harness import fleet_of, on_loop, until
 
@@ -199,7 +199,7 @@ async def test_bulk_is_paced_and_shared_and_control_overtakes_it(tmp_path):
         await b.ask(2, b"size 20000")
         assert not any(call.done() for call in large)
         await asyncio.gather(*large)
-        assert time.monotonic() - start_s > 320_000 / 200_000 - 0.2
+        assert time.monotonic() - start_s > 320_000 / 200_000 - pacing._BURST_S
 
 
 @on_loop

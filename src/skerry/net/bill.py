@@ -5,7 +5,7 @@ From time to time, and at the close, the estimates are replaced by the kernel's 
 retransmissions. The difference is shared among the purposes that used the socket since the last time.
 
 The kernel counts payload and packets but not TCP options, and misses a few packets at both ends of a connection's
-life. Those are charged at their most.
+life. Those are estimated too, on the high side.
 """
 
 import math
@@ -17,7 +17,9 @@ from skerry.budget.meter import Purpose
 from skerry.net import sockets
 
 _SYN_OPTIONS_BYTES = 8  # more than other packets have
-_SACK_BYTES = 28  # three blocks, in the packet that answers one which came out of order
+_SACK_BYTES = 12  # one block, which any packet may carry while something that we are to receive is missing
+_MORE_SACK_BYTES = 16  # two more, in the packet that answers one which came out of order
+_DUPLICATES_BYTES = 1  # a packet, for the blocks that report duplicates, of which the kernel keeps no count
 _CLOSING_PACKETS = 2  # our reset, and another for a packet that crosses it
 _FIRST_SEGMENT_BYTES = 1448
 
@@ -33,6 +35,8 @@ class Bill:
         self._recent: Counter[Purpose] = Counter()
         self._last_purpose = Purpose.STRANGERS
         self._connected = False
+        self._packets_sent = self._out_of_order = 0  # when last settled
+        self._had_gap = False
 
     def cost(self, size_bytes: int) -> int:
         return size_bytes + math.ceil(size_bytes / self.segment_bytes) * self._packet_bytes
@@ -65,11 +69,11 @@ class Bill:
     def settle(self, waiting_bytes: int, *, closing: bool = False) -> sockets.Counters:
         """`waiting_bytes` were paid for, but have not reached the kernel yet."""
         counters = sockets.counters(self._sock)
-        packet_bytes = self._packet_bytes + (0 if self._connected else _SYN_OPTIONS_BYTES)
+        packet_bytes = self._packet_bytes + (_DUPLICATES_BYTES if self._connected else _SYN_OPTIONS_BYTES)
         counted = counters.bytes_sent + counters.packets_sent * packet_bytes
-        counted += counters.packets_out_of_order * _SACK_BYTES
         if counted == 0 and not self._connected:
             return counters  # a dial that fails at once has its counters wiped, so the estimate stands
+        self._uncounted_bytes += self._sack_bytes(counters)
         unsent = 0 if closing else self.cost(waiting_bytes + counters.bytes_unsent)
         difference = counted + self._uncounted_bytes + unsent - self.total_bytes
         self.total_bytes += difference
@@ -81,6 +85,15 @@ class Bill:
             self._record(amount, purpose)
             difference, remaining = difference - amount, remaining - share
         return counters
+
+    def _sack_bytes(self, counters: sockets.Counters) -> int:
+        sent, out_of_order = (
+            counters.packets_sent - self._packets_sent,
+            counters.packets_out_of_order - self._out_of_order,
+        )
+        had_gap, self._had_gap = self._had_gap, out_of_order > 0
+        self._packets_sent, self._out_of_order = counters.packets_sent, counters.packets_out_of_order
+        return sent * _SACK_BYTES + out_of_order * _MORE_SACK_BYTES if had_gap or out_of_order else 0
 
     def _charge(self, amount: int, purpose: Purpose) -> None:
         if amount:

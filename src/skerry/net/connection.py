@@ -13,7 +13,7 @@ Either may end early with the caller's CANCEL. Frames of a call that has ended a
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,8 +22,10 @@ from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.plan import OBSERVER
 from skerry.net.downlink import Downlink, Inflow
 from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, Malformed, pack_sizes, unpack_sizes
+from skerry.net.meeting import Met
 from skerry.net.stream import Stream
 from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
+from skerry.waiting import Signal, until
 
 _MOST_CALLS = 4096  # that one connection may have us answer at a time
 _MOST_REASON_BYTES = 300
@@ -71,10 +73,11 @@ class _Answer:
 
 
 class Connection:
-    def __init__(self, stream: Stream, peer: int, name: str, process: int | None, terms: Terms) -> None:
-        self.stream, self.peer, self.name, self.process, self._terms = stream, peer, name, process, terms
+    def __init__(self, stream: Stream, peer: int, name: str, met: Met, terms: Terms) -> None:
+        self.stream, self.peer, self.name, self._terms = stream, peer, name, terms
+        self.process, self.generation = met.process, met.generation
         self.retired = False  # we make no new calls here
-        self._when_idle: Callable[[], None] | None = None
+        self._call_ended = Signal()
         self._calls: dict[int, _Call] = {}
         self._answers: dict[int, _Answer] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -95,7 +98,7 @@ class Connection:
             frames = await self.stream.receive()
 
     def close(self, reason: str) -> None:
-        self.retired, self._when_idle = True, None
+        self.retired = True
         self.stream.close(reason)
         self.fail_calls(reason)
         for task in self._tasks:
@@ -106,12 +109,12 @@ class Connection:
             call.fail(Unreachable(f"{self.name}: {reason}"))
 
     def probe(self) -> None:
-        self._notify(Frame(Kind.PROBE, Purpose.UPKEEP))
+        self._notify(Kind.PROBE)
 
     def retire(self) -> None:
         """Once our calls here have ended, tell the peer. It closes the connection when its own have too."""
-        self.retired, self._when_idle = True, partial(self._notify, Frame(Kind.RETIRE, Purpose.UPKEEP))
-        self._note_ending()
+        self.retired = True
+        self._spawn(self._send_retirement())
 
     async def call(self, request: Parcel, patience_s: float, expect_bytes: int) -> bytes:
         number = self._last_call = (self._last_call + 1) % _CALL_NUMBERS
@@ -129,8 +132,8 @@ class Connection:
             if call.inflow:
                 self._terms.downlink.remove(call.inflow)
             if not call.answered:
-                self._notify(Frame(Kind.CANCEL, request.purpose, number))
-            self._note_ending()
+                self._notify(Kind.CANCEL, number)
+            self._call_ended.fire()
 
     async def _request(self, kind: Kind, number: int, request: Parcel) -> None:
         call = self._calls[number]
@@ -152,13 +155,14 @@ class Connection:
         if call.timer:
             call.timer.cancel()
         if left_s > 0:
-            call.timer = asyncio.get_running_loop().call_later(left_s + 0.001, self._watch_after_reading, call)
+            call.timer = asyncio.get_running_loop().call_later(left_s, self._watch_after_reading, call, now_s + left_s)
         else:
             call.fail(Unreachable(f"{self.name}: it sent nothing for {call.patience_s:.3g} s"))
 
-    def _watch_after_reading(self, call: _Call) -> None:
-        """After a stall of our own, timers fire before the sockets are read."""
-        call.timer = asyncio.get_running_loop().call_later(0.01, self._watch, call)
+    def _watch_after_reading(self, call: _Call, due_s: float) -> None:
+        """After a stall of our own, timers fire before the sockets are read. The stall is not the peer's fault."""
+        stall_s = min(time.monotonic() - due_s, self._terms.patience_s)
+        call.timer = asyncio.get_running_loop().call_later(max(0.01, stall_s), self._watch, call)
 
     def _receive(self, frame: Frame) -> None:
         if self.peer == OBSERVER:
@@ -180,9 +184,11 @@ class Connection:
                     self._unfinished_bytes -= len(answer.request)
                     if answer.task:
                         answer.task.cancel()
+                    self._call_ended.fire()
             case Kind.RETIRE:
-                self.retired, self._when_idle = True, self._spawn_closing
-                self._note_ending()
+                if not self.retired:
+                    self.retired = True
+                    self._spawn(self._close_when_idle())
             case Kind.GREETING:
                 raise Malformed("a second greeting")
 
@@ -238,24 +244,22 @@ class Connection:
             answer.task = self._spawn(self._answer(frame, request, answer))
 
     async def _answer(self, last: Frame, request: bytes, answer: _Answer) -> None:
-        reason = None
         try:
             await self._send_answer(last, await self._terms.handler(self.peer, request), answer)
         except Refusal as refusal:
-            reason = str(refusal)
+            self._refuse(last.call, str(refusal))
         except OverBudget:
-            reason = "its budget has no room for the answer"
+            self._refuse(last.call, "its budget has no room for the answer")
         except ConnectionError:
             pass
         except Exception as error:
             asyncio.get_running_loop().call_exception_handler({"message": "A handler failed", "exception": error})
-            reason = f"it failed to answer ({type(error).__name__})"
-        if reason is not None:
-            body = reason.encode(errors="replace")[:_MOST_REASON_BYTES]
-            with suppress(OverBudget):
-                await self.stream.send(Frame(Kind.REFUSAL, last.purpose, last.call, body))
+            self._refuse(last.call, f"it failed to answer ({type(error).__name__})")
         self._answers.pop(last.call, None)
-        self._note_ending()
+        self._call_ended.fire()
+
+    def _refuse(self, number: int, reason: str) -> None:
+        self._notify(Kind.REFUSAL, number, reason.encode(errors="replace")[:_MOST_REASON_BYTES])
 
     async def _send_answer(self, last: Frame, parcel: Parcel, answer: _Answer) -> None:
         part_bytes, size_bytes = self.stream.part_bytes, len(parcel.payload)
@@ -275,20 +279,26 @@ class Connection:
             end = start + part_bytes
             yield Frame(kind, parcel.purpose, number, payload[start:end], more=end < len(payload))
 
-    def _note_ending(self) -> None:
-        if self._when_idle and self.is_idle:
-            when_idle, self._when_idle = self._when_idle, None
-            when_idle()
+    async def _send_retirement(self) -> None:
+        await until(lambda: not self._calls, self._call_ended)
+        self._notify(Kind.RETIRE)
 
-    def _spawn_closing(self) -> None:
-        async def close() -> None:
-            await self.stream.delivered()
-            self.stream.close("a newer connection took over")
+    async def _close_when_idle(self) -> None:
+        await until(lambda: self.is_idle, self._call_ended)
+        await self.stream.delivered()
+        self.stream.close("a newer connection took over")
 
-        self._spawn(close())
+    def _notify(self, kind: Kind, number: int = 0, body: bytes = b"") -> None:
+        """If there is no budget even for this, closing the connection tells the peer instead."""
+        purpose = Purpose.OBSERVER if self.peer == OBSERVER else Purpose.UPKEEP
 
-    def _notify(self, frame: Frame) -> None:
-        self._spawn(self.stream.send(frame))
+        async def send() -> None:
+            try:
+                await self.stream.send(Frame(kind, purpose, number, body))
+            except OverBudget:
+                self.stream.close("this site's budget is spent")
+
+        self._spawn(send())
 
     def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(work)
@@ -297,7 +307,7 @@ class Connection:
         return task
 
     def _reap(self, task: asyncio.Task[None]) -> None:
-        """A failed stream is reported by `run`, and a notice that the budget refuses is simply not sent."""
+        """A failed stream is reported by `run`."""
         self._tasks.discard(task)
-        with suppress(asyncio.CancelledError, ConnectionError, OverBudget):
+        with suppress(asyncio.CancelledError, ConnectionError):
             task.result()

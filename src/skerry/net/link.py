@@ -26,38 +26,52 @@ class LinkFaults(Protocol):
         """The share of its planned rates that the link carries."""
 
 
-class Lane:
-    """One direction: a queue that drains at the link's rate while it is slow, and then a fixed delay."""
+class Direction:
+    """A link's way up or down. While it is slow, the lanes that have something waiting share it evenly."""
 
     def __init__(self, rate_bytes_s: float, delay_s: float, faults: LinkFaults) -> None:
-        self._rate_bytes_s, self._delay_s, self._faults = rate_bytes_s, delay_s, faults
+        self.faults = faults
+        self._rate_bytes_s, self._delay_s = rate_bytes_s, delay_s
+        self._busy_until_s: dict[Lane, float] = {}
+
+    def arrival_s(self, lane: "Lane", size_bytes: int) -> float:
+        now_s, speed = time.monotonic(), self.faults.speed
+        if speed >= 1:
+            return now_s + self._delay_s
+        busy = self._busy_until_s = {other: end_s for other, end_s in self._busy_until_s.items() if end_s > now_s}
+        start_s = busy.setdefault(lane, now_s)
+        busy[lane] = start_s + size_bytes * len(busy) / (speed * self._rate_bytes_s)
+        return busy[lane] + self._delay_s
+
+
+class Lane:
+    """One connection's bytes in one direction, which stay in order."""
+
+    def __init__(self, direction: Direction) -> None:
+        self._direction = direction
         self._queue: deque[tuple[float, Callable[[], None]]] = deque()
-        self._free_s = 0.0
 
     def carry(self, size_bytes: int, deliver: Callable[[], None]) -> None:
-        now_s, speed = time.monotonic(), self._faults.speed
-        self._free_s = max(now_s, self._free_s) + (size_bytes / (speed * self._rate_bytes_s) if speed < 1 else 0)
-        self._queue.append((self._free_s + self._delay_s, deliver))
+        self._queue.append((self._direction.arrival_s(self, size_bytes), deliver))
         if len(self._queue) == 1:
             self._drain()
 
+    def clear(self) -> None:
+        self._queue.clear()
+
     def _drain(self) -> None:
         while self._queue:
-            due_s, deliver = self._queue[0]
-            wait_s = _RECHECK_S if self._faults.cut_off else due_s - time.monotonic()
+            wait_s = _RECHECK_S if self._direction.faults.cut_off else self._queue[0][0] - time.monotonic()
             if wait_s > _TIMER_STEP_S:
                 asyncio.get_running_loop().call_later(wait_s, self._drain)
                 return
-            try:
-                deliver()
-            finally:
-                self._queue.popleft()
+            self._queue.popleft()[1]()
 
 
 class EmulatedLink:
     def __init__(self, round_trip_s: float, up_bytes_s: float, down_bytes_s: float, faults: LinkFaults) -> None:
-        self.up = Lane(up_bytes_s, 0, faults)
-        self.down = Lane(down_bytes_s, round_trip_s / 2, faults)  # the peer's link adds the other half
+        self.up = Direction(up_bytes_s, 0, faults)
+        self.down = Direction(down_bytes_s, round_trip_s / 2, faults)  # the peer's link adds the other half
         self._round_trip_s, self._faults = round_trip_s, faults
 
     async def dial(self) -> None:

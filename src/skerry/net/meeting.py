@@ -9,6 +9,7 @@
 The listener greets back even when it will refuse, so that both ends can name the cause.
 """
 
+import asyncio
 import hmac
 import ssl
 from typing import NamedTuple
@@ -31,6 +32,7 @@ _RETIRED = "its key was retired when the site's machine was replaced; stop the o
 
 class Met(NamedTuple):
     process: int | None
+    generation: int
     frames: list[Frame]  # that came right behind the greeting
 
 
@@ -48,7 +50,8 @@ class Meetings:
         return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
 
     async def dial(self, stream: Stream, peer: int, address: Address) -> Met:
-        await stream.connect(address, KNOCK.pack(self.token, self._index), Purpose.UPKEEP)
+        async with asyncio.timeout(self._plan.link.patience_s + self._plan.link.round_trip_s):
+            await stream.connect(address, KNOCK.pack(self.token, self._index), Purpose.UPKEEP)
         name, generation = await _handshake(stream, self._identity.dialling, Purpose.UPKEEP, listening=False)
         if name != self.name_of(peer):
             raise Mismatch(f"{name} answers at its address; correct the roster, or give that machine its own bundle")
@@ -57,7 +60,7 @@ class Meetings:
         self._generations.meet(name, generation)
         await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=self._greeting.encode()))
         greeting, frames = await _greeting(stream)
-        return Met(self._greeting.check(greeting).process, frames)
+        return Met(self._greeting.check(greeting).process, generation, frames)
 
     async def hear_knock(self, stream: Stream) -> int:
         """Returns the index that the dialler claims."""
@@ -79,7 +82,7 @@ class Meetings:
         process = self._greeting.check(greeting).process
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
-        return Met(None if peer in (OBSERVER, self._index) else process, frames)
+        return Met(None if peer in (OBSERVER, self._index) else process, generation, frames)
 
 
 async def _handshake(stream: Stream, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> tuple[str, int]:

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 _HEADROOM = 0.995  # lets the modem's queue drain after a burst
-_BURST_S = 0.15  # how much lost time may be made up for, as after a stall of the event loop
+_BURST_S = 0.3  # how much lost time may be made up for, as after a stall of the event loop
 
 
 class Bucket:

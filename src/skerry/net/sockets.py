@@ -1,5 +1,6 @@
 """What the transport asks of Linux's TCP: its settings, and its counters (tcp(7), linux/tcp.h)."""
 
+import errno
 import socket
 import struct
 from contextlib import suppress
@@ -12,12 +13,12 @@ Address = tuple[str, int]
 _ETHERNET_MSS = 1460
 _UNSENT_BYTES = 4096  # the most that waits in the kernel, ahead of the next control message
 _LEAST_GIVE_UP_S = 10
-_TCP_INFO = struct.Struct("=B15xI80xI16xQ8xI4xI52xQQ8xI")
+_TCP_INFO = struct.Struct("=16xI80xI16xQ8xI4xI52xQQ8xI")
+_TCP_FASTOPEN_NO_COOKIE = 34
 _TCP_HEADER_BYTES = 32  # with timestamps
 
 
 class Counters(NamedTuple):
-    state: int
     segment_bytes: int  # the payload of a full packet
     packets_resent: int
     bytes_acked: int
@@ -55,3 +56,21 @@ def new_socket(family: int, link: LinkPlan) -> socket.socket:
     with suppress(PermissionError, FileNotFoundError):  # a kernel that lacks or forbids it keeps its default
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, link.congestion.encode())
     return sock
+
+
+def dial(sock: socket.socket, address: Address, first_bytes: bytes) -> int:
+    """Start to connect, with `first_bytes` inside the SYN (RFC 7413). Returns how many of them the kernel took."""
+    with suppress(BlockingIOError):
+        try:
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_FASTOPEN_NO_COOKIE, 1)
+            return sock.sendto(first_bytes, socket.MSG_FASTOPEN, address)
+        except OSError as error:
+            if error.errno not in (errno.EOPNOTSUPP, errno.ENOPROTOOPT):  # turned off, or unknown to this kernel
+                raise
+        sock.connect(address)
+    return 0
+
+
+def acknowledge_lazily(sock: socket.socket) -> None:
+    """After each pause Linux acknowledges every packet for a while, not every second one. This does not last."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)

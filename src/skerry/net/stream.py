@@ -5,7 +5,6 @@ how much waits in its buffers, and take far more memory a connection.
 """
 
 import asyncio
-import errno
 import os
 import socket
 import ssl
@@ -18,15 +17,15 @@ from functools import partial
 from skerry.budget.meter import Purpose
 from skerry.net.bill import Bill
 from skerry.net.frames import HEADER_BYTES, MOST_BODY_BYTES, Decoder, Frame, Malformed
-from skerry.net.sockets import Address, counters
+from skerry.net.link import Lane
+from skerry.net.sockets import Address, acknowledge_lazily, counters, dial
 from skerry.net.wire import Reading, Wire
 
 _RECORD_BYTES = 22  # what TLS 1.3 adds to each record
 _READ_BYTES = 2**14
 _MOST_UNREAD_BYTES = 2**22  # beyond this, TCP's window holds the peer back
 _MOST_UNPROVEN_BYTES = 2**13  # a handshake and a greeting take under 2 kB
-_PART_S = 0.03
-_TCP_FASTOPEN_NO_COOKIE = 34
+_PART_S = 0.03  # of the uplink, for one bulk frame
 
 
 class Stream:
@@ -39,6 +38,8 @@ class Stream:
         self.proven = False
         self.heard_s = time.monotonic()
         self._failure: str | None = None
+        self._up = Lane(wire.link.up) if wire.link else None
+        self._down = Lane(wire.link.down) if wire.link else None
 
         self._tls: ssl.SSLObject
         self._from_peer, self._to_peer = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -59,18 +60,11 @@ class Stream:
         self._delivered_s = 0.0
 
     async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
-        """Dial with `first_bytes` inside the SYN (RFC 7413), where a peer's shut door looks for them."""
         await self._pay(len(first_bytes), purpose, bulk=False)
         if self._wire.link:
             await self._wire.link.dial()
         self._check()
-        self._sock.setsockopt(socket.IPPROTO_TCP, _TCP_FASTOPEN_NO_COOKIE, 1)
-        try:
-            self._written_bytes = self._sock.sendto(first_bytes, socket.MSG_FASTOPEN, address)
-        except OSError as error:
-            outcome = self._sock.connect_ex(address) if error.errno == errno.EOPNOTSUPP else error.errno or 0
-            if outcome not in (0, errno.EINPROGRESS):
-                raise OSError(outcome, os.strerror(outcome)) from None
+        self._written_bytes = dial(self._sock, address, first_bytes)
         self._flowing.clear()
         self._loop.add_writer(self._descriptor, self._flowing.set)
         await self._flowing.wait()
@@ -191,6 +185,8 @@ class Stream:
         self.bill.settle(0, closing=True)
         self._sock.close()
         self._arrived.clear()
+        for lane in filter(None, (self._up, self._down)):
+            lane.clear()
         self._unwritten = b""
         self._readable.set()
         self._flowing.set()
@@ -212,8 +208,8 @@ class Stream:
     def _transmit(self, data: bytes) -> None:
         self._written_bytes += len(data)
         self._waiting_bytes += len(data)
-        if self._wire.link:
-            self._wire.link.up.carry(self.bill.cost(len(data)), partial(self._write, data))
+        if self._up:
+            self._up.carry(self.bill.cost(len(data)), partial(self._write, data))
         else:
             self._write(data)
         if self._waiting_bytes:
@@ -250,6 +246,7 @@ class Stream:
             try:
                 data: bytes | str = self._sock.recv(_READ_BYTES) or "it closed the connection"
             except BlockingIOError:
+                acknowledge_lazily(self._sock)
                 return
             except OSError as error:
                 data = error.strerror or str(error)
@@ -259,8 +256,8 @@ class Stream:
             if isinstance(data, str) or self._unread_bytes > most_bytes:
                 self._reading = False
                 self._loop.remove_reader(self._descriptor)
-            if self._wire.link:
-                self._wire.link.down.carry(self.bill.cost(len(data)), partial(self._arrive, data))
+            if self._down:
+                self._down.carry(self.bill.cost(len(data)), partial(self._arrive, data))
             else:
                 self._arrive(data)
 

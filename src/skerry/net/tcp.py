@@ -11,6 +11,7 @@ is how we find out, and it has one of four causes:
 
 import asyncio
 import socket
+from collections import defaultdict
 from collections.abc import Coroutine, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -30,10 +31,11 @@ from skerry.net.sockets import Address, new_socket
 from skerry.net.stream import Stream
 from skerry.net.transport import Handler, Parcel, Unreachable
 from skerry.net.wire import Wire
+from skerry.waiting import Signal, until
 
 _MOST_CONNECTIONS = 112  # beyond this, idle ones are closed
-_MOST_UNKNOCKED = 15
-_MOST_HANDSHAKES = 256
+_MOST_UNPROVEN = 256
+_LEAST_MEETING_S = 60  # giving up on a busy peer would only make both ends do the handshake again
 _MEETING_ROUND_TRIPS = 3
 _SPARE_PAYLOAD_BYTES = 2**22
 _OBSERVER_BYTES_S = 12.5e6  # the observer is ashore
@@ -73,16 +75,16 @@ class TcpTransport:
         self._listens = listen and index != OBSERVER
         generations = Generations(identity.generations, generations_path)
         self._meetings = Meetings(plan, index, identity, generations, self._listens)
-        self._meeting_s = plan.link.patience_s + _MEETING_ROUND_TRIPS * plan.link.round_trip_s
+        self._meeting_s = max(_LEAST_MEETING_S, 2 * plan.link.patience_s)
         self._wire: Wire | None = None
         self._terms: Terms
         self._door: Door | None = None
         self._connections: dict[int, list[Connection]] = {}  # by peer, oldest first
         self._dials: dict[int, asyncio.Task[None]] = {}
-        self._unknocked: dict[Stream, None] = {}  # oldest first
-        self._handshaking: dict[Stream, None] = {}
+        self._unproven: dict[Stream, None] = {}  # that others have dialled, oldest first
+        self._met = Signal()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._refused: dict[str, str] = {}
+        self._refused: dict[str, set[str]] = defaultdict(set)
 
     async def start(self, meter: Meter, handler: Handler) -> None:
         plan, site = self._plan, None if self._index == OBSERVER else self._plan.sites[self._index]
@@ -130,7 +132,9 @@ class TcpTransport:
             raise Unreachable(f"{name}: this site is stopping")
         if (dial := self._dials.get(peer)) is None or dial.done():
             dial = self._dials[peer] = self._spawn(self._dial(peer, self._wire))
-        await asyncio.wait([dial], timeout=patience_s + _MEETING_ROUND_TRIPS * self._plan.link.round_trip_s)
+            dial.add_done_callback(lambda _: self._met.fire())
+        timeout_s = patience_s + _MEETING_ROUND_TRIPS * self._plan.link.round_trip_s
+        await until(lambda: dial.done() or self._current(peer), self._met, timeout_s=timeout_s)
         if connection := self._current(peer):
             return connection
         error = dial.exception() if dial.done() and not dial.cancelled() else None
@@ -150,18 +154,21 @@ class TcpTransport:
         self._adopt(stream, peer, met)
 
     def _admit(self, sock: socket.socket, host: str) -> None:
+        """Whoever has waited longest makes room, so that those who only wait cannot keep peers out."""
         assert self._wire
-        self._spawn(self._welcome(Stream(sock, self._wire), host))
+        stream = Stream(sock, self._wire)
+        self._unproven[stream] = None
+        self._spawn(self._welcome(stream, host))
+        if len(self._unproven) > _MOST_UNPROVEN:
+            del self._unproven[oldest := next(iter(self._unproven))]
+            oldest.close("too many others were waiting")
 
     async def _welcome(self, stream: Stream, host: str) -> None:
         """A connection's bytes count as a stranger's, except while there is hope that it is a peer."""
         name, purpose = _STRANGER, Purpose.STRANGERS
         try:
             async with asyncio.timeout(self._meeting_s):
-                _enter(self._unknocked, stream, _MOST_UNKNOCKED)
                 peer = await self._meetings.hear_knock(stream)
-                self._unknocked.pop(stream, None)
-                _enter(self._handshaking, stream, _MOST_HANDSHAKES)
                 if OBSERVER <= peer < len(self._plan.sites):
                     name = self._meetings.name_of(peer)
                 purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
@@ -179,15 +186,16 @@ class TcpTransport:
             self._review()
             raise
         finally:
-            self._unknocked.pop(stream, None)
-            self._handshaking.pop(stream, None)
+            self._unproven.pop(stream, None)
         self._adopt(stream, peer, met)
 
     def _adopt(self, stream: Stream, peer: int, met: Met) -> None:
         stream.proven = True
-        fresh = Connection(stream, peer, self._meetings.name_of(peer), met.process, self._terms)
+        fresh = Connection(stream, peer, self._meetings.name_of(peer), met, self._terms)
         self._refused.pop(fresh.name, None)
         for older in self._connections.setdefault(peer, []):
+            if older.generation < fresh.generation:
+                older.close("its machine has been replaced")
             if fresh.process is None or older.process is None:
                 continue
             if older.process != fresh.process:
@@ -195,10 +203,12 @@ class TcpTransport:
             older.probe()
             if older.process == fresh.process and self._index < peer and not older.retired:
                 older.retire()
-        if len(everyone := self._all()) >= _MOST_CONNECTIONS and (idle := [c for c in everyone if c.is_idle]):
+        everyone = [] if self._index == OBSERVER else self._all()  # the observer talks to the whole fleet at once
+        if len(everyone) >= _MOST_CONNECTIONS and (idle := [c for c in everyone if c.is_idle]):
             min(idle, key=lambda c: (c.process is not None, c.stream.heard_s)).close("too many connections")
         self._connections[peer].append(fresh)
         self._spawn(self._serve(fresh, met))
+        self._met.fire()
 
     async def _serve(self, connection: Connection, met: Met) -> None:
         try:
@@ -210,11 +220,12 @@ class TcpTransport:
             raise
 
     def _drop(self, stream: Stream, name: str, error: BaseException) -> None:
-        """Each refusal is reported once, until the peer is met or refused for another reason."""
+        """Each cause is reported once, and then not until that peer has been met, so nobody can flood the log."""
         reason = _describe(error)
         stream.close(reason)
-        if isinstance(error, Mismatch | Malformed) and self._refused.get(name) != type(error).__name__ + reason[:20]:
-            self._refused[name] = type(error).__name__ + reason[:20]
+        cause = reason if isinstance(error, Mismatch) and name != _STRANGER else "nonsense"
+        if isinstance(error, Mismatch | Malformed) and cause not in self._refused[name]:
+            self._refused[name].add(cause)
             self._emit("refused", peer=name, reason=reason)
 
     def _review(self) -> None:
@@ -227,7 +238,7 @@ class TcpTransport:
     def _close_all(self, reason: str) -> None:
         for connection in self._all():
             connection.close(reason)
-        for stream in (*self._unknocked, *self._handshaking):
+        for stream in self._unproven:
             stream.close(reason)
 
     def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
@@ -240,15 +251,6 @@ class TcpTransport:
         self._tasks.discard(task)
         with suppress(asyncio.CancelledError, OSError, Mismatch, Malformed, OverBudget):
             task.result()
-
-
-def _enter(room: dict[Stream, None], stream: Stream, most: int) -> None:
-    """A full room turns out whoever has waited longest, so that those who only wait cannot keep peers out."""
-    room[stream] = None
-    if len(room) > most:
-        oldest = next(iter(room))
-        del room[oldest]
-        oldest.close("too many others were waiting")
 
 
 async def _resolve(address: Address) -> tuple[int, Address]:

@@ -1,0 +1,57 @@
+"""The meter against the kernel's interface counters, in network namespaces."""
+
+import pytest
+import uvloop
+
+from benchmarks.links.fleet import Tally, bare_plan
+from benchmarks.links.patterns import Trial, measure
+from skerry.budget.meter import Purpose
+from skerry.errors import RunFailed
+from skerry.formats.plan import LinkPlan
+from skerry.lab.forks import in_fork
+from skerry.lab.namespaces import Network, Rates, address
+from skerry.net.identity import Authority, Identity
+from skerry.net.tcp import TcpTransport
+from skerry.net.transport import Parcel, Unreachable
+
+
+@pytest.fixture(scope="module", autouse=True)
+def namespaces():
+    try:
+        in_fork(lambda: Network([Rates(1e6, 1e6)], loss=0.01).sent_bytes())
+    except RunFailed as error:
+        pytest.skip(str(error))
+
+
+@pytest.mark.parametrize(("loss", "granted"), [(0, True), (0.03, True), (0, False)])
+def test_the_meter_is_just_above_the_counter(loss, granted):
+    least, most = measure(Trial("sum", 500_000, loss=loss, link_s=3, peers=4, granted=granted)).meter_over_counter
+    assert 1 <= least <= most <= 1.02
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_failed_dials_are_counted(tmp_path, silent):
+    async def dial():
+        Authority(tmp_path).issue("site-0", tmp_path)
+        plan, meter = bare_plan(2, 1e6, LinkPlan(0, 0, 1.5)), Tally()
+        transport = TcpTransport(plan, 0, [(address(host), 7000) for host in (0, 1)], Identity.load(tmp_path), print)
+        await transport.start(meter, None)
+        for _ in range(3):
+            with pytest.raises(Unreachable):
+                await transport.call(1, Parcel(b"", Purpose.UPKEEP), patience_s=5)
+        await transport.close()
+        return meter.spent.total()
+
+    def conduct():
+        network = Network([Rates(1e6, 1e6)] * 2)
+        if silent:
+            network.set_cut_off(1, True)
+
+        def on_host():
+            network.enter(0)
+            return uvloop.run(dial())
+
+        return in_fork(on_host), network.sent_bytes()[0]
+
+    metered, counted = in_fork(conduct)
+    assert 0 < counted <= metered <= 1.15 * counted
