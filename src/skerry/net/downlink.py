@@ -6,7 +6,7 @@ when it is ready, and sends only what is granted. An answer that is held for hou
 
 Grants go out at the downlink's rate, each to the peer that owes the least, so a busy or slow peer gets fewer. What
 peers owe may all arrive at once, so it is kept within a window. While that is full, a peer that owes nothing still
-gets one part at a time, and so is never held up by the others.
+gets one grant at a time, and so is never held up by the others.
 
 Offering costs a round trip, so answers come unasked as long as all of those expected would fit the link's queue.
 """
@@ -25,7 +25,7 @@ _PEER_WINDOW_S = 0.5
 _UNASKED_S = 0.25
 _GRANT_S = 0.04
 
-_LEAST_GRANT_BYTES = 11_000  # a grant and its acknowledgement cost about 1% of this
+_LEAST_GRANT_BYTES = 9_000  # a grant and its acknowledgement cost 1.5% of this
 _STALE_S = 3.0  # a peer that has been silent for a round trip and this much no longer takes up the window
 
 
@@ -94,9 +94,8 @@ class Downlink:
 
     def _grant(self) -> None:
         self._timer = None
-        if choice := self._choose():
-            flow, parts = choice
-            size_bytes = parts * flow.part_bytes
+        if flow := self._choose():
+            size_bytes = max(1, round(self._grant_bytes / flow.part_bytes)) * flow.part_bytes
             if flow.ungranted_bytes < 1.5 * size_bytes:
                 size_bytes = flow.ungranted_bytes
             if not flow.owed_bytes:
@@ -107,8 +106,8 @@ class Downlink:
             self._flows[flow.peer] = self._flows.pop(flow.peer)
             self._grant_soon()
 
-    def _choose(self) -> tuple[Inflow, int] | None:
-        """The answer to grant next, and how many parts. Of one peer's answers, the one nearest its end goes first."""
+    def _choose(self) -> Inflow | None:
+        """Of one peer's answers, the one nearest its end goes first: a small one is often what others wait for."""
         stale_s = time.monotonic() - self._stale_s
         chosen: list[Inflow] = []
         least_bytes, window_bytes = self._peer_window_bytes, self._window_bytes
@@ -121,5 +120,4 @@ class Downlink:
                 chosen, least_bytes = waiting, owed_bytes
         if not chosen or (window_bytes <= 0 and least_bytes):
             return None
-        flow = min(chosen, key=lambda flow: flow.ungranted_bytes)
-        return flow, max(1, round(self._grant_bytes / flow.part_bytes)) if window_bytes > 0 else 1
+        return min(chosen, key=lambda flow: flow.ungranted_bytes)
