@@ -24,20 +24,25 @@ HEADERS = 1.07
 
 
 class Run:
-    def __init__(self, folder, task):
+    def __init__(self, folder, task, pieces):
         run = RunRecord(folder)
         self.plan, self.initial = run.plan, read_state(folder / INITIAL_FILE)
+        self.pieces = pieces or self.plan.merge.pieces
         stores = (Checkpoints(StateFolder(site.folder / "state").checkpoints, print) for site in run.sites)
         self.sites = [last for store in stores if (last := store.last(weights_only=True))]
         self.weights = [site.label.weight for site in self.sites]
         self.task = load_task(task)
         self.model = initial_model(self.task, self.plan.seed)
         self.heldout = self.task.heldout(FleetInfo(len(self.plan.sites), self.plan.seed))
+        self.trainable = [tensor.name for tensor in self.plan.layout.tensors if tensor.trainable]
         self.exact = self.average(lambda change: change)
 
     def average(self, rounded):
+        """Buffers stay exact, as they do in the shipped encoding."""
+
         def mean_change(name, start):
-            changes = (site.label.weight * rounded(site.weights[name].astype(float) - start) for site in self.sites)
+            sent = rounded if name in self.trainable else np.asarray
+            changes = (site.label.weight * sent(site.weights[name].astype(float) - start) for site in self.sites)
             return sum(changes) / sum(self.weights)
 
         return {name: (start + mean_change(name, start)).astype(start.dtype) for name, start in self.initial.items()}
@@ -48,7 +53,9 @@ class Run:
 
     def error(self, state):
         """The distance from the exact average, as a share of that average's distance from the start."""
-        squares = [sum(np.square(s[name] - self.exact[name]).sum() for name in s) for s in (state, self.initial)]
+        squares = [
+            sum(np.square(s[name] - self.exact[name]).sum() for name in self.trainable) for s in (state, self.initial)
+        ]
         return np.sqrt(squares[0] / squares[1])
 
     def bits(self, pieces):
@@ -57,7 +64,7 @@ class Run:
 
 def on_a_shared_grid(run, bits, seed):
     """As shipped."""
-    codec = Codec(run.plan.layout, bits, run.plan.merge.pieces)
+    codec = Codec(run.plan.layout, bits, run.pieces)
     parts = [
         codec.encode(site.weights, run.initial, site.label.weight, site.label.typical_weight, 10_000 * seed + index)
         for index, site in enumerate(run.sites)
@@ -110,8 +117,9 @@ def main():
     parser.add_argument("task")
     parser.add_argument("--bits", type=float, nargs="+", default=[1.5, 2, 2.5, 3, 4, 6, 10])
     parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--pieces", type=int, help="for a small model standing in for a large one")
     options = parser.parse_args()
-    run = Run(options.folder, options.task)
+    run = Run(options.folder, options.task, options.pieces)
     exact = run.accuracy(run.exact)
     print(f"{len(run.sites)} sites, {run.plan.layout.size:,} values; the exact average scores {exact:.2f}")
     trials = [(on_a_shared_grid, bits) for bits in (*options.bits, None)]

@@ -41,7 +41,7 @@ class Forecast:
 
 def forecast(plan: Plan) -> Forecast:
     costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
-    sizes = Sizes(plan.layout, plan.merge.bits, plan.merge.pieces)
+    sizes = Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
     merge = costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=False)
     merge_bytes = sum(merge.values())
     busiest_bytes = sum(costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=True).values())

@@ -54,7 +54,7 @@ class Options:
 
     def at(self, bits: float | None) -> Option:
         request, costs = self._request, self._costs
-        sizes = Sizes(request.layout, bits, self._pieces)
+        sizes = Sizes(request.layout, bits, self._pieces, gossiping=request.gossip_method != "none")
         budget = self._budget(sizes)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         closing_s = 2 * window_s + self._grace_s + self._link.patience_s

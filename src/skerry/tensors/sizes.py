@@ -15,6 +15,7 @@ LIGHT_SITE = 0.5  # a site below this share of the typical weight uses the grid 
 # Measured by experiments/merge/encodings_of_a_run.py on trained sites of uneven weight.
 _LIGHT_SITES_SAVE_BITS = 0.45
 _SUM_EXTRA_BITS = 0.6
+_NO_GOSSIP_EXTRA_BITS = 2.4  # no site knows the typical weight, so the lightest sets the grid
 _CODED_SHARE = {"float16": 0.88, "bfloat16": 0.7, "float32": 0.84, "float64": 0.92}
 _CODED_SUM_SHARE = 0.7
 _EXACT_CHANGE_BYTES = 7
@@ -44,9 +45,10 @@ def split(layout: Layout, bits: float | None) -> Bands:
 class Sizes:
     """Encoded sizes, over all pieces. Only `contribution_bytes` is a limit; the others are what to expect."""
 
-    def __init__(self, layout: Layout, bits: float | None, pieces: int) -> None:
+    def __init__(self, layout: Layout, bits: float | None, pieces: int, *, gossiping: bool = True) -> None:
         bands = split(layout, bits)
         self._bits = bits or 0.0
+        self._sum_extra_bits = _SUM_EXTRA_BITS + (0 if gossiping else _NO_GOSSIP_EXTRA_BITS)
         self._rounded = sum(tensor.size for tensor in bands.grid if tensor.trainable)
         self._values = {dtype: sum(tensor.size for tensor in tensors) for dtype, tensors in bands.values.items()}
         self._changes = sum(tensor.size for tensor in bands.changes if tensor.size <= LARGEST_EXACT_BUFFER)
@@ -73,7 +75,7 @@ class Sizes:
 
     def _sum_bits(self, sites: int) -> float:
         """Sites that gossip have nearly the same changes, so a sum grows with their number and not with its root."""
-        return self._bits + math.log2(sites) + _SUM_EXTRA_BITS
+        return self._bits + math.log2(sites) + self._sum_extra_bits
 
     def _coded_values_bytes(self) -> float:
         return sum(size * np.dtype(dtype).itemsize * _CODED_SHARE.get(dtype, 1) for dtype, size in self._values.items())
