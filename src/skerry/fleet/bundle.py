@@ -111,7 +111,6 @@ class Bundle:
             *sorted(self.path.glob("earlier/*/final.safetensors")),
             self.final_path,  # an earlier run's, until this one first starts
             Path(parent.path),
-            *sorted(self.path.parent.glob("*/final.safetensors")),
         )
         for place in places:
             if place.is_file() and file_digest(place) == parent.digest:

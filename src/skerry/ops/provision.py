@@ -1,8 +1,8 @@
 """Writing bundles. Only what `provision` owns in a bundle is ever overwritten, never a site's state."""
 
+import dataclasses
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from importlib import metadata, resources
 from pathlib import Path
 
@@ -66,17 +66,27 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     for name in replaced:
         authority.replace(name)
     record_run(fleet, plan)
-    bundles.write(authority)
+    bundles.issue(authority)
+    bundles.write()
 
 
-def write_bundles(fleet: Fleet, plan: Plan, out: Path, addresses: Sequence[Address] | None = None) -> None:
-    """Write bundles for a rehearsal on this machine: the task stays where it is, and the keys are throwaway."""
+def write_bundles(
+    fleet: Fleet, plan: Plan, out: Path, addresses: Sequence[Address] | None = None, start_in_s: float | None = None
+) -> Plan:
+    """Write bundles for a rehearsal on this machine: the task stays where it is, and the keys are throwaway.
+
+    `start_in_s` moves the start. It counts from when the keys are synced, which can take long on a busy disk.
+    """
     bundles = _Bundles(fleet, plan, out, list(addresses or _addresses(fleet)), fleet.run.task, {}, None, None)
     bundles.check()
-    bundles.write(Authority(out / AUTHORITY_DIR))
+    bundles.issue(Authority(out / AUTHORITY_DIR))
+    if start_in_s is not None:
+        plan = msgspec.structs.replace(plan, start_unix_s=time.time() + start_in_s)
+    dataclasses.replace(bundles, plan=plan).write()
+    return plan
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class _Bundles:
     fleet: Fleet
     plan: Plan
@@ -92,7 +102,12 @@ class _Bundles:
         for site in self.fleet.sites:
             check_occupant(site_folder(self.out, site.name), Occupant(self.plan.name, digest, site.name))
 
-    def write(self, authority: Authority) -> None:
+    def issue(self, authority: Authority) -> None:
+        authority.issue(OBSERVER_NAME, observer_folder(self.out) / IDENTITY_DIR)
+        for site in self.fleet.sites:
+            authority.issue(site.name, site_folder(self.out, site.name) / IDENTITY_DIR)
+
+    def write(self) -> None:
         init_from = self.fleet.training.init_from
         observer = Settings(
             skerry_version=metadata.version("skerry"),
@@ -107,12 +122,11 @@ class _Bundles:
             addresses=self.addresses,
         )
         files = {Path(PLAN_FILE): msgspec.json.encode(self.plan), **self.extras}
-        machines = [(observer_folder(self.out), OBSERVER_NAME, observer)]
+        machines = [(observer_folder(self.out), observer)]
         for index, site in enumerate(self.fleet.sites):
             settings = msgspec.structs.replace(observer, index=index, data=site.data)
-            machines.append((site_folder(self.out, site.name), site.name, settings))
-        for folder, name, settings in machines:
-            authority.issue(name, folder / IDENTITY_DIR)
+            machines.append((site_folder(self.out, site.name), settings))
+        for folder, settings in machines:
             for path, content in (files | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():
                 (folder / path).parent.mkdir(parents=True, exist_ok=True)
                 (folder / path).write_bytes(content)
