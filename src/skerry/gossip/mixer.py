@@ -1,236 +1,279 @@
-"""One site's side of gossip: exchanges with peers, and what it learns from them between its own steps."""
+"""One site's side of gossip: its exchanges with peers, and what it does between them.
+
+An exchange is a generator of byte turns, two from each side. It may be dropped at any turn, and the site may train
+meanwhile. The follower moves as it sends the last turn, and the leader when that arrives.
+"""
 
 import math
-from collections.abc import Generator
-from typing import Any, TypeVar
+from collections.abc import Generator, Iterable
+from dataclasses import astuple
+from typing import Annotated, Any, Protocol, runtime_checkable
 
 import msgspec
 import numpy as np
 import torch
-from torch import Tensor, nn
+from msgspec import Meta, Raw, Struct
+from torch import nn
 
 from skerry.formats.gossip import GossipPlan, GossipReport
+from skerry.gossip import coding
+from skerry.gossip.allotment import Allotment
+from skerry.gossip.blocks import blocks_of
+from skerry.gossip.catch_up import Origin, lags
+from skerry.gossip.coding import BadTurn, Values, decode
 from skerry.gossip.schedule import CATCH_UP_PARTS
+from skerry.gossip.sketch import Along, Basis, Difference, Opening, Sketch, Survey
+from skerry.gossip.steering import Steering
+
+__all__ = ["BadTurn", "Mixer", "Teller", "Turns"]
 
 Turns = Generator[bytes, bytes, None]
-T = TypeVar("T")
+
+INERTIA = 0.3  # a site resists a pull in proportion to its rows to this power
+NEWS_SHARE = 0.06  # of a round's bytes, for each teller
+SURVEY_EVERY = 8  # exchanges between looks at how far the weights have travelled
+SILENT_ROUNDS = 8  # after this many without an exchange, momentum fades
+CALM_DRIFT, HIGH_DRIFT = 0.8, 1.2  # momentum fades between these; 1.4 is two sites with nothing in common
+SETTLED_PROGRESS = 0.1
+SECOND_OPINIONS = 4  # a late site stops looking for a model to fetch after this many peers that have none
+LONGEST_MOVE = 4.0  # in lengths of the site's own weights; a peer further away than that is broken
 
 
-class BadTurn(Exception):
-    """The peer's turn cannot be used. The exchange is over, and has changed nothing."""
+@runtime_checkable
+class Teller(Protocol):
+    """Something that learns from its counterparts at other sites, in a few bytes of each exchange."""
+
+    def tell(self, room_bytes: float, random: np.random.Generator) -> bytes:
+        """Use that much on average. Both sites of an exchange are handed generators in the same state."""
+
+    def hear(self, told: bytes) -> None: ...
 
 
-class Turn(msgspec.Struct, array_like=True):
-    age: int
-    rows: float
-    part: int | None = None
-    blocks: list[bytes] = []
+class Greeting(Struct, array_like=True):
+    """The first turn of either side. A follower that leaves out `body` declines."""
+
+    age: Annotated[int, Meta(ge=0)]
+    rows: Annotated[float, Meta(gt=0, lt=1e18)]
+    part: Annotated[int, Meta(ge=0, lt=CATCH_UP_PARTS)] | None = None  # asks for that part of the model instead
+    news: list[bytes] = []
+    body: Raw = Raw()
 
 
-def _pack(values: Tensor, bits: int = 4) -> bytes:
-    """Rows of values, each with a scale of its own."""
-    values = values.float().cpu()
-    top = 2 ** (bits - 1) - 1
-    step = (values.abs().amax(1, keepdim=True) / top).clamp_min(1e-20)
-    noise = torch.from_numpy(np.random.default_rng().random(tuple(values.shape), np.float32))
-    codes = ((values / step + noise).floor().clamp(-top, top) + top).to(torch.uint8).numpy().reshape(-1, 1)
-    return step.numpy().tobytes() + np.packbits(np.unpackbits(codes, axis=1)[:, 8 - bits :]).tobytes()
-
-
-def _unpack(data: bytes, rows: int, columns: int, bits: int = 4) -> Tensor:
-    if len(data) != 4 * rows + math.ceil(rows * columns * bits / 8):
-        raise BadTurn("wrong size")
-    step = np.frombuffer(data, np.float32, rows)[:, None]
-    spread = np.unpackbits(np.frombuffer(data, np.uint8, offset=4 * rows))[: rows * columns * bits].reshape(-1, bits)
-    codes = (np.packbits(spread, axis=1) >> (8 - bits)).reshape(rows, columns).astype(np.float32)
-    values = torch.from_numpy((codes - (2 ** (bits - 1) - 1)) * step)
-    if not values.isfinite().all():
-        raise BadTurn("not finite")
-    return values
+class Standing(Struct):
+    age: int = 0
+    exchanges: int = 0
+    last_round: int = 0
+    sent_bytes: int = 0
+    rows_met: float = 0.0  # the mean
+    missing: list[int] = []  # the parts of its peers' model that the site has yet to fetch
+    doubts: int = 0  # peers in a row that were no further ahead
+    travelled: list[float] = []  # by block, in one value
 
 
 class Mixer:
-    """Build it while the model holds the run's initial weights. Call it from one thread, between steps."""
+    """Build it while the model holds the run's initial weights. Call it from one thread, between steps.
+
+    The optimizer, and any of `others`, takes part in exchanges if it is a `Teller`.
+    """
 
     def __init__(
-        self, gossip: GossipPlan, seed: int, model: nn.Module, optimizer: torch.optim.Optimizer, rows: float
+        self,
+        gossip: GossipPlan,
+        seed: int,
+        model: nn.Module,
+        optimizer: torch.optim.Optimizer,
+        rows: float,
+        others: Iterable[object] = (),
     ) -> None:
         self._plan, self._seed, self._optimizer, self._rows = gossip, seed, optimizer, rows
-        self._weights = [p.detach() for p in model.parameters() if p.requires_grad and p.numel()]
-        self._initial = [w.to(torch.bfloat16, copy=True) for w in self._weights]
-        self._correction = [torch.zeros_like(w, dtype=torch.float32) for w in self._weights]
-        self._age = self._exchanges = self._steps = 0
-        self._progress = self._applied_at = self._peak_rate = 0.0
-        self._missing: list[int] = []
-        self._rows_met = rows
-        self._norm = self._measure()
+        self._tellers = [each for each in (optimizer, *others) if isinstance(each, Teller)]
+        self._blocks = blocks_of(model) if gossip.rounds else []
+        self._surveys = [Survey() for _ in self._blocks]
+        self._origin, self._allotment = Origin(self._blocks), Allotment(self._blocks)
+        self._steering = Steering(self._blocks, gossip.rounds)
+        self._standing, self._progress = Standing(rows_met=rows), 0.0
 
     @property
     def behind(self) -> bool:
-        return bool(self._missing)
+        """If so, `lead` fetches a part of the peer's model, in any round and from any peer."""
+        return bool(self._standing.missing)
 
     @property
     def may_contribute(self) -> bool:
-        return not self._missing or self._exchanges > 0
+        return not self.behind or self._standing.exchanges > 0
 
     @property
     def typical_weight(self) -> float:
-        return self._rows_met
+        return self._standing.rows_met
 
     def report(self) -> GossipReport:
-        return GossipReport(self._exchanges, self.behind)
+        drift, warning = self._drift(), None
+        if drift > HIGH_DRIFT and self._progress > SETTLED_PROGRESS:
+            warning = (
+                f"This site and its peers are {drift:.1f} times as far apart as they are from the start, so their "
+                "average may be poor. Raise the budget, lower the optimizer's rate, or take fewer steps."
+            )
+        return GossipReport(self._standing.exchanges, self.behind, drift, warning)
 
     def resume(self, progress: float) -> None:
-        if self._steps == 0 and self._lags(int(progress * self._plan.rounds)):
-            self._missing = list(range(CATCH_UP_PARTS))
-        self._progress = self._applied_at = progress
-
-    def is_sound(self) -> bool:
-        norm = self._measure()
-        sound = norm <= 8 * self._norm + 10
-        self._norm = norm if sound else self._norm
-        return sound
+        """Call when training starts or starts again. What was sent since the last checkpoint counts as on plan."""
+        standing, rounds_gone = self._standing, int(progress * self._plan.rounds)
+        standing.sent_bytes = max(standing.sent_bytes, rounds_gone * self._plan.round_bytes)
+        if not standing.exchanges and lags(standing.age, rounds_gone, self._plan.rounds):
+            self._fall_behind()
 
     def after_step(self, progress: float) -> None:
-        self._steps += 1
         self._progress = progress
-        rate = float(self._optimizer.param_groups[0]["lr"])
-        self._peak_rate = max(self._peak_rate, rate)
-        if self._steps % 4 == 0 and self._exchanges and self._peak_rate:
-            rounds = min(2.0, (progress - self._applied_at) * self._plan.rounds)
-            for weight, correction in zip(self._weights, self._correction, strict=True):
-                weight.add_(correction, alpha=0.02 * rounds * rate / self._peak_rate)
-            self._applied_at = progress
+        silence = progress * self._plan.rounds - self._standing.last_round
+        calm = (HIGH_DRIFT - self._drift()) / (HIGH_DRIFT - CALM_DRIFT)
+        trust = max(0.0, min(1.0, calm, 2 - silence / SILENT_ROUNDS)) if self._standing.exchanges else 0.0
+        self._steering.after_step(progress, float(self._optimizer.param_groups[0].get("lr") or 0), trust)
 
     def lead(self, round: int) -> Turns:
-        if self._missing:
+        if self.behind:
             yield from self._catch_up()
-            return
-        if not self.is_sound():
-            return
-        if self._plan.method == "whole":
-            ours = self._flat()
-            answer = self._read((yield self._write([ours.numpy().tobytes()])))
-            if answer.blocks:
-                self._average(ours, answer)
-            return
-        generator = torch.Generator().manual_seed(hash((self._seed, round)) % 2**63)
-        sketches = []
-        for change, rank in zip(self._changes(), self._ranks(round), strict=True):
-            probe = torch.randn(rank, change.shape[1], generator=generator)
-            sketches.append(_pack(probe @ change.T if rank else change.reshape(1, -1)))
-        answer = self._read((yield self._write(sketches)))
-        if not answer.blocks or not self.is_sound():
-            return
-        moves, replies = [], []
-        for i, (change, rank) in enumerate(zip(self._changes(), self._ranks(round), strict=True)):
-            if rank:
-                left = _unpack(answer.blocks[2 * i], rank, len(change))
-                replies.append(_pack(_unpack(answer.blocks[2 * i + 1], rank, change.shape[1]) - left @ change))
-                moves.append(left.T @ _unpack(replies[-1], rank, change.shape[1]))
-            else:
-                replies.append(b"")
-                moves.append(_unpack(answer.blocks[2 * i], 1, change.numel()))
-        yield self._write(replies)
-        self._move(moves, 0.5, answer)
+        elif self._can_afford_a_round():
+            yield from (self._lead_whole if self._plan.method == "whole" else self._lead_sketch)(round)
 
     def follow(self, round: int, opening: bytes) -> Turns:
-        turn = self._read(opening)
-        if self._missing or not self.is_sound() or (turn.part is None and turn.age < self._age - self._slack()):
-            yield self._write([])
-        elif turn.part is not None:
-            yield self._write([_pack(self._flat().tensor_split(CATCH_UP_PARTS)[turn.part % CATCH_UP_PARTS][None], 7)])
+        peer = self._meet(opening)
+        if self.behind or not self._can_afford_a_round():
+            yield self._greet()
+        elif lags(peer.age, self._standing.age, self._plan.rounds):
+            yield self._greet(None if peer.part is None else self._origin.give(peer.part))
+        elif peer.part is not None:
+            yield self._greet()
         elif self._plan.method == "whole":
-            ours = self._flat()
-            self._average(ours, turn)
-            yield self._write([ours.numpy().tobytes()])
+            ours = self._whole()
+            answer = self._greet(ours.tobytes(), round)
+            self._mix(round, peer, self._whole_differences(ours, peer), 1)
+            yield answer
         else:
-            generator = torch.Generator().manual_seed(hash((self._seed, round)) % 2**63)
-            blocks, lefts = [], []
-            for change, rank, block in zip(self._changes(), self._ranks(round), turn.blocks, strict=True):
-                probe = torch.randn(rank, change.shape[1], generator=generator)
-                if rank:
-                    left = _pack(torch.linalg.qr((probe @ change.T - _unpack(block, rank, len(change))).T).Q.T)
-                    lefts.append(_unpack(left, rank, len(change)))
-                    blocks += [left, _pack(lefts[-1] @ change)]
-                else:
-                    blocks += [_pack(change.reshape(1, -1) - _unpack(block, 1, change.numel())), b""]
-                    lefts.append(_unpack(blocks[-2], 1, change.numel()))
-            last = self._read((yield self._write(blocks)))
-            moves = [
-                left.T @ _unpack(block, len(left), w[0].numel()) if block else left
-                for left, block, w in zip(lefts, last.blocks, self._weights, strict=True)
-            ]
-            self._move(moves, -0.5, last)
-            yield b""
+            first = decode(peer.body, Opening)
+            sketch = Sketch(self._blocks, self._surveys, first.shares, self._round_seed(round))
+            along = decode((yield self._greet(sketch.choose(first), round)), Along)
+            rights = sketch.subtract(along)
+            self._mix(round, peer, sketch.differences(rights), -1)
+            yield self._charge(rights)
 
     def state_dict(self) -> dict[str, Any]:
-        names = "correction age exchanges steps peak_rate missing rows_met norm"
-        return {name: getattr(self, f"_{name}") for name in names.split()}
+        return {
+            "standing": msgspec.to_builtins(self._standing),
+            "surveys": [astuple(survey) for survey in self._surveys],
+            "saved": self._allotment.saved.tolist(),
+            "steering": self._steering.state_dict(),
+        }
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        for name, value in state.items():
-            setattr(self, f"_{name}", value)
-        self._correction = [c.to(w.device, copy=True) for c, w in zip(self._correction, self._weights, strict=True)]
+        self._standing = msgspec.convert(state["standing"], Standing)
+        self._surveys = [Survey(*numbers) for numbers in state["surveys"]]
+        self._allotment.saved = np.array(state["saved"])
+        self._steering.load_state_dict(state["steering"])
+
+    def _lead_sketch(self, round: int) -> Turns:
+        standing = self._standing
+        self._survey()
+        gaps = [survey.gap or 2 * moved for survey, moved in zip(self._surveys, standing.travelled, strict=True)]
+        drifts = [gap / (moved or math.inf) for gap, moved in zip(gaps, standing.travelled, strict=True)]
+        left_bytes = self._plan.rounds * self._plan.round_bytes - standing.sent_bytes
+        room_bytes = min(left_bytes / max(1.5, self._plan.rounds - round), 2 * self._plan.round_bytes)
+        shares = self._allotment.shares(0.9 * room_bytes, drifts)
+        if not any(share.rank for share in shares):
+            return
+        sketch = Sketch(self._blocks, self._surveys, shares, self._round_seed(round))
+        peer = self._meet((yield self._greet(sketch.open([max(gap, max(gaps) / 100) for gap in gaps]), round)))
+        if peer.body and not self.behind and (along := sketch.measure(decode(peer.body, Basis))):
+            rights = yield self._charge(msgspec.msgpack.encode(along))
+            self._mix(round, peer, sketch.differences(rights), 1)
+
+    def _lead_whole(self, round: int) -> Turns:
+        ours = self._whole()
+        peer = self._meet((yield self._greet(ours.tobytes(), round)))
+        if peer.body:
+            self._mix(round, peer, self._whole_differences(ours, peer), 1)
+
+    def _whole(self) -> Values:
+        return np.concatenate([block.values().ravel() for block in self._blocks])
+
+    def _whole_differences(self, ours: Values, peer: Greeting) -> list[Difference]:
+        difference = coding.floats(decode(peer.body, bytes), len(ours)) - ours
+        parts = coding.split(difference, [(block.rows, block.columns) for block in self._blocks])
+        for survey, part in zip(self._surveys, parts, strict=True):
+            survey.note(coding.typical(part), 1)
+        return [Difference(block, None, part, np.ones(1)) for block, part in zip(self._blocks, parts, strict=True)]
 
     def _catch_up(self) -> Turns:
-        part = self._missing[0]
-        answer = self._read((yield self._write([], part)))
-        if answer.age <= self._age + self._slack():
-            self._missing = []
-        elif answer.blocks and part in self._missing:
-            move = torch.zeros(sum(w.numel() for w in self._weights))
-            ours, into = (flat.tensor_split(CATCH_UP_PARTS)[part] for flat in (self._flat(), move))
-            into.copy_(_unpack(answer.blocks[0], 1, len(ours), 7)[0] - ours)
-            for weight, each in zip(self._weights, move.split([w.numel() for w in self._weights]), strict=True):
-                weight.add_(each.view(weight.shape).to(weight.device))
-            self._missing.remove(part)
-            self._norm = self._measure()
-            if not self._missing:
-                self._age = answer.age
+        standing = self._standing
+        part = standing.missing[0]
+        peer = self._meet((yield self._greet(part=part)))
+        if not lags(standing.age, peer.age, self._plan.rounds):
+            standing.doubts += 1
+            if standing.doubts >= SECOND_OPINIONS:
+                standing.missing.clear()
+        elif peer.body and part in standing.missing:
+            self._origin.take(part, decode(peer.body, bytes))
+            self._steering.restart()
+            standing.missing.remove(part)
+            if not standing.missing:
+                standing.age, standing.travelled = peer.age, []
 
-    def _slack(self) -> int:
-        return max(8, self._plan.rounds // 16)
+    def _fall_behind(self) -> None:
+        self._standing.missing = self._standing.missing or list(range(CATCH_UP_PARTS))
+        self._standing.doubts = 0
 
-    def _lags(self, age: int) -> bool:
-        return age > self._age + self._slack()
+    def _mix(self, round: int, peer: Greeting, differences: list[Difference], sign: int) -> None:
+        """Move towards the peer. The two moves, weighed by the sites' inertias, cancel."""
+        if self.behind:
+            return
+        self._survey()
+        length = math.hypot(*(coding.typical(d.right) * math.sqrt(d.right.size) for d in differences))
+        if not length <= LONGEST_MOVE * (self._origin.length + self._travelled()):
+            raise BadTurn("its weights are too far from this site's to be sound")
+        for teller, told in zip(self._tellers, peer.news, strict=False):
+            teller.hear(told)
+        pull = sign / (1 + (self._rows / peer.rows) ** INERTIA)
+        for difference in differences:
+            self._steering.move(difference, pull)
+        standing = self._standing
+        standing.age, standing.last_round = max(standing.age, peer.age) + 1, round
+        standing.exchanges += 1
+        standing.rows_met += (peer.rows - standing.rows_met) / (standing.exchanges + 1)
 
-    def _measure(self) -> float:
-        return math.hypot(*(float(torch.linalg.vector_norm(w, dtype=torch.float32)) for w in self._weights))
+    def _survey(self) -> None:
+        standing = self._standing
+        if not standing.travelled or standing.exchanges < SURVEY_EVERY or standing.exchanges % SURVEY_EVERY == 0:
+            standing.travelled = [self._origin.travelled(block) for block in self._blocks]
 
-    def _changes(self) -> list[Tensor]:
-        pairs = zip(self._weights, self._initial, strict=True)
-        return [(w.float() - start).reshape(len(w) if w.ndim else 1, -1).cpu() for w, start in pairs]
+    def _drift(self) -> float:
+        gap = math.hypot(*(s.gap * math.sqrt(b.size) for s, b in zip(self._surveys, self._blocks, strict=True)))
+        return gap / (self._travelled() or math.inf)
 
-    def _flat(self) -> Tensor:
-        return torch.cat([change.flatten() for change in self._changes()])
+    def _travelled(self) -> float:
+        pairs = zip(self._standing.travelled, self._blocks, strict=False)
+        return math.hypot(*(each * math.sqrt(block.size) for each, block in pairs))
 
-    def _ranks(self, round: int) -> list[int]:
-        shapes = [(len(w), w[0].numel()) if w.ndim > 1 else (0, w.numel()) for w in self._weights]
-        left = self._plan.round_bytes - sum(n / 2 + 20 for m, n in shapes if not m)
-        rank = max(1, int(left / max(1, sum((m + n) / 2 + 12 for m, n in shapes if m))))
-        return [min(rank, m, n) for m, n in shapes]
+    def _can_afford_a_round(self) -> bool:
+        return self._standing.sent_bytes <= (self._plan.rounds - 1) * self._plan.round_bytes
 
-    def _write(self, blocks: list[bytes], part: int | None = None) -> bytes:
-        return msgspec.msgpack.encode(Turn(self._age, self._rows, part, blocks))
+    def _round_seed(self, round: int) -> int:
+        return self._seed % 2**64 << 32 | round % 2**32
 
-    def _read(self, payload: bytes) -> Turn:
-        try:
-            turn = msgspec.msgpack.decode(payload, type=Turn)
-        except msgspec.DecodeError as error:
-            raise BadTurn(str(error)) from error
-        if self._lags(turn.age) and not self._missing:
-            self._missing = list(range(CATCH_UP_PARTS))
+    def _greet(self, body: object = None, round: int | None = None, part: int | None = None) -> bytes:
+        greeting = Greeting(self._standing.age, self._rows, part)
+        if round is not None:
+            room_bytes = NEWS_SHARE * self._plan.round_bytes
+            greeting.news = [t.tell(room_bytes, np.random.default_rng(self._round_seed(round))) for t in self._tellers]
+        greeting.body = Raw(msgspec.msgpack.encode(body))
+        return self._charge(msgspec.msgpack.encode(greeting))
+
+    def _meet(self, turn: bytes) -> Greeting:
+        peer = decode(turn, Greeting)
+        if bytes(peer.body) == msgspec.msgpack.encode(None):
+            peer.body = Raw()
+        if lags(self._standing.age, peer.age, self._plan.rounds):
+            self._fall_behind()
+        return peer
+
+    def _charge(self, turn: bytes) -> bytes:
+        self._standing.sent_bytes += len(turn)
         return turn
-
-    def _average(self, ours: Tensor, turn: Turn) -> None:
-        gap = torch.from_numpy(np.frombuffer(turn.blocks[0], np.float32).copy()) - ours
-        self._move(list(gap.split([w.numel() for w in self._weights])), 0.5, turn)
-
-    def _move(self, gaps: list[Tensor], pull: float, peer: Turn) -> None:
-        for weight, correction, gap in zip(self._weights, self._correction, gaps, strict=True):
-            weight.add_(gap.view(weight.shape).to(weight.device), alpha=pull)
-            correction.add_(gap.view(weight.shape).to(weight.device), alpha=pull)
-        self._exchanges += 1
-        self._age = max(self._age, peer.age) + 1
-        self._rows_met += (peer.rows - self._rows_met) / (self._exchanges + 1)

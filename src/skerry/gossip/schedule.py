@@ -8,21 +8,22 @@ from skerry.formats.gossip import GossipPlan, Method
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 
+DEFAULT_STEPS = 2048
+
 MESSAGES = 2  # that each side sends in one exchange
 MESSAGE_BYTES = 130  # framing, TLS, and the headers of a message's last packet
 SEGMENT_BYTES = 1448
 SEGMENT_HEADER_BYTES = 52
-PACKETS_A_SEGMENT = 2  # the segment and, at worst, an acknowledgement of the peer's
-HEADER_BYTES = 256  # room in a turn for what is not weights
+PACKETS_A_SEGMENT = 1.5  # the segment, and an acknowledgement for every other one of the peer's
+GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BYTES` for each tensor
+TENSOR_BYTES = 32
 
 MOST_ROUNDS = 1024
 STEPS_A_ROUND = 4
 LEAST_ROUND_BYTES = 4000  # below this, headers and scales take too large a share
-LEAST_ROUND_S = 0.25  # for the arithmetic, and for waiting on the end of a step
+LEAST_ROUND_S = 0.2  # for the arithmetic, and for waiting on the end of a step
 ACROSS_EVERY = 3  # in one round out of this many, sites meet their counterparts in another cell
 CATCH_UP_PARTS = 8  # a site that is behind fetches the model in this many parts, each from any peer
-
-DEFAULT_STEPS = 2048
 
 
 def plan_gossip(
@@ -37,21 +38,23 @@ def plan_gossip(
     packet_overhead_bytes: int = 0,
 ) -> GossipPlan:
     """The best schedule whose `gossip_bytes` fit in the allowance, and whose exchanges fit in the training time."""
-    values = sum(tensor.size for tensor in layout.tensors if tensor.trainable)
-    allowance_bytes = min(allowance_bytes, int(training_s * up_bytes_s / 3))  # the two sides take turns
-    payload_share = 1 / _wire_share(packet_overhead_bytes)
-    fixed_bytes = _fixed_bytes(packet_overhead_bytes)
-    talking_s = 2 * allowance_bytes / up_bytes_s
-    in_time = int((training_s - talking_s) / (MESSAGES * round_trip_s + LEAST_ROUND_S))
-    rounds = min(MOST_ROUNDS, in_time, (steps or MOST_ROUNDS * STEPS_A_ROUND) // STEPS_A_ROUND)
+    trained = [tensor for tensor in layout.tensors if tensor.trainable and tensor.size]
+    values, extra_bytes = sum(tensor.size for tensor in trained), GREETING_BYTES + TENSOR_BYTES * len(trained)
+    most_bytes = extra_bytes + (4 * values if method == "whole" else values // 2)
+    least_bytes = most_bytes if method == "whole" else min(max(LEAST_ROUND_BYTES, 2 * extra_bytes), most_bytes)
 
-    least_bytes = 4 * values + HEADER_BYTES if method == "whole" else min(LEAST_ROUND_BYTES, values + 4 * HEADER_BYTES)
-    rounds = min(rounds, int(allowance_bytes / (least_bytes / payload_share + fixed_bytes)))
+    allowance_bytes = min(allowance_bytes, int(training_s * up_bytes_s / 3))  # the two sides take turns
+    wire_share, fixed_bytes = _wire_share(packet_overhead_bytes), _fixed_bytes(packet_overhead_bytes)
+    waiting_s = training_s - 2 * allowance_bytes / up_bytes_s
+    rounds = min(
+        MOST_ROUNDS if steps is None else min(MOST_ROUNDS, steps // STEPS_A_ROUND),
+        int(waiting_s / (MESSAGES * round_trip_s + LEAST_ROUND_S)),
+        int(allowance_bytes / (least_bytes * wire_share + fixed_bytes)),
+    )
     if method == "none" or rounds < 1 or not values:
         return GossipPlan()
-    affordable_bytes = int((allowance_bytes / rounds - fixed_bytes) * payload_share)
-    round_bytes = least_bytes if method == "whole" else min(affordable_bytes, values + 4 * HEADER_BYTES)
-    return GossipPlan(method, rounds, round_bytes, max(2 * round_bytes, values // CATCH_UP_PARTS) + 4 * HEADER_BYTES)
+    round_bytes = min(most_bytes, int((allowance_bytes / rounds - fixed_bytes) / wire_share))
+    return GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values)
 
 
 def gossip_bytes(gossip: GossipPlan, packet_overhead_bytes: int = 0) -> int:

@@ -11,7 +11,6 @@ come from the fleet, in a few hundred bytes of each exchange:
 """
 
 import math
-from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -21,7 +20,8 @@ from torch import Tensor, nn
 
 from skerry.gossip import coding
 
-RATE = 0.15  # a typical step, as a share of the tensor's initial spectral norm
+RATE = 0.52  # the length of a typical step over all matrices, each measured against its initial spectral norm
+EMBEDDING_SCALE = 0.25  # a step falls on few of a table's rows
 VECTOR_SCALE = 0.02  # stands in for that norm, for each value of a bias or a gain
 CLIP = 3.0  # the longest step, in typical steps
 NORM_MEMORY_STEPS = 400
@@ -29,9 +29,9 @@ OUTLIER = 30.0  # one gradient counts towards the mean norm as no more than this
 DIRECTIONS = 12
 DAMPING = 0.02  # a direction that holds this share of the gradients is halved
 SAMPLES = 4  # the most that are sent of one matrix at a time
+SAMPLE_EVERY_STEPS = 2
 SAMPLE_MEMORY = 200
 DECAY = 0.0
-PLAIN = 0.0
 
 
 class News(msgspec.Struct, array_like=True):
@@ -43,11 +43,13 @@ class News(msgspec.Struct, array_like=True):
 class FleetSGD(torch.optim.Optimizer):
     """A step whose gradient is not finite changes nothing."""
 
-    def __init__(self, parameters: Iterable[nn.Parameter]) -> None:
-        super().__init__(parameters, {"lr": RATE})
-        self._tensors: list[Tensor] = [p for p in self.param_groups[0]["params"] if p.numel()]
+    def __init__(self, model: nn.Module) -> None:
+        super().__init__([p for p in model.parameters() if p.requires_grad], {"lr": RATE})
+        self._tensors: list[nn.Parameter] = [p for p in self.param_groups[0]["params"] if p.numel()]
         self._matrices = [p for p in self._tensors if p.ndim > 1 and p[0].numel() > 1]
-        self._scales = {p: _scale(p.detach()) for p in self._tensors}
+        owners = {p: module for module in model.modules() for p in module.parameters(recurse=False)}
+        depth = math.sqrt(max(len(self._matrices), 3))
+        self._scales = {p: _scale(p.detach(), owners[p]) / depth for p in self._tensors}
 
     @torch.no_grad()
     def step(self, closure: None = None) -> None:  # type: ignore[override]
@@ -70,12 +72,9 @@ class FleetSGD(torch.optim.Optimizer):
             rates.append(1 / max(state["norm"], coding.TINY))
         length = math.hypot(*(norm * rate for norm, rate in zip(norms, rates, strict=True))) / math.sqrt(len(rates))
         size = self.param_groups[0]["lr"] * CLIP / max(length, CLIP)
-        if PLAIN:
-            size = self.param_groups[0]["lr"] / RATE * PLAIN * 1.5 / max(1.5, math.hypot(*norms))
-            rates = [1 / self._scales[p] for p in gradients]
 
         for (p, gradient), rate in zip(gradients.items(), rates, strict=True):
-            if "samples" in self._state(p):
+            if "samples" in self._state(p) and self._state(p)["steps"] % SAMPLE_EVERY_STEPS == 0:
                 self._sample(p, gradient.flatten(1))
             if p in along:
                 gradient = gradient.flatten(1).addmm_(along[p], self._state(p)["damped"].float(), alpha=-1)
@@ -98,7 +97,7 @@ class FleetSGD(torch.optim.Optimizer):
         return msgspec.msgpack.encode(News(norms.tobytes(), bytes(counts), coding.pack(samples)))
 
     def hear(self, told: bytes) -> None:
-        news = msgspec.msgpack.decode(told, type=News)
+        news = coding.decode(told, News)
         if len(news.counts) != len(self._matrices):
             raise coding.BadTurn("its optimizer has other tensors")
         sampled = {p: (count, p[0].numel()) for p, count in zip(self._matrices, news.counts, strict=True) if count}
@@ -131,9 +130,11 @@ class FleetSGD(torch.optim.Optimizer):
         state["damped"] = state["factor"] * (energies[-DIRECTIONS:, None] + DAMPING).rsqrt()
 
 
-def _scale(weight: Tensor) -> float:
+def _scale(weight: Tensor, owner: nn.Module) -> float:
     if weight.ndim < 2:
         return VECTOR_SCALE * math.sqrt(weight.numel())
     outputs, inputs = len(weight), weight[0].numel()
     typical = max(float(weight.float().square().mean().sqrt()), 0.3 / math.sqrt(inputs))
+    if isinstance(owner, nn.Embedding | nn.EmbeddingBag):
+        typical *= EMBEDDING_SCALE
     return typical * (math.sqrt(outputs) + math.sqrt(inputs))

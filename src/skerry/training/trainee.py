@@ -90,7 +90,8 @@ class Trainee:
         load_state(self.model, self._initial())
         self.steps = 0
         self.soundness = Soundness(self.model, self._plan.layout)
-        self.mixer = Mixer(self._plan.gossip, self._plan.seed, self.model, self._optimizer, self._rows)
+        plan, others = self._plan, self._extra.values()
+        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self._rows, others)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         load_state(self.model, checkpoint.weights)

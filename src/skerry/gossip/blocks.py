@@ -1,0 +1,66 @@
+"""A model's weights as the matrices that gossip works on, wherever they live and whatever their type."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from skerry.gossip.coding import Values
+
+
+class Block:
+    """One weight tensor as a matrix with a row for each output, or many small tensors as a single row."""
+
+    def __init__(self, tensors: Sequence[Tensor], rows: int = 1) -> None:
+        self.tensors, self.rows = tensors, rows
+        self.size = sum(tensor.numel() for tensor in tensors)
+        self.columns = self.size // rows
+
+    def matrix(self) -> Tensor:
+        flat = [tensor.reshape(-1).float() for tensor in self.tensors]
+        return (flat[0] if len(flat) == 1 else torch.cat(flat)).view(self.rows, self.columns)
+
+    def values(self) -> Values:
+        return self.matrix().cpu().numpy()
+
+    def across(self, probes: Values) -> Values:
+        return _times(probes, self.matrix().T)
+
+    def along(self, lefts: Values) -> Values:
+        return _times(lefts, self.matrix())
+
+    def add_product(self, left: Values | None, right: Values) -> None:
+        matrix = self.matrix()
+        if matrix.data_ptr() == self.tensors[0].data_ptr():
+            add_product(matrix, left, right)
+        else:
+            self.add(add_product(torch.zeros_like(matrix), left, right), 1)
+
+    def add(self, move: Tensor, times: float) -> None:
+        parts = torch.split(move.view(-1), [tensor.numel() for tensor in self.tensors])
+        for tensor, part in zip(self.tensors, parts, strict=True):
+            tensor.add_(part.view(tensor.shape), alpha=times)
+
+
+def blocks_of(model: nn.Module) -> list[Block]:
+    """Every trained weight, once. Frozen weights and buffers are left to the merge."""
+    weights = [p.detach() for p in model.parameters() if p.requires_grad and p.numel()]
+    blocks = [Block([weight], len(weight)) for weight in weights if is_matrix(weight.shape)]
+    small = [weight for weight in weights if not is_matrix(weight.shape)]
+    return [*blocks, Block(small)] if small else blocks
+
+
+def is_matrix(shape: Sequence[int]) -> bool:
+    return len(shape) > 1 and shape[0] > 1 and int(np.prod(shape[1:])) > 1
+
+
+def add_product(matrix: Tensor, left: Values | None, right: Values) -> Tensor:
+    """In place. No `left` stands for the identity."""
+    rights = torch.from_numpy(right).to(matrix)
+    return matrix.add_(rights) if left is None else matrix.addmm_(torch.from_numpy(left).to(matrix).T, rights)
+
+
+def _times(left: Values, matrix: Tensor) -> Values:
+    with torch.autocast(matrix.device.type, enabled=False):
+        return (torch.from_numpy(left).to(matrix) @ matrix).cpu().numpy()
