@@ -259,3 +259,13 @@ async def test_a_slow_link_is_noticed_by_its_own_site_only(tmp_path):
         for pull in pulls:
             pull.cancel()
         await asyncio.gather(*pulls, return_exceptions=True)
+
+
+@on_loop
+async def test_a_large_call_right_behind_the_greeting_is_welcome(tmp_path):
+    async with fleet_of(tmp_path, round_trip_s=0.2) as fleet:
+        a, b = await fleet.start_all(emulated=True)
+        first = asyncio.create_task(a.ask(1))
+        await until(lambda: b.connections)
+        assert await b.ask(0, bytes(50_000)) == bytes(50_000)
+        assert await first == b"ping"

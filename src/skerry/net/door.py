@@ -104,6 +104,7 @@ class Door:
         with suppress(FileNotFoundError):  # it inherits the listener's filter, if there is one
             sock.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
         self._admit(sock, host)
+        self.review()
 
 
 def _listen(address: Address, link: LinkPlan) -> socket.socket:

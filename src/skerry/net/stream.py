@@ -275,7 +275,7 @@ class Stream:
         data = self._arrived.popleft()
         if isinstance(data, str):
             raise ConnectionError(data)
-        if not self.proven and self._received_bytes > _MOST_UNPROVEN_BYTES:
+        if not self.proven and self._received_bytes - self._unread_bytes > _MOST_UNPROVEN_BYTES:
             raise Malformed("too many bytes before its greeting")
         self._from_peer.write(data)
         self._unread_bytes -= len(data)
