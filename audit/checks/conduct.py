@@ -1,0 +1,89 @@
+"""Promises 4 and 5: survivors finish and know their outcome, nobody is excluded without cause, and budgets hold."""
+
+import json
+
+VOTING = {"holding", "stored", "saved"}
+
+
+def survivors_finish(record):
+    excused = {site for fault in record.faults if fault["fault"] == "drained" for site in fault["sites"]}
+    for machine in record.machines:
+        if not machine.gone and not machine.final.exists() and machine.site not in excused:
+            yield f"{machine.site} has no final model; exit {machine.lives[-1]['exit']}; {machine.status['site']}"
+
+
+def told(record):
+    """A site that holds the model says why it was excluded and exits with 3, or exits with 0."""
+    reasons = {entry["site"]: entry["reason"] for entry in record.manifest["excluded"]}
+    for event in record.events("excluded"):
+        if event["site"] not in reasons:
+            yield f"{event['site']} was told that it is excluded, and is not"
+    for machine in record.machines:
+        if machine.gone or not machine.final.exists():
+            continue
+        reason, status = reasons.get(machine.site), machine.status["site"]
+        if machine.lives[-1]["exit"] != (3 if reason else 0):
+            yield f"{machine.site} exited with {machine.lives[-1]['exit']}; reason for exclusion: {reason}"
+        if reason and not (machine.events("excluded") and status["outcome"] == "excluded" and status["reason"]):
+            yield f"{machine.site} was not told of its exclusion: {status}"
+
+
+def excluded_for_cause(record):
+    struck = {site for fault in record.faults for site in fault["sites"]}
+    yield from (f"no fault struck {entry}" for entry in record.manifest["excluded"] if entry["site"] not in struck)
+
+
+def catches_up_first(record):
+    for machine in record.machines:
+        for life in machine.lives:
+            kinds = [event["event"] for event in life["events"]] + ["caught_up"]
+            if life["disk"] != "intact" and (early := set(kinds[: kinds.index("caught_up")]) & VOTING):
+                yield f"{machine.site} logged {early} before it had caught up"
+
+
+def no_crashes(record):
+    for machine in record.machines:
+        yield from (f"{machine.site}: {event}" for event in machine.events("failed"))
+        sabotaged = any(f["fault"] == "sabotage" and machine.site in f["sites"] for f in record.faults)
+        if not sabotaged and "Traceback" in (machine.bundle / "output.log").read_text():
+            yield f"there is a traceback in {machine.bundle}/output.log"
+
+
+def observer_is_told_the_truth(record):
+    for view in record.views:
+        if view["exit"] != 0:
+            yield f"status exited with {view['exit']}: {view['stderr']}"
+            continue
+        for name, answer in json.loads(view["stdout"])["sites"].items():
+            status = answer["site"]
+            outcome = "contributed" if name in record.contributors else "excluded"
+            if status["outcome"] not in ("unknown", outcome) or (status["saved"] and outcome == "excluded"):
+                yield f"{name} is {outcome}, and showed {status}"
+
+
+def within_budget(record):
+    """By the kernel's count, over all of a site's lives and machines."""
+    for site in record.plan["sites"]:
+        sent = sum(machine.sent_bytes for machine in record.machines_of(site["name"]))
+        if sent > site["budget_bytes"]:
+            yield f"{site['name']} sent {sent} bytes of a budget of {site['budget_bytes']}"
+
+
+def meter_misses_nothing(record):
+    """A meter that misses more than the plan's margin would overspend in a run that used its whole budget."""
+    for site in record.names:
+        machines = record.machines_of(site)
+        if all(machine.gone for machine in machines):
+            continue
+        sent = sum(machine.sent_bytes for machine in machines)
+        metered = max(event["spent"] for machine in machines for event in machine.events("bytes"))
+        if sent > metered + record.plan["budget"]["margin_bytes"]:
+            yield f"{site} sent {sent} bytes, and its meter shows {metered}"
+
+
+def claims_hold(record):
+    yield from (f"{claim['text']}: {claim['seen']}" for claim in record.claims if not claim["holds"])
+
+
+ALWAYS = [claims_hold, survivors_finish, catches_up_first, no_crashes, within_budget, meter_misses_nothing]
+CHECKS = [told, excluded_for_cause, observer_is_told_the_truth]

@@ -1,0 +1,107 @@
+"""What a fleet left behind: each machine's events, lives, disks and interface counter, and the log of faults."""
+
+import json
+import sqlite3
+from collections import defaultdict
+from contextlib import closing
+from functools import cached_property
+
+from safetensors import safe_open
+from safetensors.numpy import load_file
+
+
+def read_lines(path):
+    """The whole lines of a JSON-lines file that may be growing, or not there yet."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]] if path.exists() else []
+
+
+def read_metadata(path, key):
+    with safe_open(path, "np") as file:
+        return json.loads(file.metadata()[key])
+
+
+class Machine:
+    def __init__(self, bundle):
+        self.bundle = bundle
+        facts = json.loads((bundle / "machine.json").read_text())
+        self.site, self.lives, self.sent_bytes = facts["site"], facts["lives"], facts["sent_bytes"]
+        self.history = read_lines(bundle / "events.jsonl")
+        ends = [life["first_event"] for life in self.lives[1:]] + [None]
+        for life, end in zip(self.lives, ends, strict=True):
+            life["events"] = self.history[life["first_event"] : end]
+        self.final = bundle / "final.safetensors"
+
+    def events(self, kind):
+        return [event for event in self.history if event["event"] == kind]
+
+    @property
+    def gone(self):
+        """Killed for good, or replaced by another copy of the site."""
+        last = self.lives[-1]
+        return last["killed"] or any(event["event"] == "superseded" for event in last["events"])
+
+    @property
+    def kept_disk(self):
+        return all(life["disk"] in ("new", "intact") for life in self.lives)
+
+    @cached_property
+    def status(self):
+        return json.loads((self.bundle / "status.json").read_text())
+
+    @cached_property
+    def checkpoint(self):
+        """The label and the weights of the newest checkpoint."""
+        path = max((self.bundle / "state/checkpoints").glob("*.safetensors"))
+        tensors = load_file(path).items()
+        return read_metadata(path, "label"), {name.removeprefix("weights/"): value for name, value in tensors}
+
+    @cached_property
+    def copies(self):
+        """The pieces of each contribution on this machine's disks, lost ones included, by (site index, digest)."""
+        copies = defaultdict(dict)
+        for path in self.bundle.rglob("shelf.db"):
+            with closing(sqlite3.connect(path)) as shelf:
+                if not shelf.execute("select 1 from sqlite_master where name = 'entries'").fetchone():
+                    continue
+                for key, value in shelf.execute("select key, value from entries where key like 'copy/%'"):
+                    _, index, digest, piece = key.replace("#", "/").split("/")
+                    copies[int(index), digest][int(piece)] = value
+        return copies
+
+
+class Record:
+    def __init__(self, folder):
+        self.folder = folder
+        self.plan = json.loads((folder / "bundles/observer/plan.json").read_text())
+        self.names = [site["name"] for site in self.plan["sites"]]
+        self.machines = [Machine(path.parent) for path in sorted(folder.glob("bundles/*/*/machine.json"))]
+        log = json.loads((folder / "log.json").read_text())
+        self.faults, self.claims, self.views = log["faults"], log["claims"], log["views"]
+        self.finals = sorted(folder.rglob("final.safetensors"))
+
+    def events(self, kind):
+        return [event for machine in self.machines for event in machine.events(kind)]
+
+    def machines_of(self, site):
+        return [machine for machine in self.machines if machine.site == site]
+
+    @cached_property
+    def manifest(self):
+        return read_metadata(self.finals[0], "skerry")
+
+    @cached_property
+    def contributors(self):
+        return {entry["site"]: entry for entry in self.manifest["contributors"]}
+
+    @cached_property
+    def initial(self):
+        return load_file(next(self.folder.glob("bundles/sites/*/state/initial.safetensors")))
+
+    def whole_copy(self, machine, site, digest):
+        """The pieces of that contribution in order, or None unless the machine has them all."""
+        pieces = machine.copies.get((self.names.index(site), digest[:16]), {})
+        return [pieces[p] for p in sorted(pieces)] if len(pieces) == self.plan["merge"]["pieces"] else None
+
+    def contribution(self, site):
+        copies = (self.whole_copy(machine, site, self.contributors[site]["digest"]) for machine in self.machines)
+        return next(filter(None, copies), None)

@@ -1,0 +1,88 @@
+"""A star of network namespaces around a router, which is the namespace that this process runs in.
+
+Links are shaped, and packets dropped, at the router. So a host's interface counts all that the host sent, whether or
+not it arrived, as its provider would.
+"""
+
+import itertools
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+ROUTER = "10.200.0.1"
+ROUTER_MAC = "02:00:00:00:00:01"
+HOST_MAC = "02:00:00:00:00:02"
+ETHERNET_HEADER_BYTES = 14
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+def ip_bytes(interface, direction):
+    """What an interface of this namespace has "received" or "sent", in whole IP packets."""
+    table = dict(line.split(":") for line in Path("/proc/net/dev").read_text().replace(":", ": ").splitlines()[2:])
+    columns = next(row for name, row in table.items() if name.strip() == interface).split()
+    size, packets = columns[0:2] if direction == "received" else columns[8:10]
+    return int(size) - ETHERNET_HEADER_BYTES * int(packets)
+
+
+@dataclass(frozen=True)
+class Host:
+    number: int
+
+    @property
+    def address(self):
+        return f"10.200.1.{self.number}"
+
+    def inside(self, *command):
+        return ["nsenter", f"--net=/run/netns/h{self.number}", *map(str, command)]
+
+    def sent_bytes(self):
+        return ip_bytes(f"p{self.number}", "received")
+
+
+class Network:
+    def __init__(self):
+        self.numbers = itertools.count(1)
+        shell("""
+            mount -t tmpfs none /run
+            echo 1 > /proc/sys/net/ipv4/ip_forward
+            nft add table ip faults
+            nft add set ip faults cut '{ type ipv4_addr . ipv4_addr; }'
+            nft add chain ip faults cuts '{ type filter hook forward priority 0; }'
+            nft add chain ip faults loss '{ type filter hook forward priority 1; }'
+            nft add rule ip faults cuts ip saddr . ip daddr @cut drop
+        """)
+
+    def add_host(self, kbit_s):
+        host = Host(next(self.numbers))
+        n, bucket = host.number, f"root tbf rate {kbit_s}kbit burst 3028 latency 500ms"
+        shell(f"""
+            ip netns add h{n}
+            ip link add p{n} address {ROUTER_MAC} type veth peer name eth0 address {HOST_MAC} netns h{n}
+            ip -n h{n} link set eth0 gso_max_segs 1 addrgenmode none
+            ip -n h{n} link set eth0 up
+            ip -n h{n} link set lo up
+            ip -n h{n} addr add {host.address} peer {ROUTER} dev eth0
+            ip -n h{n} neigh add {ROUTER} lladdr {ROUTER_MAC} dev eth0
+            ip -n h{n} route add default via {ROUTER}
+            ip link set p{n} up
+            ip addr add {ROUTER} peer {host.address} dev p{n}
+            ip neigh add {host.address} lladdr {HOST_MAC} dev p{n}
+            tc qdisc add dev p{n} {bucket}
+            ip link add u{n} up type ifb
+            tc qdisc add dev u{n} {bucket}
+            tc qdisc add dev p{n} ingress
+            tc filter add dev p{n} parent ffff: u32 match u32 0 0 action mirred egress redirect dev u{n}
+        """)
+        return host
+
+    def cut(self, links):
+        """Drop all packets on these (sender, receiver) pairs of hosts, and on no others."""
+        script = "flush set ip faults cut\n"
+        script += "".join(f"add element ip faults cut {{ {a.address} . {b.address} }}\n" for a, b in links)
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+    def lose(self, percent):
+        shell(f"nft add rule ip faults loss numgen random mod 100 '<' {percent} drop")

@@ -1,0 +1,74 @@
+"""Writes a fleet file and a roster, and has `skerry provision` turn them into bundles."""
+
+import json
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import tomli_w
+
+SKERRY = Path(sys.executable).with_name("skerry")
+PORT = 7400
+
+
+@dataclass(frozen=True)
+class Settings:
+    sites: int = 6
+    cell_size: int = 32
+    budget: str = "7 models"
+    precision: str = "8 bits"
+    gossip: str = "sketch"
+    steps: int = 60
+    kbit_s: int = 1000
+    round_trip_s: float = 0.1
+    lead_s: int = 20
+    duration_s: int = 75
+    grace_s: int = 15
+    linger_s: int = 900
+    sabotage: dict[int, str] = field(default_factory=dict)
+
+
+def site_name(index):
+    return f"s{index:02}"
+
+
+def site_rows(index):
+    return 100 + 37 * index
+
+
+def provision(folder, settings, addresses, seed):
+    """Write `folder`/bundles, and return the plan."""
+    folder.mkdir(parents=True)
+    shutil.copy(Path(__file__).with_name("task.py"), folder)
+    rate = f"{settings.kbit_s} kbit/s"
+    tables = {
+        "run": {
+            "name": "audit",
+            "task": "task.py",
+            "start": f"in {settings.lead_s} s",
+            "duration": f"{settings.duration_s} s",
+            "budget": settings.budget,
+            "seed": seed,
+        },
+        "training": {"steps": settings.steps},
+        "link": {"up": rate, "down": rate, "round_trip": f"{settings.round_trip_s} s"},
+        "gossip": {"method": settings.gossip},
+        "merge": {
+            "precision": settings.precision,
+            "cell_size": settings.cell_size,
+            "grace": f"{settings.grace_s} s",
+            "linger": f"{settings.linger_s} s",
+        },
+        "sites": {"file": "sites.csv"},
+    }
+    (folder / "fleet.toml").write_text(tomli_w.dumps(tables))
+    roster = [
+        f"{site_name(i)},{address}:{PORT},r{i % 4},{site_rows(i)} {settings.sabotage.get(i, '')}\n"
+        for i, address in enumerate(addresses)
+    ]
+    (folder / "sites.csv").write_text("name,address,region,data\n" + "".join(roster))
+    command = [SKERRY, "provision", folder / "fleet.toml", "--out", folder / "bundles"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return json.loads((folder / "bundles/observer/plan.json").read_text())

@@ -1,0 +1,114 @@
+"""One machine that runs `skerry node`: its lives, its disk, and what can happen to them."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from audit.record import read_lines
+from audit.rig.provision import SKERRY
+
+DISK = ("state", "status.json", "final.safetensors")
+
+
+class Site:
+    def __init__(self, name, bundle, host, note):
+        self.name, self.bundle, self.host = name, bundle, host
+        self.note = note
+        self.process = None
+        self.lives = []
+        self.disk = "new"
+        self.environment = {}
+
+    def __repr__(self):
+        return self.name
+
+    @property
+    def running(self):
+        return self.process is not None and self.process.poll() is None
+
+    @property
+    def finished(self):
+        return (self.bundle / "final.safetensors").exists()
+
+    def events(self, kind=None, this_life=False):
+        events = read_lines(self.bundle / "events.jsonl")[self.lives[-1]["first_event"] if this_life else 0 :]
+        return [event for event in events if kind in (None, event["event"])]
+
+    def status(self):
+        return json.loads((self.bundle / "status.json").read_text())
+
+    def start(self):
+        self.lives.append({"disk": self.disk, "first_event": len(self.events()), "killed": False})
+        self.disk = "intact"
+        with (self.bundle / "output.log").open("a") as log:
+            command = self.host.inside(SKERRY, "node", self.bundle)
+            environment = os.environ | self.environment
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
+
+    def kill(self):
+        self.note("kill", self)
+        self.lives[-1]["killed"] = self.running
+        self.signal(signal.SIGKILL)
+        self.reap()
+
+    def reap(self):
+        self.lives[-1]["exit"] = self.process.wait()
+
+    def pause(self):
+        self.note("pause", self)
+        self.signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.signal(signal.SIGCONT)
+
+    def signal(self, number):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, number)
+
+    def set_clock(self, offset_s):
+        """Takes effect at the next start."""
+        folder = Path(__file__).with_name("wrong_clock")
+        self.environment = {"PYTHONPATH": str(folder), "AUDIT_CLOCK_OFFSET_S": str(offset_s)}
+
+    def back_up(self, target=None):
+        """Copy the state as it is at this instant."""
+        target = target or self.attic()
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        shutil.copytree(self.bundle / "state", target / "state")
+        self.signal(signal.SIGCONT)
+        return target
+
+    def lose_disk(self, backup=None):
+        """Leave an empty disk, or the backup. The lost one is kept as evidence."""
+        self.disk = "old" if backup else "empty"
+        self.note(f"{self.disk} disk", self)
+        attic = self.attic()
+        for name in DISK:
+            with contextlib.suppress(FileNotFoundError):
+                (self.bundle / name).rename(attic / name)
+        if backup:
+            shutil.copytree(backup / "state", self.bundle / "state")
+
+    def restart(self):
+        self.kill()
+        self.start()
+
+    def restart_without_disk(self, backup=None):
+        self.kill()
+        self.lose_disk(backup)
+        self.start()
+
+    def attic(self):
+        folder = self.bundle / "attic" / str(time.monotonic_ns())
+        folder.mkdir(parents=True)
+        return folder
+
+    def peak_memory_bytes(self):
+        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        return 1024 * next(int(line.split()[1]) for line in lines if line.startswith("VmHWM"))

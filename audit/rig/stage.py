@@ -1,0 +1,38 @@
+"""Plays one scenario: `python -m audit.rig.stage NAME FOLDER SEED`, in namespaces of its own."""
+
+import random
+import sys
+from pathlib import Path
+
+from audit.rig.fleet import Fleet, Stuck
+from audit.rig.network import Network
+from audit.rig.provision import Settings
+from audit.scenarios import SCENARIOS
+
+
+class Stage:
+    def __init__(self, folder, seed):
+        self.folder, self.seed = folder, seed
+        self.random = random.Random(seed)
+        self.network = Network()
+        self.fleets = []
+
+    def fleet(self, label="fleet", **settings):
+        self.fleets.append(Fleet(self.network, self.folder / label, Settings(**settings), self.seed))
+        return self.fleets[-1]
+
+    def play(self, scenario):
+        try:
+            scenario(self)
+            for fleet in self.fleets:
+                fleet.until_finished(fleet.sites)
+        except Stuck as stuck:
+            self.fleets[0].claim("the run goes on", False, stuck)
+        finally:
+            for fleet in self.fleets:
+                fleet.close()
+
+
+if __name__ == "__main__":
+    name, folder, seed = sys.argv[1:]
+    Stage(Path(folder), int(seed)).play(SCENARIOS[name])

@@ -1,0 +1,53 @@
+"""Sites that return with an empty or an old disk."""
+
+import time
+
+
+def lose_disks(stage, old):
+    fleet = stage.fleet(sites=8, cell_size=4, budget="10 models", duration_s=85)
+    stage.network.lose(2)
+    (before, during, *_), (keeper, after, *_) = (stage.random.sample(cell, 4) for cell in fleet.cells)
+    fleet.start()
+    fleet.at(0.2)
+    backups = {site: site.back_up() if old else None for site in (before, during, keeper, after)}
+    fleet.at(0.45)
+    before.restart_without_disk(backups[before])
+    fleet.until_event(before, "caught_up")
+    fleet.until_event(keeper, "holding")
+    keeper.restart_without_disk(backups[keeper])
+    fleet.until_event(during, "stored")
+    during.restart_without_disk(backups[during])
+    fleet.until_finished(fleet.sites)
+    after.restart_without_disk(backups[after])
+
+
+def empty_disks(stage):
+    """With 2% of packets lost, sites return with empty disks before, during and after the merge."""
+    lose_disks(stage, old=False)
+
+
+def old_disks(stage):
+    """The same, with disks from early in the training."""
+    lose_disks(stage, old=True)
+
+
+def drained(stage):
+    """A site loses its disk again and again, in training and in the merge. It must not outspend its budget."""
+    fleet = stage.fleet(sites=6, budget="5 models", precision="6 bits")
+    victim = stage.random.choice(fleet.sites)
+    fleet.note("drained", victim)
+    fleet.start()
+    fleet.at(0.1)
+    for _ in range(30):
+        victim.restart_without_disk()
+        deadline = time.monotonic() + 8
+        fleet.until("it catches up", lambda end=deadline: victim.events("caught_up", True) or time.monotonic() > end)
+        if not victim.events("caught_up", this_life=True):
+            break
+        time.sleep(stage.random.uniform(0, 2))
+    fleet.until_finished(fleet.others([victim]))
+    time.sleep(10)
+    victim.kill()
+
+
+SCENARIOS = [drained, empty_disks, old_disks]
