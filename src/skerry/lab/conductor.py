@@ -12,7 +12,7 @@ from typing import Literal
 
 import msgspec
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.formats.plan import Plan
 from skerry.lab.faults import Strike
 from skerry.lab.links import Links
@@ -25,8 +25,13 @@ TICK_S, TICK_A_SITE_S = 0.02, 0.0001
 MEASURING_SHARE = 0.03  # of one core
 STOP_WAIT_S = 30.0
 LEAST_STALL_S = 10.0
+TOLERATED_LATENESS = 0.1  # of the sites, by as much of the training time
 _SCORED = {"scored", "score_failed"}
 _MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "manifest", "finished"}
+
+
+class LateStart(RunFailed):
+    """The machine was so busy that the run's clock left the sites behind."""
 
 
 @dataclass(frozen=True)
@@ -39,6 +44,7 @@ class Cast:
     strikes: Sequence[Strike] = ()
     own_trainer_processes: bool = False
     start_gap_s: float = 0.1
+    must_be_punctual: bool = False  # raises `LateStart` otherwise
 
 
 class Conductor:
@@ -51,6 +57,7 @@ class Conductor:
         self._to_measure = itertools.cycle(self._members.values())
         self._agenda = sched.scheduler(time.time, lambda _: None)
         self._unstruck = [strike for strike in cast.strikes if strike.site in self._members]
+        self._struck: set[int] = set()
         self._awaited: dict[tuple[int, str], list[Strike]] = {}
         self._last_progress_unix_s = self._measure_at_s = 0.0
         self._peak_memory_bytes = 0
@@ -74,6 +81,8 @@ class Conductor:
 
     def _schedule(self) -> None:
         start_unix_s = self._plan.start_unix_s
+        if self._cast.must_be_punctual:
+            self._agenda.enterabs(start_unix_s + TOLERATED_LATENESS * self._plan.cutoff_s, 0, self._take_roll)
         for strike in self._unstruck:
             if strike.event:
                 self._awaited.setdefault((strike.site, strike.event), []).append(strike)
@@ -120,9 +129,20 @@ class Conductor:
             for strike in self._awaited.pop((member.index, event["event"]), ()):
                 self._agenda.enterabs(event["time"] + strike.delay_s, 0, self._begin, (strike,))
 
+    def _take_roll(self) -> None:
+        """Once faults have begun, they may be why a site has not met its cell."""
+        needed = {"trainer"} if self._struck else {"trainer", "caught_up"}
+        spared = [member for site, member in self._members.items() if site not in self._struck]
+        late = [
+            member for member in spared if not (member.gone or needed <= member.seen or "trainer_failed" in member.seen)
+        ]
+        if len(late) > TOLERATED_LATENESS * len(spared):
+            raise LateStart
+
     def _begin(self, strike: Strike) -> None:
         self._members[strike.site].begin(strike)
         self._unstruck.remove(strike)
+        self._struck.add(strike.site)
         self._log(strike, "begin")
         if strike.lasts_s is not None:
             self._agenda.enter(strike.lasts_s, 0, self._end, (strike,))

@@ -3,13 +3,12 @@
 import fcntl
 import os
 import shutil
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 
-import msgspec
 from rich.console import Console
 
 from skerry.errors import BadInput
@@ -17,7 +16,7 @@ from skerry.fleet.config import Fleet
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
 from skerry.lab.baseline import Baseline, train_baseline
-from skerry.lab.conductor import Cast, Conductor
+from skerry.lab.conductor import Cast, Conductor, LateStart
 from skerry.lab.faults import Faults
 from skerry.lab.forks import Job, in_fork
 from skerry.lab.links import KernelLinks, Links
@@ -32,6 +31,7 @@ from skerry.report.summary import Summary, summarise
 from skerry.tasks.loading import FleetInfo
 from skerry.tensors.files import write_state
 
+LAUNCHES, MORE_TIME = 3, 3
 _OWN_FILES = (
     *(record.PLAN_FILE, record.INITIAL_FILE, record.FAULTS_FILE, record.SUMMARY_FILE, record.BASELINE_FILE),
     *("sites", "observer", "authority", "report.html"),
@@ -60,15 +60,13 @@ def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options
     """Starts as soon as the sites can be ready, whatever the plan says."""
     plan = allow_for_crowding(plan, fleet, task)
     strikes = options.faults.strikes(plan)
+    cast = Cast(out.absolute(), plan, range(task.sites), strikes, options.own_trainer_processes, task.start_gap_s)
     with own_folder(out, _OWN_FILES), ExitStack() as jobs:
         for line in outlook(plan, task, out):
             screen.print(line)
         write_state(out / record.INITIAL_FILE, task.layout, task.initial)
         baseline = jobs.enter_context(_start_baseline(fleet, out)) if options.baseline else None
-        plan = msgspec.structs.replace(plan, start_unix_s=time.time() + task.launch_s)
-        write_json(out / record.PLAN_FILE, plan)
-        cast = Cast(out.absolute(), plan, range(task.sites), strikes, options.own_trainer_processes, task.start_gap_s)
-        peak_memory_bytes = in_fork(lambda: _conduct(fleet, cast, options, screen))
+        peak_memory_bytes = _launch(fleet, cast, task.launch_s, options, screen)
         summary = conclude(out, fleet.run.task, peak_memory_bytes)
         if baseline and summary.finished:
             screen.print("Waiting for the baseline.")
@@ -132,11 +130,25 @@ def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
         yield
 
 
-def _conduct(fleet: Fleet, cast: Cast, options: Options, screen: Console) -> int:
+def _launch(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
+    """A plan fixes its start before any site runs. If that turns out too soon, all we can do is begin again."""
+    for _ in range(LAUNCHES - 1):
+        try:
+            return in_fork(partial(_conduct, fleet, replace(cast, must_be_punctual=True), start_in_s, options, screen))
+        except LateStart:
+            screen.print("The sites were not ready in time. Starting again, with longer to get ready.")
+            shutil.rmtree(cast.folder / "sites")
+            (cast.folder / record.FAULTS_FILE).unlink()
+            start_in_s *= MORE_TIME
+    return in_fork(partial(_conduct, fleet, cast, start_in_s, options, screen))
+
+
+def _conduct(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
     links = KernelLinks(cast.plan, options.loss) if options.kernel_links else Links(cast.plan)
-    write_bundles(fleet, cast.plan, cast.folder, links.addresses())
-    with Display(cast.plan, screen) as display:
-        return Conductor(cast, links, display).run()
+    plan = write_bundles(fleet, cast.plan, cast.folder, links.addresses(), start_in_s)
+    write_json(cast.folder / record.PLAN_FILE, plan)
+    with Display(plan, screen) as display:
+        return Conductor(replace(cast, plan=plan), links, display).run()
 
 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:

@@ -19,7 +19,7 @@ from skerry.tensors.state import State
 from skerry.training.recipe import Recipe
 
 TIMED_STEPS, MOST_TIMING_S = 20, 2.0
-PROVISION_S, FORK_S, MEETING_S = 0.015, 0.03, 1.0  # processor time for each site
+PROVISION_S, FORK_S, MEETING_S = 0.005, 0.03, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
 STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
 
@@ -51,7 +51,7 @@ class Survey:
 
     @property
     def launch_s(self) -> float:
-        """Time to provision and start the sites, and for the last one to get ready."""
+        """Time to write the bundles and start the sites, and for the last one to get ready."""
         return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
 
 
@@ -77,7 +77,7 @@ def _survey(fleet: Fleet, cores: float) -> Survey:
     initial = state_of(model)
     steps_s: list[float] = []
     with task.blamed("a training step"):
-        recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss)
+        recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss, len(fleet.sites))
         for batch in itertools.islice(shuffled(data, fleet.training.batch_size, seed=(seed, 0), start=0), TIMED_STEPS):
             began_s = time.process_time()
             recipe.step(for_model(batch, model), 0.0)
