@@ -19,8 +19,8 @@ def test_a_small_difference_between_large_values_is_recovered(shape):
     if shape == "one spike":
         difference[1:] = 0
     gaps = np.array([typical(difference)])
-    folded = Measurement([ours - difference], gaps).fold()
-    (found,), within_reach = Measurement([ours], gaps).minus(folded)
+    folded = Measurement([ours - difference], gaps, 0).fold()
+    (found,), within_reach = Measurement([ours], gaps, 0).minus(folded)
     assert within_reach
     assert typical(found - difference) < 0.25 * typical(difference)
     assert 8 * len(folded) / len(ours) == pytest.approx(coding.FOLDED_BITS, abs=0.15)
@@ -28,7 +28,7 @@ def test_a_small_difference_between_large_values_is_recovered(shape):
 
 def test_a_difference_out_of_reach_is_noticed_and_stays_bounded():
     ours, gaps = np.random.default_rng(0).normal(size=5000), np.array([0.01])
-    (found,), within_reach = Measurement([ours], gaps).minus(Measurement([0 * ours], gaps).fold())
+    (found,), within_reach = Measurement([ours], gaps, 0).minus(Measurement([0 * ours], gaps, 0).fold())
     assert not within_reach
     assert typical(found) < coding.REACH * gaps[0]
 

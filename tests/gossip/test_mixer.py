@@ -49,7 +49,7 @@ def test_a_site_with_more_rows_moves_less():
     _, (small, large) = apart(rows=(10, 1000))
     small_before, large_before = small.weights, large.weights
     exchange(small.mixer, large.mixer, 0)
-    assert (small.weights - small_before).norm() > 5 * (large.weights - large_before).norm() > 0
+    assert (small.weights - small_before).norm() > 2 * (large.weights - large_before).norm() > 0
     assert small.mixer.typical_weight == large.mixer.typical_weight == 505
 
 

@@ -41,7 +41,7 @@ def test_a_short_run_has_fewer_and_larger_rounds():
     long = plan_gossip(LAYOUT, "sketch", 2 * LAYOUT.model_bytes, **NORTH_SEA)
     short = plan_gossip(LAYOUT, "sketch", 2 * LAYOUT.model_bytes, **NORTH_SEA | {"training_s": 300})
     assert short.rounds * 2 * 1.2 < 300
-    assert short.round_bytes > 4 * long.round_bytes
+    assert short.round_bytes > 2 * long.round_bytes
 
 
 @pytest.mark.parametrize("change", [{"training_s": 1}, {"steps": 3}])

@@ -64,13 +64,17 @@ def floats(data: bytes, count: int, most: float = 3e38) -> Values:
 
 
 class Measurement:
-    """One site's values, in units of how far the peer's are expected to be from them, and mixed."""
+    """One site's values, in units of how far the peer's are expected to be from them, and mixed.
 
-    def __init__(self, arrays: Sequence[Values], gaps: Values) -> None:
+    Both sites use the same `seed`, and a new one each time. With one fixed transform, a difference that once went out
+    of reach in some coordinate would stay there, unseen, for good.
+    """
+
+    def __init__(self, arrays: Sequence[Values], gaps: Values, seed: int) -> None:
         self._shapes, self._gaps = [a.shape for a in arrays], np.maximum(gaps, TINY).astype(np.float64)
         flat = np.concatenate([a.ravel() / gap for a, gap in zip(arrays, self._gaps, strict=True)])
         self._size = len(flat)
-        self._signs = np.random.default_rng(0).integers(2, size=BLOCK * math.ceil(self._size / BLOCK)) * 2 - 1
+        self._signs = np.random.default_rng([seed, 1]).integers(2, size=BLOCK * math.ceil(self._size / BLOCK)) * 2 - 1
         self.values = _hartley(np.pad(flat, (0, len(self._signs) - self._size)) * self._signs)
 
     def fold(self, scale: float = 1.0) -> bytes:

@@ -152,9 +152,9 @@ class Mixer:
             first = decode(peer.body, Opening)
             sketch = Sketch(self._blocks, self._surveys, first.shares, self._round_seed(round))
             along = decode((yield self._greet(sketch.choose(first), round)), Along)
-            rights = sketch.subtract(along)
-            self._mix(round, peer, sketch.differences(rights), -1)
-            yield self._charge(rights)
+            if rights := sketch.subtract(along):
+                self._mix(round, peer, sketch.differences(rights), -1)
+                yield self._charge(rights)
 
     def state_dict(self) -> dict[str, Any]:
         return {

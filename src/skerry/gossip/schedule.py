@@ -19,7 +19,7 @@ GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BY
 TENSOR_BYTES = 32
 
 MOST_ROUNDS = 1024
-STEPS_A_ROUND = 4
+STEPS_A_ROUND = 8
 LEAST_ROUND_BYTES = 4000  # below this, headers and scales take too large a share
 LEAST_ROUND_S = 0.2  # for the arithmetic, and for waiting on the end of a step
 ACROSS_EVERY = 3  # in one round out of this many, sites meet their counterparts in another cell

@@ -102,24 +102,24 @@ class Sketch:
         probed = self._probe()
         guesses = [gap for gap, share in zip(gaps, self._shares, strict=True) if share.rank]
         expected = _resolvable(guesses, probed)
-        return Opening(self._shares, expected.tobytes(), Measurement(probed, expected).fold())
+        return Opening(self._shares, expected.tobytes(), Measurement(probed, expected, self._seed).fold())
 
     def choose(self, opening: Opening) -> Basis:
-        measured = Measurement(self._probe(), self._sizes(opening.gaps))
+        measured = Measurement(self._probe(), self._sizes(opening.gaps), self._seed)
         differences, within_reach = measured.minus(opening.folded)
         self._gaps = np.array([typical(d) for d in differences], np.float32) * (1 if within_reach else OUT_OF_REACH)
         bases = [np.linalg.qr(d.T).Q.T for part, d in zip(self._parts, differences, strict=True) if not part.whole]
         lefts = coding.pack(bases)
         along = self._along(lefts)
         expected = _resolvable(self._gaps * [part.survey.found * part.spread for part in self._parts], along)
-        self._measured = Measurement(along, expected)
+        self._measured = Measurement(along, expected, self._seed)
         gauge = self._measured.values[:GAUGE_VALUES].astype(np.float32)
         return Basis(self._gaps.tobytes(), expected.tobytes(), lefts, gauge.tobytes())
 
     def measure(self, basis: Basis) -> Along | None:
         """None if the sites are much further apart than expected. The next exchange will expect more."""
         self._gaps = self._sizes(basis.gaps)
-        measured = Measurement(self._along(basis.lefts), self._sizes(basis.expected))
+        measured = Measurement(self._along(basis.lefts), self._sizes(basis.expected), self._seed)
         scale = typical(coding.floats(basis.gauge, GAUGE_VALUES) - measured.values[:GAUGE_VALUES])
         if scale <= MOST_SCALE:
             return Along(max(scale, LEAST_SCALE), measured.fold(max(scale, LEAST_SCALE)))
@@ -127,8 +127,10 @@ class Sketch:
             part.survey.gap, part.survey.found = gap * OUT_OF_REACH, Survey.found
         return None
 
-    def subtract(self, along: Along) -> bytes:
-        return coding.pack(self._measured.minus(along.folded, along.scale)[0])
+    def subtract(self, along: Along) -> bytes | None:
+        """None in the rare case that the few values misled the leader."""
+        rights, within_reach = self._measured.minus(along.folded, along.scale)
+        return coding.pack(rights) if within_reach else None
 
     def differences(self, rights: bytes) -> list[Difference]:
         """The follower's weights minus the leader's, as far as this exchange has found them."""

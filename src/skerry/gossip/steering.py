@@ -22,7 +22,7 @@ from skerry.gossip.blocks import Block, add_product
 from skerry.gossip.sketch import Difference
 
 ECHO = 1.0
-CORRECTION = 10.0  # k, times the run's rounds
+CORRECTION = 14.0  # k, times the run's rounds
 MOST_CORRECTION = 0.08
 CORRECTION_LEAK = 0.1  # as a share of k, so that a lost turn or a dead site leaves no lasting push
 MOMENTUM = 0.5

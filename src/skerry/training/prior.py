@@ -11,7 +11,7 @@ from torch import Tensor
 
 from skerry.gossip import coding
 
-SMOOTHING = 0.5  # rows added to each of the site's classes, on average
+BLEND = 0.002  # of the fleet's mix into the site's, so that classes that never meet at one site are still told apart
 CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
 
 
@@ -41,5 +41,5 @@ class ClassPrior:
         by_chance = max(0, squared_counts - squared_rows * (fleet @ fleet)) / rows**2 / self._sites
         kept = max(0, 1 - CHANCE * by_chance / uneven) if uneven > 0 else 0
         target = fleet**kept / (fleet**kept).sum()
-        own = self._counts + SMOOTHING * classes * target
+        own = self._counts + (BLEND * self._counts.sum() + 1) * fleet
         return torch.from_numpy(np.log(own / target)).float()

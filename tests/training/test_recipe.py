@@ -1,0 +1,116 @@
+import copy
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from skerry.gossip.mixer import Mixer
+from skerry.training.prior import ClassPrior
+from skerry.training.recipe import Recipe
+from tests.gossip.fleet import mlp, plan_for, play_round
+
+CENTRES = torch.randn(4, 20, generator=torch.Generator().manual_seed(1))
+
+
+def rows(classes, count, generator=None):
+    labels = torch.tensor(classes)[torch.randint(len(classes), (count,), generator=generator)]
+    return 3 + CENTRES[labels] + torch.randn(count, 20, generator=generator), labels
+
+
+def accuracy(model):
+    features, labels = rows([0, 1, 2, 3], 1000)
+    return float((model(features).argmax(1) == labels).float().mean())
+
+
+def merged_model(build_optimizer, method, steps=240):
+    """Each of four sites has only two of the four classes."""
+    start = mlp(32)
+    gossip = plan_for(start, rounds=steps // 4, method=method)
+    classes, models = [[0, 1], [1, 2], [2, 3], [3, 0]], [copy.deepcopy(start) for _ in range(4)]
+    counts = [500 * torch.tensor(each).bincount() for each in classes]
+    recipes = [Recipe(m, c, build_optimizer, sites=4) for m, c in zip(models, counts, strict=True)]
+    mixers = [Mixer(gossip, 0, m, r.optimizer, 1000, [r]) for m, r in zip(models, recipes, strict=True)]
+    for step in range(steps):
+        for recipe, mixer, each in zip(recipes, mixers, classes, strict=True):
+            recipe.step(rows(each, 32), step / steps)
+            mixer.after_step(step / steps)
+        if step % 4 == 3:
+            play_round(mixers, step // 4)
+    start.load_state_dict({name: sum(m.state_dict()[name] for m in models) / 4 for name in start.state_dict()})
+    return start, models
+
+
+@pytest.mark.parametrize(
+    "build_optimizer",
+    [None, lambda p: torch.optim.AdamW(p, 3e-3), lambda p: torch.optim.SGD(p, 0.02, momentum=0.9)],
+    ids=["default", "adamw", "momentum"],
+)
+def test_sites_learn_the_classes_that_they_never_see(build_optimizer):
+    merged, models = merged_model(build_optimizer, "sketch")
+    assert accuracy(merged) > 0.95
+    assert min(map(accuracy, models)) > 0.9
+
+
+def test_without_gossip_they_do_not():
+    assert max(map(accuracy, merged_model(None, "none")[1])) < 0.6
+
+
+@pytest.mark.parametrize("scale", [1e-6, 1, 1e6])
+def test_the_default_optimizer_does_not_care_how_the_loss_is_scaled(scale):
+    model = mlp(32)
+    recipe = Recipe(model, None, loss=lambda m, batch: scale * nn.functional.cross_entropy(m(batch[0]), batch[1]))
+    for step in range(200):
+        recipe.step(rows([0, 1, 2, 3], 32), step / 200)
+    assert accuracy(model) > 0.95
+
+
+@pytest.mark.parametrize("build_optimizer", [None, torch.optim.AdamW])
+def test_a_gradient_that_is_not_finite_changes_nothing(build_optimizer):
+    model = mlp()
+    recipe = Recipe(model, None, build_optimizer)
+    features, labels = rows([0, 1], 8)
+    recipe.step((features, labels), 0.0)
+    before = copy.deepcopy(model.state_dict())
+    recipe.step((features * float("inf"), labels), 0.1)
+    assert all(torch.equal(value, before[name]) for name, value in model.state_dict().items())
+
+
+@pytest.mark.parametrize("build_optimizer", [None, lambda p: torch.optim.SGD(p, 0.1)])
+@pytest.mark.parametrize(
+    ("model", "features", "labels"),
+    [
+        (nn.Conv2d(2, 3, 1), torch.ones(4, 2, 5, 6), torch.ones(4, 5, 6, dtype=torch.long)),
+        (nn.Embedding(9, 3, sparse=True), torch.arange(8).view(2, 4), torch.ones(2, 4, dtype=torch.long)),
+        (nn.Linear(3, 1), torch.ones(4, 3), torch.full((4,), 2.0)),
+        (nn.Linear(3, 2).bfloat16(), torch.ones(4, 3).bfloat16(), torch.ones(4, dtype=torch.long)),
+    ],
+    ids=["pixels", "sparse tokens", "regression", "bfloat16"],
+)
+def test_the_default_loss_falls_for_each_form_of_output(model, features, labels, build_optimizer):
+    counts = None if labels.is_floating_point() else torch.tensor([4, 4])
+    recipe = Recipe(copy.deepcopy(model), counts, build_optimizer)
+    losses = [recipe.step((features, labels), step / 100) for step in range(60)]
+    assert losses[-1] < 0.9 * losses[0]
+
+
+def pooled(counts):
+    priors = [ClassPrior(torch.tensor(each), len(each), len(counts)) for each in counts]
+    random = np.random.default_rng(0)
+    for _ in range(40 * len(priors)):
+        a, b = random.choice(priors, 2, replace=False)
+        told = a.tell(1000, random), b.tell(1000, random)
+        a.hear(told[1])
+        b.hear(told[0])
+    return priors
+
+
+def test_an_imbalance_that_all_sites_share_stays_in_the_model():
+    shift = pooled([[900, 100, 0], [900, 0, 100]] * 8)[0].shift()
+    assert float(shift[1] - shift[0]) == pytest.approx(np.log(2), abs=0.1)
+    assert shift[2] < shift[0] - 4
+
+
+def test_an_imbalance_that_chance_explains_is_taken_out():
+    shift = pooled([[900, 50, 50], [50, 900, 50], [50, 50, 900], [900, 50, 50]])[0].shift()
+    assert float(shift[0] - shift[1]) == pytest.approx(np.log(900 / 50), abs=0.05)
