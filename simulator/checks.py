@@ -21,19 +21,17 @@ from skerry.formats.shelf import copy_series, piece_key
 from skerry.node.site import Site
 
 # Each of these wastes the bytes in flight, so no budget outlasts any number of them. Both limits are for one site.
-MOST_RESTARTS = 3
+MOST_OUTAGES = 3  # restarts, pauses and cuts
 MOST_RESETS = 20
-OUT_OF_BUDGET = "out of budget after more restarts or resets than the limit"
+OUT_OF_BUDGET = "out of budget after more outages or resets than the limit"
+OUTAGES = "FAULT crash", "FAULT clone", "FAULT pause", "FAULT isolate", "FAULT one-way cut"
+MOST_FAULTS_SHOWN = 5
 ROUNDING_ERROR = 0.02  # of values near 1; dropping or doubling one of 100 sites moves some value by more
 FLOAT_ERROR = 1e-6
 
 
 class Broken(Exception):
     """A promise did not hold. The message starts with its name."""
-
-    @property
-    def promise(self) -> str:
-        return str(self).partition(":")[0]
 
 
 def require(holds: object, message: str) -> None:
@@ -52,10 +50,11 @@ class Checks:
 
     def safety(self, harmed: set[int]) -> None:
         """Whatever the faults, and whether or not they have healed. `harmed` are the sites that they struck."""
-        for error in self._fleet.timeline.errors:
-            raise Broken(f"no crashes: {''.join(traceback.format_exception(error))}")
-        for fault in self._faults:
-            raise Broken(fault)
+        crashes = [
+            f"no crashes: {''.join(traceback.format_exception(error))}"
+            for error in self._fleet.timeline.unseen_errors()
+        ]
+        require(not (crashes or self._faults), "\n".join([*self._faults, *crashes][:MOST_FAULTS_SHOWN]))
         self._stays_within_budget()
         self._healthy_sites_are_included(harmed)
         if self._fleet.finals:
@@ -134,6 +133,8 @@ class Checks:
             )
 
     def _meter_survives(self, site: int, spent_bytes: int) -> None:
+        if sum(machine.site == site for machine in self._fleet.running()) > 1:
+            return  # the other copy goes on spending while this one catches up
         forgotten_bytes = self._fleet.network.sent_bytes[site].total() - spent_bytes
         require(
             forgotten_bytes <= self._plan.budget.margin_bytes,
@@ -161,7 +162,7 @@ class Checks:
             require(same, f"one model: site-{final.site} and site-{first.site} differ")
 
     def _lists_each_site_once(self, manifest: Manifest) -> None:
-        listed = Counter(entry.site for entry in (*manifest.contributors, *manifest.excluded))
+        listed = Counter([entry.site for entry in manifest.contributors] + [entry.site for entry in manifest.excluded])
         require(listed == Counter(list(self._index)), f"counted once: the manifest lists {listed}")
 
     def _keeps_what_was_saved(self, manifest: Manifest) -> None:
@@ -199,11 +200,9 @@ class Checks:
             require((event.fields["outcome"], set(told)) == expected, f"told: site-{event.site} heard {told}")
 
     def _is_past_limits(self) -> bool:
-        starts = Counter(event.site for event in self._fleet.events("started"))
-        return (
-            max(starts.values()) - 1 > MOST_RESTARTS
-            or max(self._fleet.network.resets.values(), default=0) > MOST_RESETS
-        )
+        fleet = self._fleet
+        outages = Counter(site for event in fleet.history if event.name in OUTAGES for site in event.fields["sites"])
+        return any(outages[m.site] > MOST_OUTAGES or fleet.network.resets[m.site] > MOST_RESETS for m in fleet.machines)
 
     def _is_spent(self, machine: Machine) -> bool:
         assert machine.life

@@ -53,7 +53,7 @@ class Timeline:
         self.ready: deque[Call] = deque()
         self.timers: list[tuple[float, int, Call]] = []
         self.processes: list[Process] = []
-        self.errors: list[BaseException] = []  # raised in a task or callback, and seen by nobody
+        self.errors: list[BaseException] = []
         self.nature = Process(self)  # runs the network, the disks and the faults, and never fails
 
     def at(self, time_s: float, callback: Callable[..., object], *args: object) -> Call:
@@ -93,6 +93,13 @@ class Timeline:
             if process is not running:
                 events._set_running_loop(running := process)
             call.context.run(call.callback, *call.args)
+
+    def unseen_errors(self) -> list[BaseException]:
+        """Those that ended a task, and that nobody awaited."""
+        for process in self.processes:
+            if process.alive:
+                process.prune()
+        return self.errors
 
     def close(self) -> None:
         for process in self.processes:
@@ -135,7 +142,7 @@ class Process(asyncio.BaseEventLoop):
 
     def crash(self) -> None:
         if self.alive:
-            self._prune()
+            self.prune()
             self.alive = False
 
     def bury(self) -> None:
@@ -169,15 +176,15 @@ class Process(asyncio.BaseEventLoop):
     def time(self) -> float:
         return self.timeline.now_s + self.origin_s
 
-    def call_soon(self, callback: Any, *args: Any, context: Context | None = None) -> Any:
+    def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
         call = Call(self, callback, args, context)
         self.timeline.ready.append(call)
         return call
 
-    def call_later(self, delay: float, callback: Any, *args: Any, context: Context | None = None) -> Any:
+    def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
         return self.call_at(self.time() + delay, callback, *args, context=context)
 
-    def call_at(self, when: float, callback: Any, *args: Any, context: Context | None = None) -> Any:
+    def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
         call = Call(self, callback, args, context)
         call.due_s = when
         # A real timer fires a little late. Firing exactly on time would leave rounding to decide who is overdue.
@@ -186,11 +193,11 @@ class Process(asyncio.BaseEventLoop):
 
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
         if len(self._tasks) >= self._prune_at:
-            self._prune()
+            self.prune()
         self._tasks.append(task := _Task(coro, self, **options))
         return task
 
-    def _prune(self) -> None:
+    def prune(self) -> None:
         for task in self._tasks:
             if task.done() and task._log_traceback and (error := task.exception()):
                 self.timeline.errors.append(error)
@@ -198,7 +205,7 @@ class Process(asyncio.BaseEventLoop):
         self._prune_at = 2 * len(self._tasks) + 64
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
-        """Reached only from finalisers, whose timing is not replayable. `_prune` finds the same errors."""
+        """Reached only from finalisers, whose timing is not replayable. `prune` finds the same errors."""
 
 
 def settle(future: asyncio.Future[Any], outcome: object) -> None:

@@ -37,21 +37,22 @@ class Outcome:
 
 def draw_setting(random: Random) -> Setting:
     size = random.random()
-    if size < 0.5:
+    if size < 0.6:
         sites = cell_size = random.randint(4, 7)
-    elif size < 0.93:
-        sites, cell_size = random.randint(8, 14), random.choice([4, 4, 5, 6, 8])
+    elif size < 0.95:
+        sites, cell_size = random.randint(8, 13), random.choice([4, 4, 5, 6, 8])
     elif size < 0.99:
-        sites, cell_size = random.randint(15, 26), random.choice([5, 7, 8, 16])
+        sites, cell_size = random.randint(14, 24), random.choice([5, 7, 8, 16])
     else:
-        sites, cell_size = random.randint(27, 100), random.choice([8, 10])
+        sites, cell_size = round(25 * 4 ** random.random()), random.choice([5, 8, 10])
     lossless = random.random() < 0.25
     return Setting(
         sites=sites,
         cell_size=cell_size,
+        parameters=1_000_000 if random.random() < 0.1 else 200_000,  # more would only add batches
         budget_models=12 if lossless else 5,
         precision="lossless" if lossless else random.choice([None, None, 4.0, 8.0]),
-        rate_bytes_s=random.choice([62_500, 250_000]),
+        rate_bytes_s=random.choice([62_500, 125_000]),
         round_trip_s=random.choice([0.05, 0.6, 1.2]),
         packet_overhead_bytes=random.choice([0, 60]),
         linger_s=2 * SETTLING_S,

@@ -44,7 +44,7 @@ class Timing:
                 f"{name:>9}: {amount:.3f} M a site (forecast {self.forecast_models.get(name, 0):.3f})"
                 for name, amount in self.mean_models.items()
             ),
-            f"the busiest site sent {self.most_models:.2f} M; the most for the merge was {self.most_merge_models:.2f} M",
+            f"the most that a site sent: {self.most_models:.2f} M in all, {self.most_merge_models:.2f} M for the merge",
         ]
         return "\n".join(lines)
 
@@ -65,8 +65,8 @@ def measure(setting: Setting, seed: int, killed_share: float = 0, slow_share: fl
             machine.link.speed = SLOW_SPEED
         fleet.run_for(plan.cutoff_s + expected.floor_s + (expected.model_time_s if killed else 0))
         fleet.finish(within_s=20 * expected.floor_s)
-        if fleet.timeline.errors:
-            raise fleet.timeline.errors[0]
+        if errors := fleet.timeline.unseen_errors():
+            raise errors[0]
         return _timing(fleet, {machine.site for machine in victims[killed:]}), fleet.history
 
 

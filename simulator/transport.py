@@ -273,7 +273,8 @@ class SimulatedTransport:
             return
         left_s = self.link.send(now_s, chunk.size_bytes, bulk=bulk)
         through_s = far.link.receive(left_s, chunk.size_bytes, bulk=bulk)
-        arrives_s = end.other.heard_s = through_s + network.one_way_s
+        arrives_s = through_s + network.one_way_s
+        end.other.heard_s = max(end.other.heard_s, arrives_s)
         if chunk.room:
             self.process.at(max(left_s, through_s - 2 * network.one_way_s), settle, chunk.room, None)
         if not end.other.open:

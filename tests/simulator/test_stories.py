@@ -19,9 +19,11 @@ def story(sites=8, **setting):
     with simulate(Setting(sites, linger_s=10 * DAY_S, **setting).plan(), seed=1) as fleet:
         checks, trouble = Checks(fleet), Trouble(fleet)
         fleet.run_for(10)
-        yield fleet, trouble
-        fleet.finish(within_s=5 * DAY_S)
-        checks.safety(trouble.harmed)
+        try:
+            yield fleet, trouble
+            fleet.finish(within_s=5 * DAY_S)
+        finally:
+            checks.safety(trouble.harmed)
         assert checks.progress() == "finished"
 
 
@@ -116,6 +118,22 @@ def test_a_site_returns_with_a_bad_disk(moment, disk):
         assert contributors(fleet) >= set(range(1, 6))
 
 
+def test_an_empty_disk_cannot_tip_a_second_majority():
+    with story(7) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        first, second = holders(fleet, 0), sorted(set(range(7)) - set(holders(fleet, 0)))
+        heal = trouble.isolate(second)
+        run_to(fleet, "saved", site=0)
+        restart = trouble.crash(first[-1], disk="empty")
+        heal()
+        heal = trouble.isolate(first[:-1])
+        restart()
+        fleet.run_for(HOUR_S)
+        assert status(fleet, first[-1]).phase == "catching_up"
+        heal()
+        assert 0 in contributors(fleet)
+
+
 def test_lost_disks_do_not_refill_a_greedy_sites_budget():
     with story(6) as (fleet, trouble):
         trouble.gossip_greedily(0)
@@ -177,6 +195,62 @@ def test_of_two_copies_of_a_site_one_stops():
         run_to(fleet, "failed")
         assert "another copy" in fleet.events("failed")[0].fields["cause"]
         heal()
+
+
+def test_a_wiped_keeper_gets_its_pieces_to_add_when_peers_cannot_afford_to_restore_its_copies():
+    with story(6) as (fleet, trouble):
+        run_to(fleet, "manifest", site=0)
+        for _ in range(3):
+            trouble.crash(0, disk="empty")()
+            fleet.run_for(20)
+
+
+def test_a_site_that_keeps_restarting_after_it_finished_can_still_download_the_model():
+    with story(5) as (fleet, trouble):
+        run_to(fleet, "finished", site=0)
+        for disk in "intact", "intact", "empty":
+            fleet.run_for(10)
+            trouble.crash(0, disk=disk)()
+
+
+def test_a_day_without_a_quorum_costs_a_small_part_of_the_budget():
+    with story(6) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.isolate([0, 1])
+        before_bytes = fleet.network.sent_bytes[0].total()
+        fleet.run_for(DAY_S)
+        assert fleet.network.sent_bytes[0].total() - before_bytes < 0.05 * fleet.plan.sites[0].budget_bytes
+        heal()
+
+
+def test_a_day_in_a_majority_that_cannot_vote_costs_a_small_part_of_the_budget():
+    with story(7) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        heal = trouble.isolate([0, 1, 2, 3])
+        trouble.crash(0, disk="empty")()
+        before_bytes = fleet.network.sent_bytes[1].total()
+        fleet.run_for(DAY_S)
+        assert fleet.network.sent_bytes[1].total() - before_bytes < 0.1 * fleet.plan.sites[1].budget_bytes
+        heal()
+
+
+def test_a_latecomer_that_cannot_catch_up_is_still_told_that_it_was_excluded():
+    with story(5) as (fleet, trouble):
+        restart = trouble.crash(0, disk="empty")
+        assert contributors(fleet) == {1, 2, 3, 4}
+        fleet.run_for(HOUR_S)
+        trouble.isolate([0], from_sites=[2, 3, 4])
+        restart()
+
+
+@pytest.mark.parametrize("sites", [4, 8])
+def test_a_keeper_with_a_full_disk_excludes_nobody_else(sites):
+    with story(sites) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        heal = trouble.fill_disk(0)
+        fleet.run_for(HOUR_S)
+        heal()
+        assert contributors(fleet) >= set(range(1, sites))
 
 
 def test_reset_connections_do_not_start_substitutes():

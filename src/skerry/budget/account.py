@@ -8,7 +8,7 @@ from skerry.budget.ledger import Ledger
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.events import Emit
 from skerry.storage.disk import Disk
-from skerry.waiting import Backoff, Signal, change, until
+from skerry.waiting import Backoff, Signal, change, now, until
 
 KEY = "ledger"
 
@@ -18,6 +18,7 @@ class Account:
         self.book = ledger
         self._books, self._emit = books, emit
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
+        self._asked_at: float | None = None  # for the next tranche
         self._due = Signal()
         self._moved = Signal()
 
@@ -45,6 +46,11 @@ class Account:
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return self.book.affords(amount, purpose, bulk=bulk)
+
+    def would_stall(self, amount: int, patience_s: float) -> bool:
+        """Whether these bulk bytes need a tranche that the cell has already kept us waiting for."""
+        is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s
+        return is_overdue and not self.book.covers(amount, bulk=True)
 
     def review(self) -> None:
         """Call after changing the ledger directly."""
@@ -74,7 +80,9 @@ class Account:
     async def keep_witnessing(self, witness: Callable[[Callable[[], int]], Awaitable[int]]) -> None:
         """`witness` has the cell record a mark, which it reads only once the site has caught up, and returns it."""
         while await until(self._next_tranche, self._due):
+            self._asked_at = now()
             self.book.witnessed = await witness(lambda: self._next_tranche() or self.book.witnessed)
+            self._asked_at = None
             self.report()
             self._moved.fire()
 

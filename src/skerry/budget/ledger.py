@@ -37,12 +37,16 @@ class Ledger:
         self.spent = self.reserved = self._inherited = reserved
         self._earlier = Counter(earlier)
 
-    def catch_up(self, witnessed: int) -> None:
-        """Take in the cell's mark. If another life put it there, that life may have sent everything below it."""
+    def catch_up(self, witnessed: int, forgotten_lives: int = 0) -> None:
+        """Take in the cell's mark. If another life put it there, that life may have sent everything below it.
+
+        A life that the cell remembers and the disk does not may have died before any mark covered its start.
+        """
         known = max(self._inherited, self.witnessed)
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
             self._inherited = witnessed
+        self.spent += forgotten_lives * self._plan.margin_bytes // 3
 
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount
@@ -64,9 +68,7 @@ class Ledger:
         self._least_tranche = max(self._least_tranche, self._plan.tranche_bytes)
 
     def finish(self) -> None:
-        """Open half of what is left, so that the site can serve latecomers after its cell has gone."""
         self._finished = True
-        self._least_tranche = max(self._plan.tranche_bytes, (self._bulk_limit - self.spent) // 2)
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
         """The mark to write to disk now, if one is due."""
@@ -76,8 +78,11 @@ class Ledger:
         """The mark to ask the cell for now, if one is due.
 
         Tranches start small and grow with the life's traffic, so that a site that keeps crashing forfeits little.
+        A finished site opens half of what is left, so that it can serve latecomers after its cell has gone.
         """
         size = max(self._least_tranche, min(self._plan.tranche_bytes, (self.spent - self._inherited) // 2))
+        if self._finished:
+            size = max(size, (self._bulk_limit - self.spent) // 2)
         return self._next_mark(self.witnessed, size, waiting_bytes)
 
     def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:

@@ -94,6 +94,7 @@ class Member:
     async def _catch_up(self) -> None:
         context, memory = self._context, self._voter.memory
         retries = context.backoff(0.05)
+        remembered = memory.lives.get(context.me, Life(0, 0)).number
         while True:
             last = memory.lives.get(context.me, Life(0, 0))
             life = Life(last.number + 1, context.random.getrandbits(32))
@@ -102,7 +103,7 @@ class Member:
             await retries.sleep()
         with suppress(Refusal):  # a member that cannot write grants nothing, but can still use its peers' votes
             await self._voter.write(*context.members)
-        context.account.book.catch_up(memory.ceilings.get(context.me, 0))
+        context.account.book.catch_up(memory.ceilings.get(context.me, 0), forgotten_lives=life.number - 1 - remembered)
         context.account.review()
         self._voter.life = life.number
         self._voter.changed.fire()
@@ -118,6 +119,7 @@ class Member:
         for vote in (*tally.votes.values(), poll.refusal):
             if vote and vote.memory:
                 self._voter.memory.absorb(vote.memory)
+        self._voter.changed.fire()  # it may have learned decisions, even if it was refused
         if joined:
             self._set_clock(poll)
         return joined

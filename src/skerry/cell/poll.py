@@ -1,5 +1,6 @@
 """Putting one motion to the cell, for as long as it takes to get enough votes."""
 
+from collections import defaultdict
 from collections.abc import Callable
 
 from skerry.budget.meter import Purpose
@@ -8,7 +9,7 @@ from skerry.cell.tally import Tally
 from skerry.cell.voter import Motion
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.messages import Vote
-from skerry.waiting import Signal, change, now
+from skerry.waiting import Backoff, Signal, change, now
 
 SPARE_VOTERS = 2
 
@@ -18,6 +19,7 @@ class Poll:
         self._context, self._motion, self._purpose = context, motion, purpose
         self._asking: set[int] = set()
         self._retry_at = dict.fromkeys(context.members, 0.0)
+        self._retries: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, growth=1.5))
         self._began = now()
         self._answered = Signal()
         self.tally = Tally(context.members)
@@ -59,5 +61,5 @@ class Poll:
         elif vote and (vote.life or vote.memory):
             self.refusal = vote
         if context.peers.is_up(member):  # otherwise its probes do the backing off
-            self._retry_at[member] = now() + max(context.patience_s / 2, (now() - self._began) / 2)
+            self._retry_at[member] = now() + self._retries[member].delay_s()
         self._answered.fire()

@@ -7,6 +7,7 @@ a site on a slow link sends it only once.
 
 import asyncio
 import math
+from collections.abc import Iterator
 from functools import partial
 
 from skerry.budget.meter import Purpose
@@ -38,7 +39,7 @@ class Copy:
         self.keepers = record.keepers or self.relays
         self.keeping: asyncio.Task[object] | None = None
         self.checked = False  # against the digest
-        self.sent_to: dict[int, int] = {}  # by piece
+        self.sent: list[tuple[int, Purpose, list[int]]] = []  # to whom, what for, and which pieces
         series, merge = copy_series(record.site, record.digest), context.plan.merge
         supply = partial(Supply, context, shelf, series, piece_bytes=merge.contribution_bytes / merge.pieces)
         # Two, because a holder that is short of bytes turns down a keeper in order to serve the sum.
@@ -57,22 +58,30 @@ class Copy:
     def is_decided(self) -> bool:
         return bool(self.record.keepers)
 
-    def only_here(self) -> set[int]:
-        """The pieces that no peer in reach is known to have. A substitute has only what it was sent."""
-        context, pieces = self._context, range(self._context.plan.merge.pieces)
+    def is_orphan(self) -> bool:
+        """Whether all of it is here, and those who held it first are out of reach."""
+        context = self._context
         others = {self.record.site, *self._original_keepers()} - {context.me}
-        if any(map(context.peers.is_up, others)) or not (self.supply.is_open() and self.supply.has(pieces)):
-            return set()
-        return set(pieces) - {piece for piece, peer in self.sent_to.items() if context.peers.is_up(peer)}
+        if any(map(context.peers.is_up, others)):
+            return False
+        return self.supply.is_open() and self.supply.has(range(context.plan.merge.pieces))
+
+    def only_here(self) -> set[int]:
+        """The pieces of an orphan that have yet to leave. Before the decision, only keepers count."""
+        pieces = set(range(self._context.plan.merge.pieces))
+        for peer, purpose, sent in self.sent:
+            if self._context.peers.is_up(peer) and (self.is_decided() or purpose is Purpose.STORE):
+                pieces.difference_update(sent)
+        return pieces
 
     def close(self) -> None:
         self.supply.close()
         self.intake.close()
 
-    def _adding_route(self, piece: int, _: bool) -> list[int]:
+    def _adding_route(self, piece: int, _: bool) -> Iterator[int]:
         return self._with_spares(self._context.peers.fast_first([self.record.site, *rotated(self.keepers, piece)]))
 
-    def _keeping_route(self, piece: int, owed: bool) -> list[int]:
+    def _keeping_route(self, piece: int, owed: bool) -> Iterator[int]:
         context, site, relay = self._context, self.record.site, self.relays[piece % KEEPERS]
         direct = owed or relay == context.me or relay not in self.keepers or context.peers.is_slow(relay)
         first = [site] if direct else [relay, site]
@@ -84,9 +93,12 @@ class Copy:
     def _original_keepers(self) -> list[int]:
         return [keeper for keeper in self.keepers if keeper in self.relays]
 
-    def _with_spares(self, holders: list[int]) -> list[int]:
-        spares = eligible_keepers(self._context, self.record) if self.record.keepers else []
-        return [holder for holder in dict.fromkeys(holders + spares) if holder != self._context.me]
+    def _with_spares(self, holders: list[int]) -> Iterator[int]:
+        """Lazily, because a route is looked at for every piece at every change, and rarely beyond its first site."""
+        me = self._context.me
+        yield from (holder for holder in holders if holder != me)
+        if self.is_decided():
+            yield from (spare for spare in eligible_keepers(self._context, self.record) if spare != me)
 
 
 class Copies:

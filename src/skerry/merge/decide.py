@@ -81,8 +81,8 @@ class Decide:
         retries = context.backoff(0.75, growth=1.3)
         while True:
             await retries.sleep()
-            others = [peer for peer in context.members if peer != context.me and context.peers.is_up(peer)]
-            if others:
+            if context.reaches_quorum():
+                others = [peer for peer in context.members if peer != context.me and context.peers.is_up(peer)]
                 await self._ask(site if site in others else context.random.choice(others), site)
             else:
                 await until(context.reaches_quorum, context.peers.changed)

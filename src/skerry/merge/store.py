@@ -104,18 +104,21 @@ class Placement:
 
     async def _ask(self, keeper: int, keepers: tuple[int, ...]) -> None:
         context, record = self._context, self._record
-        holds = context.backoff(0.5, growth=1.3)
+        holds, moved_at = context.backoff(0.5, growth=1.3), now()
         while True:
             request = Keep(record, self._decided, keepers, round(holds.delay_s(), 3))
             kept = await context.peers.try_ask(keeper, request, Kept, Purpose.STORE, hold_s=request.hold_s)
             if kept and kept.decided:
                 self._voter.learn(kept.decided)
-            if not kept or not kept.willing:
+            if kept and kept.pieces_held > self._progress(keeper):
+                holds.reset()
+                moved_at = now()
+            # Its disk may be full, say. That another keeper is done shows that the fault is not the source's.
+            is_stuck = kept and not kept.whole and self._done and now() - moved_at > context.plan.merge.grace_s
+            if not kept or not kept.willing or is_stuck:
                 if context.peers.is_up(keeper):
                     self._unwilling.add(keeper)
                 break
-            if kept.pieces_held > self._progress(keeper):
-                holds.reset()
             self._pieces_held[keeper] = kept.pieces_held
             self._announce(keepers)
             if kept.whole and (kept.decided == record or not self._decided):

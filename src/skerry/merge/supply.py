@@ -25,6 +25,7 @@ Route = Callable[[int, bool], Iterable[int]]  # takes a piece, and whether it is
 Make = Callable[[list[int]], Coroutine[None, None, None]]  # puts the pieces on the shelf
 
 PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip
+LONG_HOLD_PATIENCES = 4
 
 
 @dataclass
@@ -32,6 +33,7 @@ class _Flight:
     source: int  # this site itself, for pieces that it is making
     pieces: list[int]
     task: asyncio.Task[object]
+    hold_s: float
 
 
 class Supply:
@@ -53,6 +55,7 @@ class Supply:
         self._flights: list[_Flight] = []
         self._refused_until: dict[int, float] = {}
         self._refusals: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5))
+        self._recovered_at = context.peers.recovered_at
         self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, growth=1.3))
         self._pumping = False
         self._changed = Signal()
@@ -128,6 +131,9 @@ class Supply:
 
     def _dispatch(self) -> None:
         context = self._context
+        if self._recovered_at != context.peers.recovered_at:
+            self._recovered_at = context.peers.recovered_at
+            self._start_afresh()
         for flight in filter(self._is_misplaced, self._flights):
             flight.task.cancel()
         flying = {piece for flight in self._flights for piece in flight.pieces}
@@ -142,7 +148,17 @@ class Supply:
             elif source is not None:
                 free = PULLS_PER_SOURCE - sum(flight.source == source for flight in self._flights)
                 for _, batch in zip(range(free), self._batches(queue), strict=False):
-                    self._launch(source, batch, self._pull(source, batch))
+                    hold_s = round(self._holds[source].delay_s(), 3)
+                    self._launch(source, batch, self._pull(source, batch, hold_s), hold_s)
+
+    def _start_afresh(self) -> None:
+        """Refusals and holds that grew long during an outage must not outlast it."""
+        self._refused_until.clear()
+        self._refusals.clear()
+        self._holds.clear()
+        for flight in self._flights:
+            if flight.hold_s > LONG_HOLD_PATIENCES * self._context.patience_s:
+                flight.task.cancel()
 
     def _is_misplaced(self, flight: _Flight) -> bool:
         """Whether the pieces are better had from elsewhere by now."""
@@ -156,25 +172,24 @@ class Supply:
         size = max(1, int(self._context.plan.merge.batch_bytes / self._piece_bytes))
         return (pieces[first : first + size] for first in range(0, len(pieces), size))
 
-    def _launch(self, source: int, pieces: list[int], work: Coroutine[None, None, None]) -> None:
+    def _launch(self, source: int, pieces: list[int], work: Coroutine[None, None, None], hold_s: float = 0) -> None:
         def land(_: object) -> None:
             self._flights.remove(flight)
             self.reroute()
 
-        flight = _Flight(source, pieces, self._tasks.spawn(work))
+        flight = _Flight(source, pieces, self._tasks.spawn(work), hold_s)
         flight.task.add_done_callback(land)
         self._flights.append(flight)
 
-    async def _pull(self, source: int, pieces: list[int]) -> None:
-        peers, hold_s = self._context.peers, round(self._holds[source].delay_s(), 3)
+    async def _pull(self, source: int, pieces: list[int], hold_s: float) -> None:
+        peers = self._context.peers
         request = Pull(self.series, pieces, hold_s, keeping=self.purpose is Purpose.STORE)
         expect_bytes = int(len(pieces) * self._piece_bytes)
         try:
             answer = await peers.ask(source, request, Pieces, self.purpose, hold_s=hold_s, expect_bytes=expect_bytes)
         except Unreachable:
             self._holds[source].reset()
-            if peers.is_up(source):  # our own budget refused
-                self._pass_over(source)
+            self._pass_over(source)  # even once it answers probes again: it may be only large answers that fail
             return
         peers.note(source, answer.standing)
         if answer.pieces:

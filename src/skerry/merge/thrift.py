@@ -26,38 +26,39 @@ class Thrift:
         """Whether to send these pieces. If so, they count as sent."""
         account, copy = self._context.account, self._copies.get(series)
         cost = sum(map(len, pieces.values())) * (1 + FRAMING_SHARE)
-        if not account.book.covers(int(cost), bulk=True) and not self._context.reaches_quorum():
-            return False  # the answer would stall, look like a broken link, and be asked for again and again
+        if account.would_stall(int(cost), self._context.patience_s):
+            return False  # or the answer would look like a broken link
         queued_bytes = max(0, self._sent_by - now()) * self._rate_bytes_s
         held_back_bytes = self._held_back_bytes(copy, pieces, purpose)
         if not account.affords(int(cost + queued_bytes + held_back_bytes), purpose, bulk=True):
             return False
         self._sent_by = now() + (queued_bytes + cost) / self._rate_bytes_s
-        if copy and _is_progress(copy, purpose):
-            copy.sent_to.update(dict.fromkeys(pieces, peer))
+        if copy:
+            copy.sent.append((peer, purpose, list(pieces)))
         return True
 
     def _held_back_bytes(self, copy: Copy | None, pieces: Iterable[int], purpose: Purpose) -> float:
         context, merge = self._context, self._context.plan.merge
         if context.peers.standing.finished:
             return 0
-        ahead = sorted(self._copies.values(), key=self._rank)
+        orphans = sorted(filter(Copy.is_orphan, self._copies.values()), key=self._rank)
         repairs_bytes = merge.contribution_bytes / 2
-        if copy and _is_progress(copy, purpose) and not copy.only_here().isdisjoint(pieces):
-            if copy.is_decided():
-                return 0
-            return self._only_here_bytes(ahead[: ahead.index(copy) + 1]) + repairs_bytes  # all of it, or none
+        if copy in orphans:
+            is_new = not copy.only_here().isdisjoint(pieces)
+            if copy.is_decided() and purpose is Purpose.SUM:
+                return 0 if is_new else self._only_here_bytes(filter(Copy.is_decided, orphans))
+            if not copy.is_decided() and purpose is Purpose.STORE and is_new:  # all of it, or none
+                return self._only_here_bytes(orphans[: orphans.index(copy) + 1]) + repairs_bytes
         if copy and purpose is Purpose.STORE:
-            return self._only_here_bytes(ahead) + self._share_bytes() + copy.is_decided() * repairs_bytes
-        only_here_bytes = self._only_here_bytes(ahead)
-        return only_here_bytes and only_here_bytes + repairs_bytes
+            return self._only_here_bytes(orphans) + self._share_bytes() + copy.is_decided() * repairs_bytes
+        return self._only_here_bytes(orphans) + repairs_bytes if orphans else 0
 
     def _rank(self, copy: Copy) -> tuple[bool, bool]:
         return not copy.is_decided(), copy.record.site != self._context.me
 
-    def _only_here_bytes(self, copies: list[Copy]) -> float:
+    def _only_here_bytes(self, orphans: Iterable[Copy]) -> float:
         merge = self._context.plan.merge
-        pieces = sum(len(copy.only_here()) for copy in copies)
+        pieces = sum(len(copy.only_here()) for copy in orphans)
         return pieces / merge.pieces * merge.contribution_bytes * (1 + FRAMING_SHARE)
 
     def _share_bytes(self) -> float:
@@ -68,8 +69,3 @@ class Thrift:
         spent = context.account.book.by_purpose()
         planned_bytes = held * share * merge.contribution_bytes + merge.total_bytes
         return max(0, planned_bytes - spent[Purpose.SUM] - spent[Purpose.SPREAD])
-
-
-def _is_progress(copy: Copy, purpose: Purpose) -> bool:
-    """Pulling ahead for the sum does nothing to get a contribution decided."""
-    return copy.is_decided() or purpose is Purpose.STORE

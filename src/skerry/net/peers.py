@@ -47,6 +47,7 @@ class Peers:
         self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(self._patience_s / 8, random))
         self._nudges: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
         self._up_since: dict[int, float] = {}
+        self.recovered_at = float("-inf")  # when an outage last ended
         self._next_sweep = self._sweep_gap_s = 0.0
         rates = [min(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
         usual = median(rates)
@@ -185,6 +186,7 @@ class Peers:
 
     def _sweep(self, *, presume_up: bool) -> None:
         """Whatever cut one peer off may have cut off others. If it was many, the fault was probably our own."""
+        self.recovered_at = now()
         for peer in list(self.down_since):
             self._nudges[peer].set()
             if presume_up:

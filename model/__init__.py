@@ -1,0 +1,1 @@
+"""A model check of store and decide, for spin."""

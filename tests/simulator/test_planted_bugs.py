@@ -1,0 +1,157 @@
+"""The checkers can fail. Each bug is patched into the shipped code, and random seeds or a story must catch it."""
+
+import asyncio
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from simulator.checks import Broken
+from simulator.scenario import draw_setting, run_seed
+from skerry.budget.ledger import Ledger
+from skerry.cell.clock import RunClock
+from skerry.cell.memory import Recollection
+from skerry.cell.tally import Tally
+from skerry.cell.voter import Voter
+from skerry.formats.manifest import Exclusion
+from skerry.merge import decide, merge, routes, store
+from skerry.merge.shelf import Shelf
+from skerry.merge.sum import Sum
+from tests.simulator import test_stories as stories
+
+SMALL_SEEDS = [seed for seed in range(400) if draw_setting(Random(seed)).sites <= 7]
+
+
+def wrap(patch, owner, name, bug):
+    """`bug` takes the original function, and then its arguments."""
+    original = getattr(owner, name)
+    patch.setattr(owner, name, lambda *args, **options: bug(original, *args, **options))
+
+
+def acknowledge_before_fsync(patch):
+    cache = {}
+
+    async def put(original, shelf, series, pieces):
+        if not series.startswith("copy/") or series.startswith(f"copy/{shelf._context.me}/"):
+            return await original(shelf, series, pieces)
+        cache.setdefault((shelf, series), {}).update(pieces)
+        shelf.held[series].update(pieces)
+        shelf.changed[series].fire()
+        asyncio.get_running_loop().call_later(30, lambda: shelf._context.tasks.spawn(original(shelf, series, pieces)))
+
+    async def get(original, shelf, series, pieces):
+        if cached := cache.get((shelf, series)):
+            return {piece: cached[piece] for piece in pieces if piece in cached}
+        return await original(shelf, series, pieces)
+
+    wrap(patch, Shelf, "put", put)
+    wrap(patch, Shelf, "get", get)
+
+
+def acknowledge_without_the_decision(patch):
+    def about(original, memory, site):
+        part = original(memory, site)
+        return replace(part, slots={site: replace(slot, decided=None) for site, slot in part.slots.items()})
+
+    wrap(patch, Recollection, "about", about)
+
+
+def count_two_keepers_as_saved(patch):
+    patch.setattr(store, "KEEPERS", 2)
+
+
+def count_a_retry_twice(patch):
+    def add(original, sums, records, pieces):
+        retried = [r for r in records if set(r.keepers) != set(sums._context.topology.keepers(r.site)[:3])]
+        return original(sums, [*records, *retried], pieces)
+
+    wrap(patch, Sum, "_add_contributions", add)
+
+
+def leave_out_a_dead_sites_contribution(patch):
+    def add(original, sums, records, pieces):
+        return original(sums, [record for record in records if sums._context.peers.is_up(record.site)], pieces)
+
+    wrap(patch, Sum, "_add_contributions", add)
+
+
+def list_contributors_in_each_sites_own_order(patch):
+    def publish(original, context, codec, learner, offload, decisions, totals):
+        return original(context, codec, learner, offload, sorted(decisions, key=lambda d: d.site != context.me), totals)
+
+    wrap(patch, merge, "publish", publish)
+
+
+def let_an_empty_disk_reset_the_meter(patch):
+    patch.setattr(Ledger, "catch_up", lambda *_, **__: None)
+
+
+def ignore_the_budget(patch):
+    wrap(patch, Ledger, "__init__", lambda original, ledger, plan, budget: original(ledger, plan, 2 * budget))
+
+
+def never_redo_a_dead_members_work(patch):
+    wrap(patch, routes, "workers", lambda original, *args, **options: original(*args, **options)[:1])
+    patch.setattr(Sum, "own_pieces", lambda _: [])
+
+
+def leave_a_latecomer_untold(patch):
+    def learn(original, voter, decision):
+        is_own = isinstance(decision, Exclusion) and decision.site == voter._context.me
+        if not (is_own and voter._context.peers.finished):
+            original(voter, decision)
+
+    wrap(patch, Voter, "learn", learn)
+
+
+def trust_the_own_clock(patch):
+    patch.setattr(RunClock, "set", lambda *_: None)
+
+
+def vote_with_an_empty_disk(patch):
+    patch.setattr(Tally, "_blocking", lambda _: 1)
+
+
+def exclude_on_one_members_word(patch):
+    patch.setattr(decide, "majority", lambda _: 1)
+
+
+@pytest.mark.parametrize(
+    ("bug", "promise"),
+    [
+        (acknowledge_before_fsync, "saved: .* without its bytes"),
+        (acknowledge_without_the_decision, "saved: .* without the decision"),
+        (count_two_keepers_as_saved, "saved: .* as three peers"),
+        (count_a_retry_twice, "average"),
+        (leave_out_a_dead_sites_contribution, "average|one model"),
+        (list_contributors_in_each_sites_own_order, "one model"),
+        (let_an_empty_disk_reset_the_meter, "budget: .* has forgotten"),
+        (never_redo_a_dead_members_work, "progress"),
+        (leave_a_latecomer_untold, "told"),
+    ],
+)
+def test_random_seeds_catch(bug, promise, monkeypatch):
+    bug(monkeypatch)
+    with pytest.raises(Broken, match=promise):
+        for seed in SMALL_SEEDS:
+            if broken := run_seed(seed)[0].broken:
+                raise broken
+
+
+@pytest.mark.parametrize(
+    ("bug", "story", "promise"),
+    [
+        (vote_with_an_empty_disk, stories.test_an_empty_disk_cannot_tip_a_second_majority, "one decision"),
+        (ignore_the_budget, stories.test_lost_disks_do_not_refill_a_greedy_sites_budget, "budget: .* sent"),
+        (trust_the_own_clock, lambda: stories.test_a_wrong_clock_excludes_nobody(600), "the run's clock"),
+        (
+            exclude_on_one_members_word,
+            lambda: stories.test_one_sites_one_way_link_excludes_nobody_else(outgoing=True, firewall=False),
+            "fairness",
+        ),
+    ],
+)
+def test_a_story_catches(bug, story, promise, monkeypatch):
+    bug(monkeypatch)
+    with pytest.raises(Broken, match=promise):
+        story()
