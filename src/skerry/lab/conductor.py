@@ -15,6 +15,7 @@ import msgspec
 from skerry.errors import BadInput, RunFailed
 from skerry.formats.plan import Plan
 from skerry.lab.faults import Strike
+from skerry.lab.forks import FORK_S
 from skerry.lab.links import Links
 from skerry.lab.member import Member
 from skerry.lab.progress import Display
@@ -93,12 +94,11 @@ class Conductor:
                 self._agenda.enterabs(start_unix_s + copy_s, 0, self._members[strike.site].keep_old_disk)
 
     def _launch(self) -> None:
-        """Cell by cell, so that a site soon finds its quorum."""
+        """Cell by cell, so that a site soon finds its quorum. They sleep at first, or they would starve the forking."""
         in_order = [self._members[site] for cell in self._plan.cells for site in cell if site in self._members]
-        began_s = time.monotonic()
+        forked_s = time.monotonic() + FORK_S * len(in_order)
         for place, member in enumerate(in_order):
-            time.sleep(max(0.0, began_s + place * self._cast.start_gap_s - time.monotonic()))
-            member.start()
+            member.start(forked_s + place * self._cast.start_gap_s)
             self._show()
 
     def _tick(self) -> None:

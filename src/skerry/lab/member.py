@@ -9,6 +9,7 @@ import signal
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -64,10 +65,11 @@ class Member:
             return "summing" if self.seen & {"saved", "excluded"} else "storing"
         return "training" if "caught_up" in self.seen else "starting"
 
-    def start(self) -> None:
-        """Start a life, unless a fault keeps the site down."""
+    def start(self, wake_at_s: float = 0.0) -> None:
+        """Start a life, unless a fault keeps the site down. It sleeps until that time on the monotonic clock."""
         if self._process is None and not self._under("kill"):
-            self._process = SiteProcess(lambda: self._links.enter(self.index), self._run, self.folder / LOG_FILE)
+            enter, run = partial(self._links.enter, self.index), partial(self._run, wake_at_s)
+            self._process = SiteProcess(enter, run, self.folder / LOG_FILE)
             self._apply_faults()
 
     def begin(self, strike: Strike) -> None:
@@ -138,7 +140,8 @@ class Member:
     def last_words(self) -> str:
         return (self.folder / LOG_FILE).read_text(errors="replace").strip().rpartition("\n")[2]
 
-    def _run(self) -> int:
+    def _run(self, wake_at_s: float) -> int:
+        time.sleep(max(0.0, wake_at_s - time.monotonic()))
         conditions = self._links.conditions[self.index]
         return run_site(
             Bundle.open(self.folder),

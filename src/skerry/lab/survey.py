@@ -9,7 +9,7 @@ from typing import Any
 
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
-from skerry.lab.forks import free_cores, in_fork
+from skerry.lab.forks import FORK_S, free_cores, in_fork
 from skerry.tasks.data import for_model, label_counts, shuffled
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import describe, initial_model, load_state, state_of
@@ -19,7 +19,7 @@ from skerry.tensors.state import State
 from skerry.training.recipe import Recipe
 
 TIMED_STEPS, MOST_TIMING_S = 20, 2.0
-PROVISION_S, FORK_S, MEETING_S = 0.005, 0.03, 1.0  # processor time for each site
+PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
 STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
 
@@ -47,12 +47,12 @@ class Survey:
     @property
     def start_gap_s(self) -> float:
         """Between two sites' starts. All at once, they would starve each other until their handshakes timed out."""
-        return max(FORK_S, (MEETING_S + self.load_s) / self.cores)
+        return (MEETING_S + self.load_s) / self.cores
 
     @property
     def launch_s(self) -> float:
         """Time to write the bundles and start the sites, and for the last one to get ready."""
-        return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
+        return (PROVISION_S + FORK_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
 
 
 def survey(fleet: Fleet) -> Survey:

@@ -1,0 +1,58 @@
+# Running a fleet on one machine
+
+Every claim about the fleet is measured with `skerry local`, so the launcher must not be what fails, and must not
+flatter the result. All figures are from a 32-core machine that other jobs were loading heavily, at load averages of 40
+to 950. That found faults which a quiet machine would have hidden.
+
+## Forks, and who ends them
+
+Sites are forked from one process that has imported torch. That parent must never have run a thread pool, so the user's
+task is surveyed, scored and trained centrally in forks of their own.
+
+The first run took 16 s of training time and managed **one step a site**, with 5 min 44 s of processor time.
+`threadpoolctl` had limited OpenMP only for the calling thread, and each trainer thread started 32 workers. With
+`torch.set_num_threads(1)` as well, the same run took all 256 steps in 23 s of processor time.
+
+`multiprocessing`'s fork server was rejected without building it: it lives for as long as any child does, and a paused
+child cannot notice that its launcher has died. The kernel's parent-death signal works on a stopped process.
+
+## The start
+
+A plan fixes its start time, and bundles carry the plan's digest, so the start is chosen before any site runs.
+
+| What happened | Cause | Change |
+| --- | --- | --- |
+| 96 sites forked at once: the median site met its cell 10 s after its fork, and the last after 54 s | Over 30 handshakes at a site shared a quarter of a core, timed out together, and were redone | Starts are spaced by the measured cost of one, cell by cell. The last site met its cell 0.8 s after the start, against 47.5 s, though it also ran at a raised priority. A later run under load still took 16.7 s |
+| Of 1,000 sites, 475 were forked in 86 s | The sites that were already up starved the launcher | All are forked first, and each sleeps until its turn |
+| Every site missed the cutoff | Syncing the keys took 17 s on a busy disk, after the start was fixed | The start is fixed after the keys are written |
+| The same, in a fault test | The sites took 9 to 20 s to open their databases | A roll call a tenth of the way into training. If over a tenth are not ready, the rehearsal begins again with three times the lead |
+
+Holding the sites' clocks until all are ready would be neater, but a site keeps time by its monotonic clock once it has
+met its cell, and a rehearsal should run that same code.
+
+## Sizing a run to the machine
+
+The first guess was that a step with gossip costs 1.8 bare steps, and that all cores in the affinity mask are there to
+be had. The 96-site runs then took 57% and 75% of their steps. A bare step of the 1M-parameter model took 8.5 ms, and a
+site spent 23 ms on each, so the factor is now 2.6. Free cores are measured by spinning for half a second, which also
+sees a container's quota. It is a snapshot: load that arrives later still costs steps, so every result states the steps
+that were really taken.
+
+The launcher itself first read two sites' memory maps every 20 ms, and a 16-site run spent 2 min in the kernel. It now
+gives that 3% of a core.
+
+## Links
+
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| A router namespace with a veth pair for each site | A bridge | A bridge has at most 1,023 ports and needs a static ARP entry for each pair of peers. The router needs two for each site, and 1,000 sites take 7.4 s |
+| The shaper counts IP bytes plus the VPN's overhead | Ethernet frames | Otherwise the link is 1% slower than the plan's, and ignores the overhead. 2 Mbit/s carried 1.94 Mbit/s of payload, and 1.45 with 500 B of overhead |
+| A silent kill freezes the process and cuts its link | SIGKILL | A dead process's kernel sends resets, which tell peers at once what a power cut would not |
+| The launcher holds a bound socket on each site's port | Picking free ports | A killed site's port could otherwise become some connection's source port before the site is back |
+
+## Bytes of killed lives
+
+A killed site never logs its last count. Taking its last report would understate exactly the sites that a budget test
+is about. Each report therefore carries the ceiling that the ledger has reserved, and a killed life counts at that
+ceiling. In the 96-site run with 5 sites killed, that added 2.1 MB to 1,308 MB, all of it counted against the merge's
+share.
