@@ -54,7 +54,7 @@ These were tried once each on a crowded machine, on *sum* at 500 kbit/s with no 
 
 - **A few peers at a time**, 2 to 8 in order of arrival: 1.4 to 1.9. Receivers pile onto some senders while others
   idle. This was the design's own advice, and the worst idea tried.
-- **A window no larger than the queue**, so that nothing can be dropped: 1.30. Most of what is owed waits at busy
+- **A window near the size of the queue** (0.8 s), so that little can be dropped: 1.30. Most of what is owed waits at busy
   senders, not in our queue. It is the *pace* of the grants that prevents loss, so the window is now only a backstop.
 - **A fixed rate for each flow**, set by someone who knew the pattern: 1.11, 14.5%. No better than grants.
 - **Frames of one packet** halved the needless resends but doubled TLS's share: 13.3% against 14.8%. On a long link
