@@ -16,6 +16,9 @@ The first run took 16 s of training time and managed **one step a site**, with 5
 `multiprocessing`'s fork server was rejected without building it: it lives for as long as any child does, and a paused
 child cannot notice that its launcher has died. The kernel's parent-death signal works on a stopped process.
 
+Killing each site and waiting for it in turn passed every small test. With 1,000 busy sites it ended one every 3 s,
+because each had to queue for a core in order to die. All are now killed first, and waited for afterwards.
+
 ## The start
 
 A plan fixes its start time, and bundles carry the plan's digest, so the start is chosen before any site runs.

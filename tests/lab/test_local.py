@@ -99,6 +99,16 @@ def test_no_process_is_left_behind(tmp_path, send, number):
     wait_until(lambda: not processes_using(out))
 
 
+def test_no_process_is_left_behind_by_a_launcher_killed_while_it_forks(tmp_path):
+    fleet, out = write_fleet(tmp_path, sites=64, duration="1h"), tmp_path / "out"
+    with subprocess.Popen([*SKERRY, "local", fleet, "--out", out], stderr=subprocess.DEVNULL) as launcher:
+        try:
+            wait_until(lambda: any(out.glob("sites/*/output.log")))
+        finally:
+            launcher.kill()
+    wait_until(lambda: not processes_using(out))
+
+
 def test_a_folder_of_other_files_is_left_alone(tmp_path):
     precious = tmp_path / "out" / "sites" / "notes.txt"
     precious.parent.mkdir(parents=True)

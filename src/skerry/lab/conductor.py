@@ -62,23 +62,32 @@ class Conductor:
         self._awaited: dict[tuple[int, str], list[Strike]] = {}
         self._last_progress_unix_s = self._measure_at_s = 0.0
         self._peak_memory_bytes = 0
+        self._dismissed = False
 
     def run(self) -> int:
         """Returns the most memory that the sites held together, in bytes."""
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+        signal.signal(signal.SIGTERM, self._note_dismissal)
         (self._cast.folder / FAULTS_FILE).touch()
         try:
             self._schedule()
             self._agenda.run(blocking=False)  # faults from before the launch
             self._launch()
             while not self._over():
-                time.sleep(max(TICK_S, TICK_A_SITE_S * len(self._members)))
+                self._pause(max(TICK_S, TICK_A_SITE_S * len(self._members)))
                 self._tick()
             self._wind_down()
         finally:
-            signal.signal(signal.SIGTERM, signal.SIG_IGN)
             self._close()
         return self._peak_memory_bytes
+
+    def _note_dismissal(self, *_: object) -> None:
+        """Python would swallow an exception from here if the signal came during a fork."""
+        self._dismissed = True
+
+    def _pause(self, pause_s: float) -> None:
+        if self._dismissed:
+            sys.exit(1)
+        time.sleep(pause_s)
 
     def _schedule(self) -> None:
         start_unix_s = self._plan.start_unix_s
@@ -98,6 +107,7 @@ class Conductor:
         in_order = [self._members[site] for cell in self._plan.cells for site in cell if site in self._members]
         forked_s = time.monotonic() + FORK_S * len(in_order)
         for place, member in enumerate(in_order):
+            self._pause(0)
             member.start(forked_s + place * self._cast.start_gap_s)
             self._show()
 
@@ -186,7 +196,7 @@ class Conductor:
         waited_for = list(self._members.values())
         give_up_s = time.monotonic() + STOP_WAIT_S
         while waited_for and time.monotonic() < give_up_s:
-            time.sleep(TICK_S)
+            self._pause(TICK_S)
             for member in waited_for:
                 member.poll()
                 self._follow(member)
@@ -194,6 +204,8 @@ class Conductor:
                 waited_for, give_up_s = left, time.monotonic() + STOP_WAIT_S
 
     def _close(self) -> None:
+        for member in self._members.values():
+            member.doom()
         for member in self._members.values():
             member.close()
         billed_bytes = self._links.billed_bytes()

@@ -129,6 +129,11 @@ class Member:
         elif self._process:
             self._process.terminate()
 
+    def doom(self) -> None:
+        """Kill it without waiting. On a crowded machine, waiting for each site in turn would take minutes."""
+        if self._process:
+            self._process.send(signal.SIGKILL)
+
     def close(self) -> None:
         self._reap()
         self.launch.lost = self.lost
