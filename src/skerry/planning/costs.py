@@ -15,7 +15,10 @@ from skerry.tensors.sizes import Sizes
 
 SEGMENT_BYTES = 1448
 HEADER_BYTES = 52  # IP and TCP, with timestamps
-ACKS_A_SEGMENT = 0.6
+SLOW_LINK_BYTES_S = 125_000  # below this, segments come so far apart that each draws its own acknowledgement
+ACKS_A_SEGMENT = 0.6  # on faster links
+RESENDS = 10  # of one packet on each socket, by the kernel of a site that is paused and cut off
+CONTROL_PACKET_BYTES = 150
 TLS_SHARE = 0.005
 CALL_BYTES, CALL_PACKETS = 420, 3  # a small request and its answer
 HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
@@ -68,7 +71,13 @@ class Costs:
 
     def download_bytes(self, payload_bytes: float) -> int:
         """What a site sends in order to receive this much."""
-        return math.ceil(payload_bytes * ACKS_A_SEGMENT * self._header_share)
+        acks = 1 if self.rate_bytes_s < SLOW_LINK_BYTES_S else ACKS_A_SEGMENT
+        return math.ceil(payload_bytes * acks * self._header_share)
+
+    def resent_bytes(self, *, bulk: bool) -> int:
+        """The most that a site's sockets send again while it cannot read their counters."""
+        payload_bytes = SEGMENT_BYTES if bulk else CONTROL_PACKET_BYTES
+        return self.neighbours * RESENDS * (payload_bytes + HEADER_BYTES + self.packet_overhead_bytes)
 
     def bulk_bytes(self, payload_bytes: float, batch_bytes: int) -> int:
         packets_bytes = payload_bytes * (1 + TLS_SHARE + self._header_share) + self.download_bytes(payload_bytes)

@@ -20,9 +20,8 @@ from skerry.tensors.sizes import Sizes
 
 PIECES_A_COLUMN = 8
 MOST_VALUES_A_PIECE = 65536
-GOSSIP_OVER_MERGE = 0.94  # the most for gossip and upkeep; sites that die at the cutoff gossip, but never merge
+GOSSIP_OVER_MERGE = 0.92  # the most for gossip and upkeep; sites that die at the cutoff gossip, but never merge
 LEAST_TRAINING_SHARE = 0.2  # of the duration
-KERNEL_BYTES = 32_000  # that sockets may send after the meter has said stop
 
 
 @dataclass(frozen=True)
@@ -47,8 +46,9 @@ class Options:
         )
         fewest = max(PIECES_A_COLUMN * costs.columns, math.ceil(request.layout.size / MOST_VALUES_A_PIECE))
         self._pieces = Topology(request.cells).piece_count(fewest)
-        self._batch_bytes = round(min(max(costs.rate_bytes_s, 32_000), 1_000_000))
-        patience_s = 4 * costs.round_trip_s + 3 + 200_000 / costs.rate_bytes_s
+        self._batch_bytes = round(min(max(costs.rate_bytes_s * max(1, 2 * costs.round_trip_s), 32_000), 1_000_000))
+        # Two losses in a row silence a TCP connection for nine round trips.
+        patience_s = 10 * costs.round_trip_s + 3 + 200_000 / costs.rate_bytes_s
         self._link = LinkPlan(request.round_trip_s, request.packet_overhead_bytes, patience_s, request.congestion)
         self._grace_s = request.grace_s or max(2.5 * patience_s, 0.2 * request.layout.model_bytes / costs.rate_bytes_s)
 
@@ -87,12 +87,17 @@ class Options:
         # A restart forfeits the open tranche, and each tranche costs a round of calls: the root balances the two.
         balanced_bytes = math.sqrt(2 * min(self._budget_bytes, 4 * fault_free_bytes) * costs.witness_bytes)
         in_flight_bytes = min(3 * costs.rate_bytes_s * costs.round_trip_s, self._budget_bytes / 16)
+        tranche_bytes = round(max(in_flight_bytes, 12 * costs.witness_bytes, balanced_bytes))
+        # Only control packets go out of the last reserve. But bulk sent just before it may all be sent again.
+        margin_bytes = costs.resent_bytes(bulk=False) + 2 * costs.catch_up_bytes
+        queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
+        finishing_bytes = 2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
         return BudgetPlan(
-            margin_bytes=KERNEL_BYTES + 2 * costs.catch_up_bytes,
-            last_reserve_bytes=2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes,
+            margin_bytes=margin_bytes,
+            last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
             merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
             observer_bytes=max(20_000, self._budget_bytes // 200),
-            tranche_bytes=round(max(in_flight_bytes, 12 * costs.witness_bytes, balanced_bytes)),
+            tranche_bytes=tranche_bytes,
         )
 
     def _merge(self, bits: float | None, sizes: Sizes) -> MergePlan:

@@ -1,0 +1,38 @@
+# How the planner splits the budget
+
+Accuracy comes from gossip, yet the merge must carry more than half of the bytes. So the cheapest merge is not the best
+one: it would cap gossip just below itself, and leave most of the budget unspent.
+
+| Option, at 600 sites, 1M parameters and 5 models | Merge's floor | Gossip |
+| --- | --- | --- |
+| The leanest precision that keeps the accuracy, 3 bits | 0.87 T | about 0.7 M |
+| **The precision that lets gossip be largest, 10.5 bits** | 2.13 T | 1.81 M |
+| Lossless | 4.57 T | does not fit |
+
+These are `skerry plan`'s figures at 500 kbit/s. The bits beyond the third buy no accuracy by themselves
+([encodings.md](encodings.md)). A fleet that does not care which share is larger can set `precision` under `[merge]` and
+`budget` under `[gossip]`, and get both a shorter window and more gossip.
+
+The rest of the 5 models is 0.71 M held back for repairs, 0.23 M of reserves and 0.10 M of upkeep. The last two hardly
+grow with the model, so at 50M parameters gossip gets 1.97 M.
+
+## What the first real runs corrected
+
+| First guess | Measured | Now |
+| --- | --- | --- |
+| The finished sum takes bits + log2(sites) + 1.5 | From -0.2 to +1.0 with gossip, at 12 to 600 sites; 2.3 more without gossip | + 0.6, or + 3.0 |
+| Gossip and upkeep may reach 97% of the merge | With 5 of 96 sites killed at the cutoff, the fleet's merge bytes were 5% under the forecast, which would have left it under half | 92% |
+| 0.8 acknowledgements a segment | Fewer at 2 Mbit/s, and about one at 500 kbit/s | 0.6, and 1 below 1 Mbit/s |
+| 7 calls to each member of the cell | Under half of those bytes at 16 sites | 4 |
+
+The constants were fitted to these same runs, of the 1M-parameter models on one shared 32-core machine:
+
+| Run | Merge bytes a site, measured / forecast | Window, measured / forecast |
+| --- | --- | --- |
+| 16 sites, 2 Mbit/s, paced | 8.12 / 8.22 MB | 38.3 / 37.6 s |
+| 16 sites, 20 Mbit/s, paced, convolutional | 7.86 / 8.16 MB | 4.8 / 4.9 s |
+| 96 sites, 47 Mbit/s, paced, 5 killed | 7.83 / 8.24 MB | 22.8 / 2.1 s |
+| 96 sites, 500 kbit/s, kernel links, no gossip | 9.17 / 8.29 MB, before the allowance for no gossip | 241 / 149 s |
+
+The forecast assumes no faults, and a processor for each site. Both 96-site runs were on a machine loaded far past
+its cores, so they do not show whether the window is forecast well at that size.
