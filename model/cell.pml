@@ -62,7 +62,7 @@ typedef Attempt { byte phase; byte ballot; byte value; byte rival; Tally tally }
 
 Member member[N];
 Attempt attempt[3];
-byte restarts, forgetful, decided, acknowledgements;
+byte restarts, restarted, forgetful, decided, acknowledgements;
 hidden byte i, sound, doubtful;
 
 inline clear(votes) {
@@ -128,6 +128,7 @@ inline begin_join(m) {
 
 inline restart(m) {
     restarts++;
+    restarted = MAX(restarted, m);
     member[m].life = CAUGHT_UP_AT_ONCE;
     member[m].nonce = restarts;
     begin_join(m)
@@ -211,11 +212,10 @@ inline hear_accept(a, voter) {
 
 inline check_saved() { assert(acknowledgements < KEEPERS || decided == X) }
 
-/* One process for each member, and each attempt or joining member that it may hear from. */
+/* A promise whose vote is lost is left out: it only makes a member refuse more, which losing requests does too. */
 proctype Votes(byte a; byte voter) {
 end:
     do
-    :: d_step { attempt[a].phase != IDLE && GRANTS(a, voter) -> prepare(a, voter) }
     :: d_step { attempt[a].phase == PREPARING && GRANTS(a, voter) -> prepare(a, voter); hear_prepare(a, voter) }
     :: d_step { attempt[a].phase >= ACCEPTING && GRANTS(a, voter) -> accept(a, voter) }
     :: d_step { attempt[a].phase == ACCEPTING && GRANTS(a, voter) -> accept(a, voter); hear_accept(a, voter) }
@@ -230,12 +230,14 @@ end:
     od
 }
 
-#define MAY_FORGET(m) (restarts < RESTARTS && (forgetful < LOST || member[m].forgetful))
+/* Members 1 and up are alike, so it is enough to restart them for the first time in order. */
+#define MAY_RESTART(m) (restarts < RESTARTS && m <= restarted + 1)
+#define MAY_FORGET(m) (MAY_RESTART(m) && (forgetful < LOST || member[m].forgetful))
 
 proctype Faults(byte m) {
 end:
     do
-    :: d_step { restarts < RESTARTS -> restart(m) }
+    :: d_step { MAY_RESTART(m) -> restart(m) }
     :: d_step { MAY_FORGET(m) -> lose_disk(m); forget_slot(member[m].memory); forget_lives(member[m].memory); restart(m) }
     :: d_step { MAY_FORGET(m) -> lose_disk(m); forget_slot(member[m].memory); restart(m) }
     :: d_step { MAY_FORGET(m) -> lose_disk(m); member[m].memory.promised = member[m].memory.ballot; restart(m) }

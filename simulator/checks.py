@@ -20,10 +20,11 @@ from skerry.formats.messages import Memory
 from skerry.formats.shelf import copy_series, piece_key
 from skerry.node.site import Site
 
-# Each of these wastes the bytes in flight, so no budget outlasts any number of them. Both limits are for one site.
-MOST_OUTAGES = 3  # restarts, pauses and cuts
-MOST_RESETS = 20
-OUT_OF_BUDGET = "out of budget after more outages or resets than the limit"
+# Each of these wastes bytes, so no budget outlasts any number of them. Past a limit, the merge may run dry.
+MOST_OUTAGES = 3  # of one site: restarts, pauses and cuts
+MOST_RESETS = 20  # of one site's connections
+MOST_LOSSES = 2  # of stored pieces, among one site and its keepers
+OUT_OF_BUDGET = "out of budget past the limits"
 OUTAGES = "FAULT crash", "FAULT clone", "FAULT pause", "FAULT isolate", "FAULT one-way cut"
 MOST_FAULTS_SHOWN = 5
 ROUNDING_ERROR = 0.02  # of values near 1; dropping or doubling one of 100 sites moves some value by more
@@ -201,8 +202,15 @@ class Checks:
 
     def _is_past_limits(self) -> bool:
         fleet = self._fleet
-        outages = Counter(site for event in fleet.history if event.name in OUTAGES for site in event.fields["sites"])
-        return any(outages[m.site] > MOST_OUTAGES or fleet.network.resets[m.site] > MOST_RESETS for m in fleet.machines)
+        faults = [event for event in fleet.history if event.name.startswith("FAULT")]
+        outages = Counter(site for fault in faults if fault.name in OUTAGES for site in fault.fields["sites"])
+        losses = Counter(f.site for f in faults if f.name == "FAULT rot" or f.fields.get("disk", "intact") != "intact")
+        return any(
+            outages[site] > MOST_OUTAGES
+            or fleet.network.resets[site] > MOST_RESETS
+            or sum(losses[holder] for holder in (site, *fleet.topology.keepers(site)[:KEEPERS])) > MOST_LOSSES
+            for site in range(len(fleet.machines))
+        )
 
     def _is_spent(self, machine: Machine) -> bool:
         assert machine.life

@@ -208,11 +208,12 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
         mock.patch("skerry.merge.merge.Codec", lambda *_: fleet.codec),
         mock.patch("skerry.merge.thrift.len", true_length, create=True),  # it prices an answer before sending it
     ):
-        gc.disable()  # most of a run's objects live to its end, and looking them over would double its cost
+        thresholds = gc.get_threshold()
+        gc.set_threshold(200_000)  # most of a run's objects live to its end, and looking them over doubles its cost
         try:
             for machine in fleet.machines:
                 fleet.timeline.at(fleet.random.uniform(0, 2), fleet.start, machine)
             yield fleet
         finally:
             fleet.timeline.close()
-            gc.enable()
+            gc.set_threshold(*thresholds)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from skerry.fleet.cells import CELL_SIZE
+from skerry.fleet.cells import CELL_SIZE, Topology
 from skerry.fleet.config import Precision
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import Plan, SitePlan
@@ -14,6 +14,7 @@ from skerry.planning.request import PlanRequest
 START_UNIX_S = 1_800_000_000.0
 HOUR_S = 3600.0
 REGIONS = 4
+COARSE_BATCHES = 12
 
 
 @dataclass(frozen=True)
@@ -28,11 +29,15 @@ class Setting:
     packet_overhead_bytes: int = 0
     duration_s: float = HOUR_S
     linger_s: float | None = None
-    steps: int | None = 48  # a round of gossip for every four
+    steps: int | None = 96  # they bound the rounds of gossip
+    coarse: bool = False  # the fewest pieces, in large batches: the same bytes in far fewer messages
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
 
     def plan(self) -> Plan:
         plan = self._planned()
+        if self.coarse:
+            pieces, batch_bytes = Topology(plan.cells).piece_count(1), plan.merge.contribution_bytes // COARSE_BATCHES
+            plan = replace(plan, merge=replace(plan.merge, pieces=pieces, batch_bytes=batch_bytes))
         spare_bytes = round(self.spare_models * plan.layout.model_bytes)
         return replace(
             plan,

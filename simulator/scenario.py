@@ -56,7 +56,7 @@ def draw_setting(random: Random) -> Setting:
         round_trip_s=random.choice([0.05, 0.6, 1.2]),
         packet_overhead_bytes=random.choice([0, 60]),
         linger_s=2 * SETTLING_S,
-        steps=32,
+        steps=64,
     )
 
 
@@ -75,6 +75,7 @@ class Storm:
             self._crash_at_an_operation: 6,
             self._crash_again_and_again: 1,
             self._die: 3,
+            self._lose_holders: 1,
             self._restart_everyone: 2,
             self._clone: 2,
             self.trouble.pause: 2,
@@ -169,6 +170,14 @@ class Storm:
             self.trouble.crash(site, power_loss=self._random.random() < 0.5)
         return lambda: None
 
+    def _lose_holders(self, site: int) -> Heal:
+        """Three or all four of them. Those that the cell cannot spare live on, but lose every piece."""
+        holders = [site, *self._fleet.topology.keepers(site)[:KEEPERS]]
+        for holder in self._random.sample(holders, self._random.choice([3, 4])):
+            self._die(holder)
+            self.trouble.rot_shelf(holder, 1)
+        return lambda: None
+
     def _restart_everyone(self, site: int) -> Heal:
         sites = self._random.choice([range(len(self._fleet.machines)), self._fleet.topology.members(site)])
         power_loss, unlucky = self._random.random() < 0.5, self._random.choice(DISK_FATES)
@@ -218,7 +227,7 @@ class Storm:
         return self.trouble.slow_down(site, self._random.choice([0.03, 0.25]))
 
     def _shift_clock(self, site: int) -> Heal:
-        """Fewer than half of a cell's clocks are wrong at once."""
+        """At any time, the wrong clocks are a minority of every majority of the cell."""
         members = self._fleet.topology.members(site)
         wrong = sum(self._fleet.machines[member].clock_error_s != 0 for member in members)
         if wrong + 1 > (majority(len(members)) - 1) // 2:

@@ -15,7 +15,7 @@ DAY_S = 24 * HOUR_S
 
 
 @contextmanager
-def story(sites=8, **setting):
+def story(sites=8, ending="finished", **setting):
     with simulate(Setting(sites, linger_s=10 * DAY_S, **setting).plan(), seed=1) as fleet:
         checks, trouble = Checks(fleet), Trouble(fleet)
         fleet.run_for(10)
@@ -24,7 +24,7 @@ def story(sites=8, **setting):
             fleet.finish(within_s=5 * DAY_S)
         finally:
             checks.safety(trouble.harmed)
-        assert checks.progress() == "finished"
+        assert checks.progress() == ending
 
 
 def run_to(fleet, event, site=None):
@@ -82,6 +82,15 @@ def test_all_four_holders_cut_off_are_named_and_one_is_enough():
         for heal in heals:
             heal()
         assert saved in contributors(fleet)
+
+
+def test_with_all_four_holders_gone_for_good_nobody_finishes():
+    with story(12, ending="waiting for a lost contribution") as (fleet, trouble):
+        run_to(fleet, "saved")
+        for site in holders(fleet, fleet.events("saved")[0].site):
+            trouble.crash(site, power_loss=True)
+        fleet.run_for(DAY_S)
+        assert not fleet.finals
 
 
 def test_a_minority_cut_off_before_the_cutoff_is_told_when_it_returns():
@@ -251,6 +260,13 @@ def test_a_keeper_with_a_full_disk_excludes_nobody_else(sites):
         fleet.run_for(HOUR_S)
         heal()
         assert contributors(fleet) >= set(range(1, sites))
+
+
+def test_a_site_whose_frozen_pieces_rot_freezes_them_again():
+    with story(4) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        trouble.rot_shelf(0, share=1)
+        assert contributors(fleet) == set(range(4))
 
 
 def test_reset_connections_do_not_start_substitutes():

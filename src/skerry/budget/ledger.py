@@ -46,7 +46,7 @@ class Ledger:
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
             self._inherited = witnessed
-        self.spent += forgotten_lives * self._plan.margin_bytes // 3
+        self.spent += forgotten_lives * self._plan.margin_bytes // 2
 
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount

@@ -142,12 +142,12 @@ class Store:
     async def contribute(self, learner: Learner, codec: Codec) -> None:
         """Freeze, place and propose this site's contribution. Raises `NothingToContribute`."""
         context = self._context
-        record = await self._frozen_earlier() or await self._freeze(learner, codec)
-        context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
-        self._copies.of(record)
-        if not context.account.book.affords(context.plan.merge.contribution_bytes, Purpose.SUM, bulk=True):
-            raise NothingToContribute("its budget was spent")
-        await self._propose(record)
+        while not self._voter.decided(context.me):
+            record = await self._frozen_earlier() or await self._freeze(learner, codec)
+            context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
+            if not context.account.book.affords(context.plan.merge.contribution_bytes, Purpose.SUM, bulk=True):
+                raise NothingToContribute("its budget was spent")
+            await race(self._propose(record), self._until_damaged(record))
 
     async def collect_acknowledgements(self, record: Record) -> None:
         keepers = await Placement(self._context, self._voter, record, decided=True).run()
@@ -173,6 +173,10 @@ class Store:
         keepers = await Placement(context, self._voter, record, decided=False).run()
         context.emit("stored", of=context.name(record.site), keepers=context.names(keepers))
         await self._member.propose(msgspec.structs.replace(record, keepers=keepers))
+
+    async def _until_damaged(self, record: Record) -> None:
+        supply, pieces = self._copies.of(record).supply, range(self._context.plan.merge.pieces)
+        await until(lambda: not supply.has(pieces), self._shelf.changed[supply.series])
 
     async def _frozen_earlier(self) -> Record | None:
         for stored in (await self._shelf.get(FROZEN, [0])).values():
