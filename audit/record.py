@@ -38,22 +38,11 @@ class Machine:
     def gone(self):
         """Killed for good, or replaced by another copy of the site."""
         last = self.lives[-1]
-        return last["killed"] or any(event["event"] == "superseded" for event in last["events"])
-
-    @property
-    def kept_disk(self):
-        return all(life["disk"] in ("new", "intact") for life in self.lives)
+        return last["killed"] or (last["exit"] == 1 and bool(self.events("superseded")))
 
     @cached_property
     def status(self):
         return json.loads((self.bundle / "status.json").read_text())
-
-    @cached_property
-    def checkpoint(self):
-        """The label and the weights of the newest checkpoint."""
-        path = max((self.bundle / "state/checkpoints").glob("*.safetensors"))
-        tensors = load_file(path).items()
-        return read_metadata(path, "label"), {name.removeprefix("weights/"): value for name, value in tensors}
 
     @cached_property
     def copies(self):

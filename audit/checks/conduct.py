@@ -1,8 +1,9 @@
 """Promises 4 and 5: survivors finish and know their outcome, nobody is excluded without cause, and budgets hold."""
 
+import itertools
 import json
 
-VOTING = {"holding", "stored", "saved"}
+TAKING_PART = {"frozen", "holding", "stored"}
 
 
 def survivors_finish(record):
@@ -34,16 +35,21 @@ def excluded_for_cause(record):
 
 
 def catches_up_first(record):
+    """Without its disk, a site takes no part until it has caught up, and sends what the margin allows for one life."""
     for machine in record.machines:
-        for life in machine.lives:
-            kinds = [event["event"] for event in life["events"]] + ["caught_up"]
-            if life["disk"] != "intact" and (early := set(kinds[: kinds.index("caught_up")]) & VOTING):
-                yield f"{machine.site} logged {early} before it had caught up"
+        for life in (life for life in machine.lives if life["disk"] != "intact"):
+            for event in itertools.takewhile(lambda event: event["event"] != "caught_up", life["events"]):
+                sent = sum(event.get("by_purpose", {}).values())
+                if event["event"] in TAKING_PART or sent > record.plan["budget"]["margin_bytes"] / 2:
+                    yield f"{machine.site} had not caught up at {event}"
 
 
 def no_crashes(record):
     for machine in record.machines:
-        yield from (f"{machine.site}: {event}" for event in machine.events("failed"))
+        twinned = len(record.machines_of(machine.site)) > 1
+        for event in machine.events("failed"):
+            if not (twinned and "another copy" in event["problem"]):
+                yield f"{machine.site}: {event}"
         sabotaged = any(f["fault"] == "sabotage" and machine.site in f["sites"] for f in record.faults)
         if not sabotaged and "Traceback" in (machine.bundle / "output.log").read_text():
             yield f"there is a traceback in {machine.bundle}/output.log"

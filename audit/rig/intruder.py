@@ -52,6 +52,10 @@ def payload(kind, greeting, draw):
     match kind:
         case "greeting":
             return greeting
+        case "nothing":
+            return b""
+        case "flood":
+            return bytes(FLOOD_BYTES)
         case "noise":
             return draw.randbytes(draw.randrange(16, 200))
         case "oversized greeting":
@@ -67,16 +71,28 @@ def payload(kind, greeting, draw):
             return bytes(draw.randrange(256) if draw.random() < 0.1 else byte for byte in greeting)
 
 
+def converse(connection, data):
+    """Send, and return how many bytes came back and whether the node hung up."""
+    answer_bytes = 0
+    try:
+        connection.sendall(data)
+        while answer := connection.recv(4096):
+            answer_bytes += len(answer)
+    except TimeoutError:
+        return {"answer_bytes": answer_bytes, "hung_up": False}
+    except OSError:
+        pass
+    return {"answer_bytes": answer_bytes, "hung_up": True}
+
+
 def intrude(address, times, sends, seed, for_s=30, knock="", greeting="", tls=False, key=None):
-    """How many of the attempts got an answer from the node itself, as opposed to its TLS."""
-    draw, answered = random.Random(seed), 0
+    """The outcome of each attempt that got a connection."""
+    draw, outcomes = random.Random(seed), []
     deadline = time.monotonic() + for_s
     for _ in itertools.takewhile(lambda _: time.monotonic() < deadline, range(times)):
         with contextlib.suppress(OSError), connect(address, bytes.fromhex(knock), tls, key) as connection:
-            connection.sendall(payload(sends, bytes.fromhex(greeting), draw))
-            connection.settimeout(1)
-            answered += bool(connection.recv(4096))
-    return answered
+            outcomes.append(converse(connection, payload(sends, bytes.fromhex(greeting), draw)))
+    return outcomes
 
 
 if __name__ == "__main__":

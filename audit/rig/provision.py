@@ -18,7 +18,7 @@ class Settings:
     sites: int = 6
     cell_size: int = 32
     budget: str = "7 models"
-    precision: str = "8 bits"
+    precision: str | None = "8 bits"
     gossip: str = "sketch"
     steps: int = 60
     kbit_s: int = 1000
@@ -56,13 +56,14 @@ def provision(folder, settings, addresses, seed):
         "link": {"up": rate, "down": rate, "round_trip": f"{settings.round_trip_s} s"},
         "gossip": {"method": settings.gossip},
         "merge": {
-            "precision": settings.precision,
             "cell_size": settings.cell_size,
             "grace": f"{settings.grace_s} s",
             "linger": f"{settings.linger_s} s",
         },
         "sites": {"file": "sites.csv"},
     }
+    if settings.precision:
+        tables["merge"]["precision"] = settings.precision
     (folder / "fleet.toml").write_text(tomli_w.dumps(tables))
     roster = [
         f"{site_name(i)},{address}:{PORT},r{i % 4},{site_rows(i)} {settings.sabotage.get(i, '')}\n"

@@ -80,7 +80,7 @@ class Site:
         target = target or self.attic()
         self.signal(signal.SIGSTOP)
         time.sleep(0.2)
-        shutil.copytree(self.bundle / "state", target / "state")
+        shutil.copytree(self.bundle / "state", target / "state", ignore=shutil.ignore_patterns("*.sock"))
         self.signal(signal.SIGCONT)
         return target
 
@@ -94,6 +94,27 @@ class Site:
                 (self.bundle / name).rename(attic / name)
         if backup:
             shutil.copytree(backup / "state", self.bundle / "state")
+
+    def damage_disk(self, draw):
+        """Overwrite a stretch of every state file."""
+        self.disk = "damaged"
+        self.note("damaged disk", self)
+        for path in sorted((self.bundle / "state").rglob("*")):
+            if path.is_file() and (size := path.stat().st_size) > 1000:
+                with path.open("r+b") as file:
+                    file.seek(draw.randrange(size // 2))
+                    file.write(draw.randbytes(size // 8))
+
+    def mount_small_disk(self):
+        (self.bundle / "state").mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "none", self.bundle / "state"], check=True)
+
+    def fill_disk(self):
+        self.note("full disk", self)
+        filler = self.bundle / "state/filler"
+        with contextlib.suppress(OSError):
+            filler.write_bytes(bytes(32 << 20))
+        return filler
 
     def restart(self):
         self.kill()

@@ -49,6 +49,18 @@ def fleet_restart(stage):
         fleet.until_event(site, "caught_up")
 
 
+def blackout(stage):
+    """On 5 models and the planner's own precision, all sites are killed at once, just as the manifest is known."""
+    fleet = stage.fleet(sites=8, budget="5 models", precision=None, duration_s=85)
+    fleet.start()
+    fleet.at(1)
+    fleet.first_event("manifest")
+    time.sleep(stage.random.uniform(0, 1))
+    for site in fleet.sites:
+        site.kill()
+    fleet.start()
+
+
 def pauses_and_clocks(stage):
     """Sites freeze in training, across the cutoff and while storing. Others have clocks that are hours off."""
     fleet = stage.fleet(sites=10, cell_size=5)
@@ -88,4 +100,4 @@ def two_copies(stage):
         fleet.claim("one of two copies ends with the model", any(site.finished for site in pair), pair)
 
 
-SCENARIOS = [fleet_restart, death_after_saved, pauses_and_clocks, two_copies, one_crash]
+SCENARIOS = [fleet_restart, blackout, death_after_saved, pauses_and_clocks, two_copies, one_crash]

@@ -50,4 +50,24 @@ def drained(stage):
     victim.kill()
 
 
-SCENARIOS = [drained, empty_disks, old_disks]
+def damaged_disks(stage):
+    """One site's files are overwritten with noise, and another's disk is full from before the cutoff to the end."""
+    fleet = stage.fleet(sites=10, cell_size=5)
+    damaged, full = (stage.random.choice(cell) for cell in fleet.cells)
+    full.mount_small_disk()
+    fleet.start()
+    fleet.at(0.4)
+    damaged.kill()
+    damaged.damage_disk(stage.random)
+    damaged.start()
+    fleet.at(0.8)
+    filler = full.fill_disk()
+    fleet.until_finished(fleet.others([full]))
+    filler.unlink()
+    if not full.running:
+        full.start()
+    fleet.until_finished([full])
+    full.back_up()  # the mount ends with the scenario
+
+
+SCENARIOS = [damaged_disks, drained, empty_disks, old_disks]

@@ -1,4 +1,4 @@
-"""Strangers, wrong keys and bad frames, aimed at one site while it trains."""
+"""Strangers, wrong keys and bad frames, each from a host of its own and aimed at a site while it trains."""
 
 import json
 import subprocess
@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.rig.provision import Settings, provision
 
 MEMORY_GROWTH_BYTES = 32 << 20
+TLS_ALERT_BYTES = 7
+GREETING_BYTES = 39  # a node greets any key of its fleet before it hangs up
 
 
 def run_on(host, action, **arguments):
@@ -15,63 +17,74 @@ def run_on(host, action, **arguments):
     return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=240).stdout)
 
 
+def intrude(stage, target, arguments):
+    host = stage.network.add_host(100_000)
+    return run_on(host, "intrude", address=target.host.address, seed=stage.seed, **arguments)
+
+
 def key_of(bundle):
     return bundle / "identity/key.pem"
+
+
+def start_and_overhear(fleet, target, callers):
+    """Start the fleet, and return how each of the callers opens a connection to the target."""
+    for site in fleet.others([target]):
+        site.start()
+    addresses = [site.host.address for site in callers]
+    openings = run_on(target.host, "record", key=key_of(target.bundle), callers=addresses)
+    target.start()
+    fleet.until_event(target, "caught_up")
+    return [openings[address] | {"tls": True} for address in addresses]
 
 
 def intruders(stage):
     """Strangers, another fleet's key, a borrowed name, and malformed and oversized frames are refused."""
     provision(stage.folder / "foreign", Settings(), [f"10.200.9.{n}" for n in range(1, 7)], stage.seed)
-    fleet = stage.fleet(sites=6, duration_s=100)
-    outside = stage.network.add_host(100_000)
+    fleet = stage.fleet(sites=4, budget="10 models", duration_s=100)
     target, lender, borrower = stage.random.sample(fleet.sites, 3)
-    for site in fleet.others([target]):
-        site.start()
-    callers = [lender.host.address, borrower.host.address]
-    openings = run_on(target.host, "record", key=key_of(target.bundle), callers=callers)
-    lent, own = ({**openings[address], "tls": True} for address in callers)
-    target.start()
-    fleet.until_event(target, "caught_up")
-    fleet.until_event(target, "progress")
+    lent, own = start_and_overhear(fleet, target, [lender, borrower])
     memory_bytes = target.peak_memory_bytes()
-
-    def attempt(arguments):
-        return run_on(outside, "intrude", address=target.host.address, seed=stage.seed, **arguments)
-
     member = own | {"key": key_of(borrower.bundle)}
-    foreign_key = key_of(stage.folder / "foreign/bundles/sites" / lender.name)
-    fleet.claim("the client works with a right key", attempt(member | {"sends": "greeting", "times": 1}))
+    fleet_keys = [member["key"], key_of(fleet.folder / "bundles/observer")]
     unwelcome = {
-        "noise": {"sends": "noise", "times": 100},
-        "TLS without a knock": {"sends": "noise", "times": 50, "tls": True},
-        "a replayed knock and no key": lent | {"sends": "greeting", "times": 20},
-        "another fleet's key": lent | {"sends": "greeting", "times": 20, "key": foreign_key},
-        "a member with another's name": lent | {"sends": "greeting", "times": 3, "key": member["key"]},
-        "the observer with a site's name": lent
-        | {"sends": "greeting", "times": 3, "key": key_of(fleet.folder / "bundles/observer")},
-        "an oversized greeting": member | {"sends": "oversized greeting", "times": 2},
+        "another fleet's key": lent | {"key": key_of(stage.folder / "foreign/bundles/sites" / lender.name)},
+        "a replayed knock without a key": lent,
+        "a member with another's name": lent | {"key": member["key"]},
+        "the observer with a site's name": lent | {"key": fleet_keys[1]},
+        "an oversized greeting": member | {"sends": "oversized greeting"},
+        "noise": {"sends": "noise"},
+        "an oversized frame": member | {"sends": "oversized frame"},
+        "malformed frames": member | {"sends": "malformed frames", "times": 4},
     }
     for who, arguments in unwelcome.items():
-        before = target.host.sent_bytes()
-        answered = attempt(arguments)
-        fleet.claim(f"{who} gets no answer", not answered, f"{answered} answers, {target.host.sent_bytes() - before} B")
-    with ThreadPoolExecutor() as pool:
-        bad_frames = ("oversized frame", "malformed frames", "damaged greeting")
-        list(pool.map(attempt, [member | {"sends": sends, "times": 4} for sends in bad_frames]))
+        outcomes = intrude(stage, target, {"sends": "greeting", "times": 2} | arguments)
+        most_bytes = GREETING_BYTES if arguments.get("key") in fleet_keys else TLS_ALERT_BYTES
+        refused = all(outcome["hung_up"] and outcome["answer_bytes"] <= most_bytes for outcome in outcomes)
+        fleet.claim(f"{who} is refused", outcomes and refused, outcomes)
+    names = [event["reason"] for event in target.events("refused") if event["peer"] == lender.name]
+    fleet.claim("the node says whose key came under another's name", any(borrower.name in r for r in names), names)
+    outcomes = intrude(stage, target, member | {"sends": "greeting", "times": 1})
+    fleet.claim("the same client is let in with the right key", outcomes and not outcomes[0]["hung_up"], outcomes)
+    intrude(stage, target, member | {"sends": "damaged greeting", "times": 4})
     growth = target.peak_memory_bytes() - memory_bytes
     fleet.claim("memory is bounded", growth < MEMORY_GROWTH_BYTES, f"{growth} bytes more")
 
 
-def knocking(stage):
-    """A stranger connects for a minute, up to 20,000 times. The site still contributes, within its budget."""
-    fleet = stage.fleet(sites=4, budget="5 models", precision="6 bits", duration_s=100)
-    outside = stage.network.add_host(100_000)
-    target = stage.random.choice(fleet.sites)
-    fleet.start()
-    fleet.until_event(target, "caught_up")
-    with ThreadPoolExecutor(8) as pool:
-        arguments = {"address": target.host.address, "sends": "noise", "times": 2500, "for_s": 60}
-        list(pool.map(lambda seed: run_on(outside, "intrude", seed=seed, **arguments), range(8)))
+def siege(stage):
+    """Strangers keep at one site through the cutoff, while a peer restarts. All contribute, within their budgets."""
+    fleet = stage.fleet(sites=4, budget="60 models", precision="6 bits", duration_s=90)
+    target, peer = stage.random.sample(fleet.sites, 2)
+    (overheard,) = start_and_overhear(fleet, target, [peer])
+    memory_bytes = target.peak_memory_bytes()
+    strangers = [{"sends": sends} for sends in ("noise", "nothing", "flood")] + [overheard | {"sends": "greeting"}]
+    lasting = {"times": 10_000, "for_s": fleet.plan["cutoff_s"] + 10 - fleet.elapsed_s()}
+    with ThreadPoolExecutor(2 * len(strangers)) as pool:
+        attempts = pool.map(lambda arguments: intrude(stage, target, arguments | lasting), 2 * strangers)
+        fleet.at(0.6)
+        peer.restart()
+        connections = sum(map(len, attempts))
+    growth = target.peak_memory_bytes() - memory_bytes
+    fleet.claim("memory is bounded", growth < MEMORY_GROWTH_BYTES, f"{growth} bytes more, {connections} connections")
 
 
-SCENARIOS = [intruders, knocking]
+SCENARIOS = [intruders, siege]

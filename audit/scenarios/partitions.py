@@ -85,4 +85,18 @@ def loss_and_outage(stage):
     fleet.heal()
 
 
-SCENARIOS = [loss_and_outage, holders_cut_off, minority_cut_off, even_split, broken_links]
+def flapping(stage):
+    """On the least budget, with 10% of packets lost, a site's link goes up and down. Budgets hold, and all finish."""
+    fleet = stage.fleet(sites=6, budget="3 models", precision="6 bits")
+    stage.network.lose(10)
+    victim = stage.random.choice(fleet.sites)
+    fleet.start()
+    fleet.at(0.2)
+    while fleet.elapsed_s() < fleet.plan["cutoff_s"] + 30:
+        fleet.cut_off([victim])
+        time.sleep(stage.random.uniform(1, 9))
+        fleet.heal()
+        time.sleep(stage.random.uniform(1, 3))
+
+
+SCENARIOS = [flapping, loss_and_outage, holders_cut_off, minority_cut_off, even_split, broken_links]
