@@ -27,4 +27,5 @@ contribution 0.44 MB more. The file was identical to the sites'.
 
 At first each site was asked for its whole share in one pull. Killing `fetch` after 1.6 s wasted all 1.17 MB that the
 sites had sent, because no pull had completed: the second attempt cost the full 2.15 MB again. The unit test had passed,
-since its sites answer at once. A site is now asked for an eighth of its share at a time.
+since its sites answer at once. A site is now asked for an eighth of its share at a time. Killed after the sites had
+sent 1.61 MB, `fetch` then needed 0.90 MB more: 2.51 MB in all, where it would have been 3.76 MB.

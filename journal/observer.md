@@ -38,7 +38,8 @@ sometimes closed a new one before its caller had used it. The observer now has n
 The observer's allowance was a 200th of the budget, at least 20 kB. On a test fleet with a 3 MB budget, sites stopped
 answering within 14 looks, and `status` said only "Connection reset by peer". That would most likely happen during a stalled merge,
 when someone looks often. `status` now shows how much of the allowance is used and explains the hang-up, and
-`fetch --wait` polls one site at a time with the smallest message that there is.
+`fetch --wait` polls one site at a time with the smallest message that there is. The plan also gives the observer part of
+any unspent budget, and the ledger keeps a quarter of the allowance for the merge.
 
 ## `doctor`
 
