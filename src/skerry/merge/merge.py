@@ -109,6 +109,8 @@ class Merge:
         supplies += [("the finished sum", self.spread.totals)] if self.spread.totals else []
         blocked = [(what, supply.blockers()) for what, supply in supplies]
         waiting = [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
+        if self._shelf.failure:
+            waiting.append(Waiting(f"its own disk ({self._shelf.failure})", ()))
         if silent := [site for site in self.decide.undecided() if not context.peers.is_up(site)]:
             waiting.append(Waiting("its cell's decision on silent sites", context.names(silent)))
         return waiting

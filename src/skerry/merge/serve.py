@@ -63,7 +63,7 @@ class Server:
         def held() -> int:
             return len(self._shelf.held.get(series, set()).intersection(request.pieces))
 
-        if held() == len(request.pieces) or context.peers.standing.finished:
+        if held() == len(request.pieces) or context.peers.standing.finished or self._shelf.failure:
             return False
         find = self._arriving_copy if series.startswith("copy/") else self._named_supply
         supply, coming = await find(request)

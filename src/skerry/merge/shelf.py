@@ -14,6 +14,7 @@ class Shelf:
         self._context, self._disk = context, disk
         self.held: dict[str, set[int]] = defaultdict(set)
         self.changed: dict[str, Signal] = defaultdict(Signal)
+        self.failure: str | None = None  # why the latest write failed, if it did
 
     async def open(self) -> None:
         for key in await self._disk.keys():
@@ -28,8 +29,11 @@ class Shelf:
                 await self._disk.put({piece_key(series, piece): data for piece, data in pieces.items()})
                 break
             except OSError as error:
-                self._context.emit("disk_error", cause=str(error))
+                if self.failure != str(error):
+                    self._context.emit("disk_error", cause=str(error))
+                self.failure = str(error)
                 await retries.sleep()
+        self.failure = None
         self.held[series].update(pieces)
         self.changed[series].fire()
 
