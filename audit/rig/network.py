@@ -57,7 +57,7 @@ class Network:
 
     def add_host(self, kbit_s):
         host = Host(next(self.numbers))
-        n, bucket = host.number, f"root tbf rate {kbit_s}kbit burst 3028 latency 500ms"
+        n = host.number
         shell(f"""
             ip netns add h{n}
             ip link add p{n} address {ROUTER_MAC} type veth peer name eth0 address {HOST_MAC} netns h{n}
@@ -70,13 +70,16 @@ class Network:
             ip link set p{n} up
             ip addr add {ROUTER} peer {host.address} dev p{n}
             ip neigh add {host.address} lladdr {HOST_MAC} dev p{n}
-            tc qdisc add dev p{n} {bucket}
             ip link add u{n} up type ifb
-            tc qdisc add dev u{n} {bucket}
             tc qdisc add dev p{n} ingress
             tc filter add dev p{n} parent ffff: u32 match u32 0 0 action mirred egress redirect dev u{n}
         """)
+        self.shape(host, kbit_s)
         return host
+
+    def shape(self, host, kbit_s):
+        for device in (f"p{host.number}", f"u{host.number}"):
+            shell(f"tc qdisc replace dev {device} root tbf rate {kbit_s}kbit burst 3028 latency 500ms")
 
     def cut(self, links):
         """Drop all packets on these (sender, receiver) pairs of hosts, and on no others."""

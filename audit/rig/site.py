@@ -72,8 +72,8 @@ class Site:
 
     def set_clock(self, offset_s):
         """Takes effect at the next start."""
-        folder = Path(__file__).with_name("wrong_clock")
-        self.environment = {"PYTHONPATH": str(folder), "AUDIT_CLOCK_OFFSET_S": str(offset_s)}
+        folders = [str(Path(__file__).with_name("wrong_clock")), os.environ.get("PYTHONPATH", "")]
+        self.environment = {"PYTHONPATH": os.pathsep.join(folders), "AUDIT_CLOCK_OFFSET_S": str(offset_s)}
 
     def back_up(self, target=None):
         """Copy the state as it is at this instant."""

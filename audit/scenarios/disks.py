@@ -70,4 +70,26 @@ def damaged_disks(stage):
     full.back_up()  # the mount ends with the scenario
 
 
-SCENARIOS = [damaged_disks, drained, empty_disks, old_disks]
+def lonely_lives(stage):
+    """In the merge, a site loses its disk twice while it reaches one peer only. The plan's margin covers both lives."""
+    fleet = stage.fleet(sites=5)
+    victim, peer = stage.random.sample(fleet.sites, 2)
+    fleet.start()
+    fleet.until_event(victim, "frozen")
+    stage.network.cut([(site.host, victim.host) for site in fleet.others([victim, peer])])
+    victim.kill()
+    time.sleep(1)
+    before = victim.host.sent_bytes()
+    for _ in range(2):
+        victim.lose_disk()
+        victim.start()
+        time.sleep(25)
+        victim.kill()
+    sent, margin = victim.host.sent_bytes() - before, fleet.plan["budget"]["margin_bytes"]
+    fleet.claim("the margin covers two lives without a quorum", sent <= margin, f"{sent} of {margin} bytes")
+    victim.lose_disk()
+    fleet.heal()
+    victim.start()
+
+
+SCENARIOS = [lonely_lives, damaged_disks, drained, empty_disks, old_disks]

@@ -99,4 +99,16 @@ def flapping(stage):
         time.sleep(stage.random.uniform(1, 3))
 
 
-SCENARIOS = [flapping, loss_and_outage, holders_cut_off, minority_cut_off, even_split, broken_links]
+def trickle(stage):
+    """From before the cutoff, one site's link has 1% of its speed. The others are neither excluded nor held up."""
+    fleet = stage.fleet(sites=6)
+    slow = stage.random.choice(fleet.sites)
+    fleet.start()
+    fleet.at(0.8)
+    fleet.note("slow", slow)
+    stage.network.shape(slow.host, fleet.settings.kbit_s // 100)
+    fleet.until_finished(fleet.others([slow]))
+    stage.network.shape(slow.host, fleet.settings.kbit_s)
+
+
+SCENARIOS = [trickle, flapping, loss_and_outage, holders_cut_off, minority_cut_off, even_split, broken_links]
