@@ -19,7 +19,7 @@ from sweep import main
 
 from skerry.fleet.cells import deal
 from skerry.gossip import schedule
-from skerry.gossip.mixer import Mixer
+from skerry.gossip.mixer import BadTurn, Mixer
 from skerry.tasks import data
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import initial_model, layout_of
@@ -86,7 +86,7 @@ class Site:
     def say(self, exchange, heard):
         try:
             said = exchange.send(heard)
-        except StopIteration:
+        except (StopIteration, BadTurn):
             return None
         self.sent_bytes += len(said)
         return None if self.away or self.rng.random() < self.t.lost else said

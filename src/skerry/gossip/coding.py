@@ -33,7 +33,7 @@ class BadTurn(Exception):
     """The peer's turn cannot be used. The exchange is over, and has not moved this site."""
 
 
-def decode(data: bytes | msgspec.Raw, kind: type[T]) -> T:
+def decode(data: bytes, kind: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(data, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -61,6 +61,11 @@ def floats(data: bytes, count: int, most: float = 3e38) -> Values:
     if len(data) != 4 * count or not (np.abs(values := np.frombuffer(data, np.float32)) <= most).all():
         raise BadTurn("it holds the wrong number of values, or one that is not finite")
     return values
+
+
+def check_length(arrays: Sequence[Values], longest: float) -> None:
+    if not math.hypot(*(typical(values) * math.sqrt(values.size) for values in arrays)) <= longest:
+        raise BadTurn("its weights are too far from this site's to be sound")
 
 
 class Measurement:

@@ -9,7 +9,7 @@ It is one power iteration on the difference D of each weight matrix, as in Power
 4. The follower subtracts again, and sends R, which is D along L.
 
 Both now hold the same L and R, bit for bit, and move by opposite multiples of their product. So rounding cannot move
-the fleet's average, and neither can training that goes on between the turns. Small tensors skip the probes.
+the fleet as a whole, and neither can training that goes on between the turns. Small tensors skip the probes.
 """
 
 import math
@@ -28,9 +28,7 @@ GAUGE_VALUES = 24
 OUT_OF_REACH = 3.0  # the factor by which expected gaps grow when the real ones were beyond them
 LEAST_SCALE, MOST_SCALE = 0.01, 6.0  # of the real difference along L, against the expected one
 RESOLUTION = 1e-5  # of a measurement in float32
-MEMORY = 0.6
-GATE = 1.0
-GATE_POWER = 1
+MEMORY = 0.6  # the weight of a survey's past against its latest exchange
 VALUE_BYTES = (coding.FOLDED_BITS + coding.ROUNDED_BITS) / 16  # on average over the two roles
 
 
@@ -174,7 +172,7 @@ class _Part:
         if self.left is None:
             return Difference(self.block, None, right, np.full(1, min(1, 4 * self.pace / self.rank)))
         energies, turn = np.linalg.eigh(right.astype(np.float64) @ right.T)
-        odds = (GATE * self.pace * np.maximum(energies, 0) / (gap**2 * self.block.size)) ** GATE_POWER
+        odds = self.pace * np.maximum(energies, 0) / (gap**2 * self.block.size)
         turn = turn.T.astype(np.float32)
         return Difference(self.block, turn @ self.left, turn @ right, odds / (1 + odds))
 

@@ -7,9 +7,10 @@ are no longer needed. Moves cancel between the two sites of an exchange, so the 
 **Momentum.** What a site's steps have in common with the fleet's survives the exchanges, and the rest does not. So a
 site repeats a share b of its net movement over the last t rounds, which speeds the fleet up by 1 / (1 - b).
 
-In a direction that exchanges hardly ever reach, the two together are stable only while k t < (1 - b) / b. The
-constants keep within that. Both pushes follow the optimizer's rate down, and momentum also fades out by itself when
-exchanges stop or find the sites far apart.
+Both repeat the moves of exchanges. In a direction that sketches find only now and then, a move would be repeated many
+times before the next one corrects it, and the sites would swing apart. So a move counts only as far as its direction
+is *regular*, which both sites work out alike from the sketch. Both pushes also follow the optimizer's rate down, and
+momentum fades out when exchanges stop or find the sites far apart.
 """
 
 from collections.abc import Sequence
@@ -21,11 +22,10 @@ import torch
 from skerry.gossip.blocks import Block, add_product
 from skerry.gossip.sketch import Difference
 
-ECHO = 1.0
 CORRECTION = 14.0  # k, times the run's rounds
 MOST_CORRECTION = 0.08
 CORRECTION_LEAK = 0.1  # as a share of k, so that a lost turn or a dead site leaves no lasting push
-MOMENTUM = 0.5
+MOMENTUM = 0.5  # b
 SPAN = 1 / 32  # t, as a share of the run
 LEAST_SPAN_ROUNDS = 4
 EVERY_STEPS, EVERY_ROUNDS = 4, 0.1  # pushes come no closer together than either
@@ -44,7 +44,7 @@ class Steering:
         regular = regularity.astype(np.float32)[:, None]
         block.add_product(left, pull * right)
         add_product(self._corrections[block], left, pull * regular * right)
-        add_product(self._anchors[block], left, pull * (1 - ECHO * regular) * right)
+        add_product(self._anchors[block], left, pull * (1 - regular) * right)
 
     def restart(self) -> None:
         """The weights have been replaced, which is no movement to repeat."""

@@ -11,6 +11,7 @@ come from the fleet, in a few hundred bytes of each exchange:
 """
 
 import math
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -21,17 +22,23 @@ from torch import Tensor, nn
 from skerry.gossip import coding
 
 RATE = 0.52  # the length of a typical step over all matrices, each measured against its initial spectral norm
-EMBEDDING_SCALE = 0.25  # a step falls on few of a table's rows
-VECTOR_SCALE = 0.02  # stands in for that norm, for each value of a bias or a gain
+VECTOR_SCALE = 0.04  # stands in for that norm, for each value of a bias or a gain
+EMBEDDING_BOOST = 0.25  # a step falls on few of a table's rows
+NORMALISED_BOOST = 2.0  # a layer whose output is normalised cannot blow up,
+NORMALISED_DECAY = 0.006  # and would slow down as its weights grew
+NORMS = (nn.modules.batchnorm._NormBase, nn.GroupNorm)
+
 CLIP = 3.0  # the longest step, in typical steps
 NORM_MEMORY_STEPS = 400
 OUTLIER = 30.0  # one gradient counts towards the mean norm as no more than this many typical ones
+NEGLIGIBLE = 1e-5  # against the largest gradient: rounding noise, as in a bias before a norm
+
 DIRECTIONS = 12
 DAMPING = 0.02  # a direction that holds this share of the gradients is halved
 SAMPLES = 4  # the most that are sent of one matrix at a time
 SAMPLE_EVERY_STEPS = 2
 SAMPLE_MEMORY = 200
-DECAY = 0.0
+UNDAMPED_RATE, ENOUGH_SAMPLES = 0.3, 16  # a matrix starts at that share of the rate, and has all within this many
 
 
 class News(msgspec.Struct, array_like=True):
@@ -47,9 +54,10 @@ class FleetSGD(torch.optim.Optimizer):
         super().__init__([p for p in model.parameters() if p.requires_grad], {"lr": RATE})
         self._tensors: list[nn.Parameter] = [p for p in self.param_groups[0]["params"] if p.numel()]
         self._matrices = [p for p in self._tensors if p.ndim > 1 and p[0].numel() > 1]
-        owners = {p: module for module in model.modules() for p in module.parameters(recurse=False)}
-        depth = math.sqrt(max(len(self._matrices), 3))
-        self._scales = {p: _scale(p.detach(), owners[p]) / depth for p in self._tensors}
+        self._normalised, depth = _normalised(model), math.sqrt(max(len(self._matrices), 3))
+        tables = [module.weight for module in model.modules() if isinstance(module, nn.Embedding | nn.EmbeddingBag)]
+        boosts = dict.fromkeys(tables, EMBEDDING_BOOST) | dict.fromkeys(self._normalised, NORMALISED_BOOST)
+        self._scales = {p: _scale(p.detach()) * boosts.get(p, 1) / depth for p in self._tensors}
 
     @torch.no_grad()
     def step(self, closure: None = None) -> None:  # type: ignore[override]
@@ -63,24 +71,12 @@ class FleetSGD(torch.optim.Optimizer):
         if not squares or not (stacked := torch.stack(squares)).isfinite().all():
             return
 
-        norms, rates = stacked.clamp_min(0).sqrt().tolist(), []
-        for p, norm in zip(gradients, norms, strict=True):
-            state = self._state(p)
-            state["steps"] += 1
-            counted = min(norm, OUTLIER * state["norm"] or norm)
-            state["norm"] += (counted - state["norm"]) / min(state["steps"], NORM_MEMORY_STEPS)
-            rates.append(1 / max(state["norm"], coding.TINY))
-        length = math.hypot(*(norm * rate for norm, rate in zip(norms, rates, strict=True))) / math.sqrt(len(rates))
-        size = self.param_groups[0]["lr"] * CLIP / max(length, CLIP)
-
-        for (p, gradient), rate in zip(gradients.items(), rates, strict=True):
-            if "samples" in self._state(p) and self._state(p)["steps"] % SAMPLE_EVERY_STEPS == 0:
-                self._sample(p, gradient.flatten(1))
-            if p in along:
-                gradient = gradient.flatten(1).addmm_(along[p], self._state(p)["damped"].float(), alpha=-1)
-            if DECAY:
-                p.mul_(1 - DECAY * self.param_groups[0]["lr"])
-            p.add_(gradient.view(p.shape), alpha=-size * rate * self._scales[p])
+        norms = stacked.clamp_min(0).sqrt().tolist()
+        means = [self._note_norm(p, norm) for p, norm in zip(gradients, norms, strict=True)]
+        means = [max(mean, NEGLIGIBLE * max(means), coding.TINY) for mean in means]
+        length = math.hypot(*(norm / mean for norm, mean in zip(norms, means, strict=True))) / math.sqrt(len(means))
+        for (p, gradient), mean in zip(gradients.items(), means, strict=True):
+            self._descend(p, gradient, along.get(p), CLIP / max(length, CLIP) / mean)
 
     def tell(self, room_bytes: float, random: np.random.Generator) -> bytes:
         widths = sum(p[0].numel() for p in self._matrices)
@@ -113,10 +109,25 @@ class FleetSGD(torch.optim.Optimizer):
             state.update(steps=0, norm=0.0, heard=0)
         return state
 
-    def _sample(self, p: Tensor, gradient: Tensor) -> None:
+    def _note_norm(self, p: Tensor, norm: float) -> float:
         state = self._state(p)
-        mix = torch.randn(SAMPLES, len(gradient), generator=torch.Generator().manual_seed(state["steps"]))
-        state["samples"] += mix.to(p.device) @ gradient
+        state["steps"] += 1
+        counted = min(norm, OUTLIER * state["norm"] or norm)
+        state["norm"] += (counted - state["norm"]) / min(state["steps"], NORM_MEMORY_STEPS)
+        return float(state["norm"])
+
+    def _descend(self, p: Tensor, gradient: Tensor, along: Tensor | None, size: float) -> None:
+        state, rate = self._state(p), self.param_groups[0]["lr"]
+        if "samples" in state and state["steps"] % SAMPLE_EVERY_STEPS == 0:
+            mix = torch.randn(SAMPLES, len(p), generator=torch.Generator().manual_seed(state["steps"]))
+            state["samples"] += mix.to(p.device) @ gradient.flatten(1)
+        if along is not None:
+            gradient = gradient.flatten(1).addmm_(along, state["damped"].float(), alpha=-1).view(p.shape)
+        if p in self._normalised:
+            p.mul_(1 - NORMALISED_DECAY * rate)
+        if p.ndim > 1:
+            size *= min(1.0, UNDAMPED_RATE + state["heard"] / ENOUGH_SAMPLES)
+        p.add_(gradient, alpha=-rate * size * self._scales[p])
 
     def _learn(self, state: dict[str, Any], samples: Tensor) -> None:
         """`factor`'s Gram matrix is the samples' covariance; the preconditioner is 1 minus that of `damped`."""
@@ -130,11 +141,20 @@ class FleetSGD(torch.optim.Optimizer):
         state["damped"] = state["factor"] * (energies[-DIRECTIONS:, None] + DAMPING).rsqrt()
 
 
-def _scale(weight: Tensor, owner: nn.Module) -> float:
+def _scale(weight: Tensor) -> float:
+    """The spectral norm of a random matrix of this size and spread. One that starts at zero gets a usual spread."""
     if weight.ndim < 2:
         return VECTOR_SCALE * math.sqrt(weight.numel())
     outputs, inputs = len(weight), weight[0].numel()
     typical = max(float(weight.float().square().mean().sqrt()), 0.3 / math.sqrt(inputs))
-    if isinstance(owner, nn.Embedding | nn.EmbeddingBag):
-        typical *= EMBEDDING_SCALE
     return typical * (math.sqrt(outputs) + math.sqrt(inputs))
+
+
+def _normalised(model: nn.Module) -> set[Tensor]:
+    """The weights of layers that are directly followed by a norm, going by the order in which they were declared."""
+    layers = [module for module in model.modules() if next(module.parameters(recurse=False), None) is not None]
+    return {
+        layer.weight
+        for layer, after in pairwise(layers)
+        if isinstance(layer, nn.Linear | nn.modules.conv._ConvNd) and isinstance(after, NORMS)
+    }

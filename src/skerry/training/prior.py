@@ -11,7 +11,7 @@ from torch import Tensor
 
 from skerry.gossip import coding
 
-BLEND = 0.002  # of the fleet's mix into the site's, so that classes that never meet at one site are still told apart
+BLEND = 0.005  # of the fleet's mix into the site's, so that classes that never meet at one site are still told apart
 CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
 
 
