@@ -2,6 +2,7 @@
 
 python -m benchmarks.fleet accuracy --sites 96 --seed 1
 python -m benchmarks.fleet window --sites 600 --faults kill
+python -m benchmarks.fleet real-size
 """
 
 import shutil
@@ -10,11 +11,13 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import click
 import msgspec
 
+from benchmarks.memory import watch_daemons
 from skerry.cli.local import amount, duration_option, print_summary, seed_option, sites_option
 from skerry.cli.output import console
 from skerry.cli.verify import print_verdict
@@ -26,17 +29,19 @@ from skerry.formats.plan import Plan
 from skerry.gossip.schedule import gossip_bytes
 from skerry.lab.baseline import Baseline
 from skerry.lab.faults import Fault, Faults
+from skerry.lab.forks import Job
 from skerry.lab.outlook import fitting_duration_s
 from skerry.lab.rehearsal import Options, run_plan, sped_up, with_budget
 from skerry.lab.survey import Survey, survey
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import least_bits, make_plan
-from skerry.report.record import BASELINE_FILE, RunRecord, read_json
+from skerry.report.record import BASELINE_FILE, SUMMARY_FILE, RunRecord, read_json
 from skerry.report.summary import Summary, merge_window_s
 from skerry.report.verify import verify
 
 FLEET = Path(__file__).with_name("fleet.toml")
-SHORT_STEPS, LEAST_TRAINING_S = 32, 15.0
+REAL_SIZE_FLEET = Path(__file__).with_name("real-size.toml")
+SHORT_STEPS, REAL_SIZE_STEPS, LEAST_TRAINING_S = 32, 4, 15.0
 
 out_option = click.option("--out", type=click.Path(path_type=Path), help="Keep the run's folder here.")
 budget_option = click.option("--budget", type=amount(units.parse_budget), default="5 models", show_default=True)
@@ -137,22 +142,44 @@ def window(
         _conclude(folder, summary, figures)
 
 
+@main.command()
+@seed_option
+@out_option
+def real_size(seed: int | None, out: Path | None) -> None:
+    """The merge of 50M parameters on kernel links of 2 Mbit/s, with one of 8 sites lost silently in its middle half.
+
+    It takes about 40 minutes. The daemons are forks of the launcher, so their peak includes its torch and its model.
+    """
+    fleet = load_fleet(REAL_SIZE_FLEET, seed=seed)
+    plan, surveyed = _plan(fleet)
+    plan, floor_s = _merge_only(plan, surveyed, REAL_SIZE_STEPS), forecast(plan).floor_s
+    middle_half = {"at": f"cutoff+{floor_s / 4} s", "spread": f"{floor_s / 2} s"}
+    faults = _faults({"kind": "kill", "sites": "12.5%", "silent": True} | middle_half)
+    options = Options(faults, kernel_links=True, own_trainer_processes=True)
+    with _folder(out) as folder:
+        (folder / SUMMARY_FILE).unlink(missing_ok=True)
+        with Job(partial(watch_daemons, folder, until=folder / SUMMARY_FILE)) as watcher:
+            summary = run_plan(fleet, plan, surveyed, folder, options, console(stderr=True))
+            daemon_bytes = watcher.result()
+        _conclude(folder, summary, {"daemon_peak_GB": daemon_bytes / 1e9})
+
+
 def _plan(fleet: Fleet) -> tuple[Plan, Survey]:
     surveyed = survey(fleet)
     return make_plan(fleet, surveyed.layout, surveyed.initial_digest, surveyed.parent), surveyed
 
 
-def _merge_only(plan: Plan, surveyed: Survey) -> Plan:
+def _merge_only(plan: Plan, surveyed: Survey, steps: int = SHORT_STEPS) -> Plan:
     """The same merge after a few steps. What gossip would have spent leaves the budget, so repairs get no extra."""
     change = msgspec.structs.replace
-    cutoff_s = max(LEAST_TRAINING_S, 2 * surveyed.training_s(SHORT_STEPS))
+    cutoff_s = max(LEAST_TRAINING_S, 2 * surveyed.training_s(steps))
     unspent_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
     return change(
         plan,
         cutoff_s=cutoff_s,
         duration_s=plan.duration_s - plan.cutoff_s + cutoff_s,
         sites=tuple(change(site, budget_bytes=site.budget_bytes - unspent_bytes) for site in plan.sites),
-        training=change(plan.training, steps=SHORT_STEPS),
+        training=change(plan.training, steps=steps),
         gossip=GossipPlan(),
     )
 

@@ -22,6 +22,7 @@ import torch
 from msgspec.structs import replace
 
 import skerry
+from benchmarks.memory import peak_memory_bytes
 from skerry.cli.output import print_json
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet
@@ -127,10 +128,6 @@ def daemon_pid(bundle: Bundle) -> int:
 def processor_s(pid: int) -> float:
     user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[11:13]
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
-
-
-def peak_memory_bytes(pid: int) -> int:
-    return 1024 * int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0])
 
 
 def stop_daemons(paths: list[Path]) -> None:
