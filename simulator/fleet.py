@@ -84,7 +84,7 @@ class Life:
         host = Host(self.transport, self.books, self.shelf, learner, self._wall_clock, random, _offload, self._emit)
         self.site = site = Site(fleet.plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
-        self._courier = Courier(fleet.plan, machine.site, trainer, site.peers, site.clock, site.ledger, random)
+        self._courier = Courier(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
         site.route(Gossip, self._courier.follow)
         process.create_task(self._run())
 

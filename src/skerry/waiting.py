@@ -111,6 +111,10 @@ class Background:
         for child in self._children:
             child.stop()
 
+    def fail(self, error: BaseException) -> None:
+        self._errors.append(error)
+        self._failed.fire()
+
     async def failure(self) -> None:
         """Raise the first exception of any task in this family."""
         await until(lambda: self._errors, self._failed)
@@ -119,5 +123,4 @@ class Background:
     def _ended(self, task: asyncio.Task[object]) -> None:
         del self._tasks[task]
         if not task.cancelled() and (error := task.exception()):
-            self._errors.append(error)
-            self._failed.fire()
+            self.fail(error)

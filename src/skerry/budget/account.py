@@ -15,7 +15,7 @@ KEY = "ledger"
 
 class Account:
     def __init__(self, ledger: Ledger, books: Disk, emit: Emit) -> None:
-        self.book = ledger
+        self.ledger = ledger
         self._books, self._emit = books, emit
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
@@ -25,11 +25,11 @@ class Account:
     async def open(self) -> None:
         (stored,) = await self._books.get([KEY])
         if stored:
-            self.book.open(*msgspec.msgpack.decode(stored, type=tuple[int, dict[Purpose, int]]))
+            self.ledger.open(*msgspec.msgpack.decode(stored, type=tuple[int, dict[Purpose, int]]))
 
     async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
         while self.affords(amount, purpose, bulk=bulk):
-            if self.book.covers(amount, bulk=bulk):
+            if self.ledger.covers(amount, bulk=bulk):
                 return self.record(amount, purpose)
             self._waiting_bytes[bulk] += amount
             self._due.fire()
@@ -40,17 +40,17 @@ class Account:
         raise OverBudget(f"no budget is left for {purpose.name.lower()}")
 
     def record(self, amount: int, purpose: Purpose) -> None:
-        self.book.charge(amount, purpose)
+        self.ledger.charge(amount, purpose)
         if self._next_reservation() or self._next_tranche():
             self._due.fire()
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
-        return self.book.affords(amount, purpose, bulk=bulk)
+        return self.ledger.affords(amount, purpose, bulk=bulk)
 
     def would_stall(self, amount: int, patience_s: float) -> bool:
         """Whether these bulk bytes need a tranche that the cell has already kept us waiting for."""
         is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s
-        return is_overdue and not self.book.covers(amount, bulk=True)
+        return is_overdue and not self.ledger.covers(amount, bulk=True)
 
     def review(self) -> None:
         """Call after changing the ledger directly."""
@@ -59,21 +59,21 @@ class Account:
 
     def report(self, *, final: bool = False) -> None:
         """Log this life's bytes. Until the next report, `spent` stays under `ceiling`."""
-        book = self.book
-        by_purpose = {purpose.name.lower(): amount for purpose, amount in book.this_life.items()}
-        ceiling = max(book.spent, book.reserved, book.witnessed)
-        self._emit("bytes", spent=book.spent, ceiling=ceiling, by_purpose=by_purpose, final=final)
+        ledger = self.ledger
+        by_purpose = {purpose.name.lower(): amount for purpose, amount in ledger.this_life.items()}
+        ceiling = max(ledger.spent, ledger.reserved, ledger.witnessed)
+        self._emit("bytes", spent=ledger.spent, ceiling=ceiling, by_purpose=by_purpose, final=final)
 
     async def keep_reserving(self, retries: Backoff) -> None:
         while await until(self._next_reservation, self._due):
             mark = self._next_reservation() or 0
             try:
-                await self._books.put({KEY: msgspec.msgpack.encode((mark, dict(self.book.by_purpose())))})
+                await self._books.put({KEY: msgspec.msgpack.encode((mark, dict(self.ledger.by_purpose())))})
             except OSError:
                 await retries.sleep()
             else:
                 retries.reset()
-                self.book.reserved = mark
+                self.ledger.reserved = mark
                 self.report()
                 self._moved.fire()
 
@@ -81,13 +81,13 @@ class Account:
         """`witness` has the cell record a mark, which it reads only once the site has caught up, and returns it."""
         while await until(self._next_tranche, self._due):
             self._asked_at = now()
-            self.book.witnessed = await witness(lambda: self._next_tranche() or self.book.witnessed)
+            self.ledger.witnessed = await witness(lambda: self._next_tranche() or self.ledger.witnessed)
             self._asked_at = None
             self.report()
             self._moved.fire()
 
     def _next_reservation(self) -> int | None:
-        return self.book.next_reservation(self._waiting_bytes[False])
+        return self.ledger.next_reservation(self._waiting_bytes[False])
 
     def _next_tranche(self) -> int | None:
-        return self.book.next_tranche(self._waiting_bytes[True])
+        return self.ledger.next_tranche(self._waiting_bytes[True])

@@ -27,10 +27,11 @@ class RunClock:
             await change(self._moved, deadline=now() + remaining_s)
 
     def set(self, offsets_s: Sequence[float]) -> None:
-        """Take members' wall clocks, each less our monotonic one. A small difference is only the network's delay."""
-        agreed_s = median_low(offsets_s)
+        """Take peers' wall clocks, each less our monotonic one. A small difference is only the network's delay."""
+        own_s = self.wall_clock() - now()
+        agreed_s = median_low([own_s, *offsets_s])
         if self._offset_s is None:
-            self._offset_s = self.wall_clock() - now()
+            self._offset_s = own_s
         if abs(agreed_s - self._offset_s) > self._tolerance_s:
             self._offset_s = agreed_s
         self._moved.fire()

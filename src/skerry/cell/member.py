@@ -103,12 +103,14 @@ class Member:
             await retries.sleep()
         with suppress(Refusal):  # a member that cannot write grants nothing, but can still use its peers' votes
             await self._voter.write(*context.members)
-        context.account.book.catch_up(memory.ceilings.get(context.me, 0), forgotten_lives=life.number - 1 - remembered)
+        context.account.ledger.catch_up(
+            memory.ceilings.get(context.me, 0), forgotten_lives=life.number - 1 - remembered
+        )
         context.account.review()
         self._voter.life = life.number
         self._voter.changed.fire()
         self.caught_up.set()
-        context.emit("caught_up", life=life.number, bytes_spent=context.account.book.spent)
+        context.emit("caught_up", life=life.number, bytes_spent=context.account.ledger.spent)
 
     async def _join(self, life: Life) -> bool:
         poll = Poll(self._context, Join(life), Purpose.UPKEEP)
@@ -120,10 +122,11 @@ class Member:
             if vote and vote.memory:
                 self._voter.memory.absorb(vote.memory)
         self._voter.changed.fire()  # it may have learned decisions, even if it was refused
-        if joined:
-            self._set_clock(poll)
-        return joined
+        return joined and self._set_clock(poll)
 
-    def _set_clock(self, poll: Poll) -> None:
-        if len(poll.clock_offsets_s) >= majority(len(self._context.members)):
-            self._clock.set(poll.clock_offsets_s)
+    def _set_clock(self, poll: Poll) -> bool:
+        """Returns whether enough of the readings were fresh."""
+        if len(poll.clock_offsets_s) + 1 < majority(len(self._context.members)):
+            return False
+        self._clock.set(poll.clock_offsets_s)
+        return True

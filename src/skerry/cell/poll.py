@@ -24,7 +24,7 @@ class Poll:
         self._answered = Signal()
         self.tally = Tally(context.members)
         self.refusal: Vote | None = None
-        self.clock_offsets_s: list[float] = []
+        self.clock_offsets_s: list[float] = []  # the other members'
 
     def is_exhausted(self) -> bool:
         """Every member has voted, or has had its chance to."""
@@ -56,7 +56,7 @@ class Poll:
         self._asking.remove(member)
         if vote and vote.granted:
             self.tally.add(member, vote)
-            if vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
+            if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
                 self.clock_offsets_s.append(vote.clock_unix_s - now())
         elif vote and (vote.life or vote.memory):
             self.refusal = vote

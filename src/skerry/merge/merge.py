@@ -130,7 +130,7 @@ class Merge:
         await self._member.caught_up.wait()
         await self._clock.until(context.plan.cutoff_s)
         self.past_cutoff.set()
-        context.account.book.start_merge()
+        context.account.ledger.start_merge()
         context.account.review()
         if self._clock.elapsed_s() > context.plan.cutoff_s + context.patience_s:
             context.peers.step_back()  # others have taken over our work, and are further along with it

@@ -19,7 +19,8 @@ class Shelf:
     async def open(self) -> None:
         for key in await self._disk.keys():
             series, _, piece = key.rpartition("#")
-            self.held[series].add(int(piece))
+            if piece.isdecimal():  # keys have no checksum
+                self.held[series].add(int(piece))
 
     async def put(self, series: str, pieces: Mapping[int, bytes]) -> None:
         """Waits for as long as the disk is full."""

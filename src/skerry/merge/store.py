@@ -145,7 +145,7 @@ class Store:
         while not self._voter.decided(context.me):
             record = await self._frozen_earlier() or await self._freeze(learner, codec)
             context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
-            if not context.account.book.affords(context.plan.merge.contribution_bytes, Purpose.SUM, bulk=True):
+            if not context.account.ledger.affords(context.plan.merge.contribution_bytes, Purpose.SUM, bulk=True):
                 raise NothingToContribute("its budget was spent")
             await race(self._propose(record), self._until_damaged(record))
 
@@ -190,9 +190,12 @@ class Store:
         context = self._context
         trained, initial = await learner.freeze(), await learner.initial()
         seed = context.plan.seed * len(context.plan.sites) + context.me
-        pieces = await self._offload(
-            lambda: codec.encode(trained.state, initial, trained.weight, trained.typical_weight, seed)
-        )
+        try:
+            pieces = await self._offload(
+                lambda: codec.encode(trained.state, initial, trained.weight, trained.typical_weight, seed)
+            )
+        except ValueError as error:
+            raise NothingToContribute("its weights were not finite") from error
         digest = await self._offload(lambda: contribution_digest(pieces))
         record = Record(context.me, digest, trained.weight, trained.steps)
         await self._shelf.put(copy_series(record.site, digest), dict(enumerate(pieces)))

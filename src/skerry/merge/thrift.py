@@ -66,6 +66,6 @@ class Thrift:
         context, merge = self._context, self._context.plan.merge
         held = 1 + len({copy.record.site for copy in self._copies.values() if copy.keeping})
         share = 1 / (KEEPERS + 1) - 1 / len(context.members)
-        spent = context.account.book.by_purpose()
+        spent = context.account.ledger.by_purpose()
         planned_bytes = held * share * merge.contribution_bytes + merge.total_bytes
         return max(0, planned_bytes - spent[Purpose.SUM] - spent[Purpose.SPREAD])

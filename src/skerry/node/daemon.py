@@ -94,7 +94,7 @@ class Daemon:
         )
         site = Site(plan, index, host)
         self.site: Site = site
-        self._courier = Courier(plan, index, self.desk, site.peers, site.clock, site.ledger, host.random)
+        self._courier = Courier(plan, index, self.desk, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._courier.follow)
         site.route(Inspect, self._answer_inspection)
         self.snapshot()
@@ -116,7 +116,7 @@ class Daemon:
         site, helper = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._bulletin.keep_current(self.snapshot), self._start_trainer(), self._announce_end()):
             tasks.spawn(chore)
-        tasks.spawn(Tab(self.bundle.path).keep_settling(self.site.ledger, self.site.caught_up))
+        tasks.spawn(Tab(self.bundle.path).keep_settling(self.site.account, self.site.caught_up))
         if self.bundle.settings.metrics:
             tasks.spawn(serve_metrics(self.bundle, lambda: self._bulletin.latest, self.emit))
         try:

@@ -13,6 +13,7 @@ from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
+from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
 from skerry.formats import messages as m
 from skerry.formats.manifest import Exclusion, Manifest
@@ -33,12 +34,12 @@ class Site:
     def __init__(self, plan: Plan, index: int, host: Host) -> None:
         self.plan, self.index, self._host = plan, index, host
         topology, self._tasks = Topology(plan.cells), Background()
-        self.ledger = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.books, host.emit)
+        self.account = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.books, host.emit)
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer, host.random, self._tasks
         )
         self.clock = RunClock(plan, host.wall_clock)
-        self._context = Context(plan, index, topology, self.peers, self.ledger, host.random, self._tasks, host.emit)
+        self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
         self._voter = Voter(self._context, host.books, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
         self._merge = Merge(
@@ -54,21 +55,21 @@ class Site:
 
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
-        await asyncio.gather(self.ledger.open(), self._voter.open(), self._merge.open())
+        await asyncio.gather(self.account.open(), self._voter.open(), self._merge.open())
         self._host.emit("started")
         try:
-            self._tasks.spawn(self.ledger.keep_reserving(self._context.backoff(0.25, growth=1.5)))
-            await self._host.transport.start(self.ledger, self._receive)
+            self._tasks.spawn(self.account.keep_reserving(self._context.backoff(0.25, growth=1.5)))
+            await self._host.transport.start(self.account, self._receive)
             await race(self._live(), self._tasks.failure())
         finally:
             self._tasks.stop()
             await self._host.transport.close()
-            self.ledger.report(final=True)
+            self.account.report(final=True)
         assert self.manifest
         return self.manifest
 
     def status(self) -> SiteStatus:
-        book, decision = self.ledger.book, self._voter.decided(self.index)
+        ledger, decision = self.account.ledger, self._voter.decided(self.index)
         excluded = isinstance(decision, Exclusion)
         return SiteStatus(
             site=self._context.name(self.index),
@@ -76,8 +77,8 @@ class Site:
             elapsed_s=self.clock.elapsed_s(),
             clock_error_s=self.clock.error_s(),
             budget_bytes=self.plan.sites[self.index].budget_bytes,
-            bytes_spent=book.spent,
-            bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in book.by_purpose().items()},
+            bytes_spent=ledger.spent,
+            bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in ledger.by_purpose().items()},
             saved=self._merge.store.saved,
             outcome="excluded" if excluded else "contributed" if decision else "unknown",
             reason=decision.reason if isinstance(decision, Exclusion) else None,
@@ -91,15 +92,15 @@ class Site:
     async def _live(self) -> None:
         self.peers.greet(self.peers.standing, Purpose.UPKEEP)
         self._tasks.spawn(self._member.stay_caught_up())
-        self._tasks.spawn(self.ledger.keep_witnessing(self._member.witness))
+        self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._report())
         self._tasks.spawn(self._watch_own_link())
         self.manifest = await self._merge.run()
-        self.ledger.book.finish()
-        self.ledger.review()
+        self.account.ledger.finish()
+        self.account.review()
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
-        self.ledger.report()
+        self.account.report()
         self.peers.greet(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
         await self._linger()
 
@@ -163,7 +164,11 @@ class Site:
             raise Refusal(f"malformed request: {error}") from error
         self._check_allowed(peer, request)
         self.peers.heard_from(peer)
-        answer = await self._answer(peer, request)
+        try:
+            answer = await self._answer(peer, request)
+        except RunFailed as error:  # a transport would only tell the caller
+            self._tasks.fail(error)
+            raise Refusal(str(error)) from error
         purpose = _purpose(peer, request)
         has_pieces = isinstance(answer, m.Pieces) and bool(answer.pieces) and purpose is not Purpose.DECIDE
         bulk = has_pieces or (isinstance(request, m.Gossip) and answer is not None)
