@@ -137,8 +137,10 @@ class Checks:
         if sum(machine.site == site for machine in self._fleet.running()) > 1:
             return  # the other copy goes on spending while this one catches up
         forgotten_bytes = self._fleet.network.sent_bytes[site].total() - spent_bytes
+        # Nothing can record a life that reaches no peer and then loses its disk. The margin is planned for two.
+        unseen_lives = len(self._fleet.events("started", site)) - len(self._fleet.events("caught_up", site))
         require(
-            forgotten_bytes <= self._plan.budget.margin_bytes,
+            forgotten_bytes <= self._plan.budget.margin_bytes * max(1, unseen_lives / 2),
             f"budget: site-{site} has forgotten {forgotten_bytes} bytes of its earlier lives, more than the margin",
         )
 
@@ -214,7 +216,7 @@ class Checks:
 
     def _is_spent(self, machine: Machine) -> bool:
         assert machine.life
-        return not machine.life.site.ledger.affords(2 * self._plan.merge.batch_bytes, Purpose.STORE, bulk=True)
+        return not machine.life.site.account.affords(2 * self._plan.merge.batch_bytes, Purpose.STORE, bulk=True)
 
     def _is_lost(self, name: str) -> bool:
         """Whether some piece of a decided contribution is on the disk of no running site."""
