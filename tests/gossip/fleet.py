@@ -7,7 +7,7 @@ import torch
 from torch import nn
 
 from skerry.gossip.mixer import Mixer
-from skerry.gossip.schedule import STEPS_A_ROUND, leads, partner_in, plan_gossip
+from skerry.gossip.schedule import leads, partner_in, plan_gossip
 from skerry.tasks.model import layout_of
 
 FAST_LINK = {"training_s": 1e5, "round_trip_s": 0.01, "up_bytes_s": 1e6}
@@ -19,7 +19,7 @@ def mlp(width=64):
 
 
 def plan_for(model, rounds=100, round_bytes=2500, method="sketch"):
-    return plan_gossip(layout_of(model), method, rounds * (round_bytes + 400), steps=STEPS_A_ROUND * rounds, **FAST_LINK)
+    return plan_gossip(layout_of(model), method, rounds * (round_bytes + 400), steps=4 * rounds, **FAST_LINK)
 
 
 class Site:

@@ -20,6 +20,7 @@ TENSOR_BYTES = 32
 
 MOST_ROUNDS = 1024
 STEPS_A_ROUND = 8
+FEW_ROUNDS = 128  # a run of few steps has up to twice as many rounds for its steps, to come near this
 LEAST_ROUND_BYTES = 4000  # below this, headers and scales take too large a share
 LEAST_ROUND_S = 0.2  # for the arithmetic, and for waiting on the end of a step
 ACROSS_EVERY = 3  # in one round out of this many, sites meet their counterparts in another cell
@@ -47,7 +48,8 @@ def plan_gossip(
     wire_share, fixed_bytes = _wire_share(packet_overhead_bytes), _fixed_bytes(packet_overhead_bytes)
     waiting_s = training_s - 2 * allowance_bytes / up_bytes_s
     rounds = min(
-        MOST_ROUNDS if steps is None else min(MOST_ROUNDS, steps // STEPS_A_ROUND),
+        MOST_ROUNDS,
+        MOST_ROUNDS if steps is None else max(steps // STEPS_A_ROUND, min(2 * steps // STEPS_A_ROUND, FEW_ROUNDS)),
         int(waiting_s / (MESSAGES * round_trip_s + LEAST_ROUND_S)),
         int(allowance_bytes / (least_bytes * wire_share + fixed_bytes)),
     )
