@@ -48,8 +48,8 @@ def run(folder: Path, first: int, count: int, faults_path: Path | None, real_del
     cast = Cast(folder.absolute(), plan, range(len(plan.sites))[first : first + count], strikes, trainer == "process")
 
     def conduct() -> int:
-        with Display(plan, console(stderr=True)) as display:
-            return Conductor(cast, Links(plan, emulate_delay=not real_delay), display).run()
+        links = Links(plan, emulate_delay=not real_delay)
+        return Conductor(cast, links, Display(console(stderr=True))).run(lambda: plan)
 
     click.echo(f"peak_memory_bytes={in_fork(conduct)}")
 

@@ -26,7 +26,8 @@ A plan fixes its start time, and bundles carry the plan's digest, so the start i
 | What happened | Cause | Change |
 | --- | --- | --- |
 | 96 sites forked at once: the median site met its cell 10 s after its fork, and the last after 54 s | Over 30 handshakes at a site shared a quarter of a core, timed out together, and were redone | Starts are spaced by the measured cost of one, cell by cell. The last site met its cell 0.8 s after the start, against 47.5 s, though it also ran at a raised priority. A later run under load still took 16.7 s |
-| Of 1,000 sites, 475 were forked in 86 s | The sites that were already up starved the launcher | All are forked first, and each sleeps until its turn |
+| Of 1,000 sites, 475 were forked in 86 s | The sites that were already up starved the launcher | Each site sleeps until its turn, counted from a guess of 40 ms a fork |
+| Still only 883 were forked in 170 s | Forks took 40 to 180 ms, so the first sites woke too early. The disk was saturated too | All are forked asleep, and only then are the start and their turns fixed. Not yet run at 1,000 sites |
 | Every site missed the cutoff | Syncing the keys took 17 s on a busy disk, after the start was fixed | The start is fixed after the keys are written |
 | The same, in a fault test | The sites took 9 to 20 s to open their databases | A roll call a tenth of the way into training. If over a tenth are not ready, the rehearsal begins again with three times the lead |
 

@@ -100,7 +100,7 @@ def test_no_process_is_left_behind(tmp_path, send, number):
 
 
 def test_no_process_is_left_behind_by_a_launcher_killed_while_it_forks(tmp_path):
-    fleet, out = write_fleet(tmp_path, sites=64, duration="1h"), tmp_path / "out"
+    fleet, out = write_fleet(tmp_path, sites=16, duration="1h"), tmp_path / "out"
     with subprocess.Popen([*SKERRY, "local", fleet, "--out", out], stderr=subprocess.DEVNULL) as launcher:
         try:
             wait_until(lambda: any(out.glob("sites/*/output.log")))

@@ -15,7 +15,6 @@ import msgspec
 from skerry.errors import BadInput, RunFailed
 from skerry.formats.plan import Plan
 from skerry.lab.faults import Strike
-from skerry.lab.forks import FORK_S
 from skerry.lab.links import Links
 from skerry.lab.member import Member
 from skerry.lab.progress import Display
@@ -64,18 +63,27 @@ class Conductor:
         self._peak_memory_bytes = 0
         self._dismissed = False
 
-    def run(self) -> int:
-        """Returns the most memory that the sites held together, in bytes."""
+    def run(self, provision: Callable[[], Plan]) -> int:
+        """Returns the most memory that the sites held together, in bytes.
+
+        All sites are forked asleep, since a thousand forks take a minute or two, and far longer among busy sites.
+        Only then does `provision` write their bundles and fix the start.
+        """
         signal.signal(signal.SIGTERM, self._note_dismissal)
         (self._cast.folder / FAULTS_FILE).touch()
         try:
-            self._schedule()
-            self._agenda.run(blocking=False)  # faults from before the launch
-            self._launch()
-            while not self._over():
-                self._pause(max(TICK_S, TICK_A_SITE_S * len(self._members)))
-                self._tick()
-            self._wind_down()
+            for member in self._members.values():
+                self._pause(0)
+                member.start()
+            self._plan = provision()
+            with self._display.following(self._plan):
+                self._schedule()
+                self._agenda.run(blocking=False)  # faults from before the launch
+                self._wake()
+                while not self._over():
+                    self._pause(max(TICK_S, TICK_A_SITE_S * len(self._members)))
+                    self._tick()
+                self._wind_down()
         finally:
             self._close()
         return self._peak_memory_bytes
@@ -102,14 +110,11 @@ class Conductor:
                 copy_s = (self._plan.cutoff_s if strike.event else min(self._plan.cutoff_s, strike.delay_s)) / 2
                 self._agenda.enterabs(start_unix_s + copy_s, 0, self._members[strike.site].keep_old_disk)
 
-    def _launch(self) -> None:
-        """Cell by cell, so that a site soon finds its quorum. They sleep at first, or they would starve the forking."""
-        in_order = [self._members[site] for cell in self._plan.cells for site in cell if site in self._members]
-        forked_s = time.monotonic() + FORK_S * len(in_order)
-        for place, member in enumerate(in_order):
-            self._pause(0)
-            member.start(forked_s + place * self._cast.start_gap_s)
-            self._show()
+    def _wake(self) -> None:
+        """Cell by cell, so that a site soon finds its quorum."""
+        in_order = [site for cell in self._plan.cells for site in cell if site in self._members]
+        for place, site in enumerate(in_order):
+            self._links.conditions[site].wake_at_s = time.monotonic() + place * self._cast.start_gap_s
 
     def _tick(self) -> None:
         for member in self._members.values():
@@ -213,7 +218,6 @@ class Conductor:
             member.record(billed_bytes[member.index] if billed_bytes else None)
         for strike in self._unstruck:
             self._log(strike, "missed")
-        self._show()
 
     def _show(self) -> None:
         self._display.show(member.standing for member in self._members.values())

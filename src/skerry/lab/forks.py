@@ -29,7 +29,6 @@ from skerry import linux
 from skerry.errors import BadInput, RunFailed
 
 T = TypeVar("T")
-FORK_S = 0.04  # how long one fork takes, with torch's pages to map
 _SPIN_S = 0.5
 _TRIM_EVERY_S = 3.0
 

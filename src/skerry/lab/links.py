@@ -1,6 +1,7 @@
 """The links between rehearsed sites, which the launcher can slow or cut from the outside, through shared memory."""
 
 import ctypes
+import math
 import mmap
 import socket
 from collections.abc import Sequence
@@ -15,7 +16,12 @@ _PORT = 7400  # each namespace has its own
 
 
 class Conditions(ctypes.Structure):
-    _fields_ = (("speed", ctypes.c_double), ("cut_off", ctypes.c_bool), ("clock_offset_s", ctypes.c_double))
+    _fields_ = (
+        ("speed", ctypes.c_double),
+        ("cut_off", ctypes.c_bool),
+        ("clock_offset_s", ctypes.c_double),
+        ("wake_at_s", ctypes.c_double),  # on the monotonic clock
+    )
 
 
 class Links:
@@ -27,7 +33,7 @@ class Links:
         table = Conditions * len(plan.sites)
         self.conditions = table.from_buffer(mmap.mmap(-1, ctypes.sizeof(table)))
         for conditions in self.conditions:
-            conditions.speed = 1.0
+            conditions.speed, conditions.wake_at_s = 1.0, math.inf
         self._reservations: list[socket.socket] = []
 
     def addresses(self) -> Sequence[Address]:

@@ -25,6 +25,7 @@ from skerry.training.runner import run_site
 
 LOG_FILE = "output.log"
 _DISK = ("state", "status.json", FINAL_FILE)  # events.jsonl is the record of the experiment, and outlives the disk
+_DOZE_S = 0.5
 _OLD_STATE = "old-state"
 _DISABLING = ("kill", "pause", "cut_off")
 
@@ -65,11 +66,11 @@ class Member:
             return "summing" if self.seen & {"saved", "excluded"} else "storing"
         return "training" if "caught_up" in self.seen else "starting"
 
-    def start(self, wake_at_s: float = 0.0) -> None:
-        """Start a life, unless a fault keeps the site down. It sleeps until that time on the monotonic clock."""
+    def start(self) -> None:
+        """Start a life, unless a fault keeps the site down. It sleeps until its conditions say to wake."""
         if self._process is None and not self._under("kill"):
-            enter, run = partial(self._links.enter, self.index), partial(self._run, wake_at_s)
-            self._process = SiteProcess(enter, run, self.folder / LOG_FILE)
+            self.folder.mkdir(parents=True, exist_ok=True)
+            self._process = SiteProcess(partial(self._links.enter, self.index), self._run, self.folder / LOG_FILE)
             self._apply_faults()
 
     def begin(self, strike: Strike) -> None:
@@ -139,15 +140,17 @@ class Member:
         self.launch.lost = self.lost
 
     def record(self, kernel_bytes: int | None) -> None:
+        self.folder.mkdir(parents=True, exist_ok=True)
         self.launch.kernel_bytes = kernel_bytes
         write_json(self.folder / LAUNCH_FILE, self.launch)
 
     def last_words(self) -> str:
         return (self.folder / LOG_FILE).read_text(errors="replace").strip().rpartition("\n")[2]
 
-    def _run(self, wake_at_s: float) -> int:
-        time.sleep(max(0.0, wake_at_s - time.monotonic()))
+    def _run(self) -> int:
         conditions = self._links.conditions[self.index]
+        while (sleep_s := conditions.wake_at_s - time.monotonic()) > 0:
+            time.sleep(min(sleep_s, _DOZE_S))
         return run_site(
             Bundle.open(self.folder),
             trainer="process" if self._own_trainer_process else "thread",

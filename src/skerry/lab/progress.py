@@ -2,8 +2,8 @@
 
 import time
 from collections import Counter
-from collections.abc import Iterable
-from typing import Self
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, nullcontext
 
 from rich.console import Console
 from rich.live import Live
@@ -27,21 +27,20 @@ _VERBS = {
 
 
 class Display:
-    def __init__(self, plan: Plan, screen: Console) -> None:
-        self._plan, self._screen = plan, screen
+    def __init__(self, screen: Console) -> None:
+        self._screen = screen
+        self._plan: Plan
         self._live = Live(
             console=screen, auto_refresh=False, transient=True, redirect_stdout=False, redirect_stderr=False
         )
         self._next_s = 0.0
         self._faults = 0
 
-    def __enter__(self) -> Self:
-        if self._screen.is_terminal:
-            self._live.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._live.stop()
+    @contextmanager
+    def following(self, plan: Plan) -> Iterator[None]:
+        self._plan = plan
+        with self._live if self._screen.is_terminal else nullcontext():
+            yield
 
     def say(self, message: str) -> None:
         self._screen.print(f"{self._elapsed_s():5.0f} s  {message}")

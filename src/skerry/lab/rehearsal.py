@@ -145,10 +145,14 @@ def _launch(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, scree
 
 def _conduct(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
     links = KernelLinks(cast.plan, options.loss) if options.kernel_links else Links(cast.plan)
-    plan = write_bundles(fleet, cast.plan, cast.folder, links.addresses(), start_in_s)
-    write_json(cast.folder / record.PLAN_FILE, plan)
-    with Display(plan, screen) as display:
-        return Conductor(replace(cast, plan=plan), links, display).run()
+    addresses = links.addresses()
+
+    def provision() -> Plan:
+        plan = write_bundles(fleet, cast.plan, cast.folder, addresses, start_in_s)
+        write_json(cast.folder / record.PLAN_FILE, plan)
+        return plan
+
+    return Conductor(cast, links, Display(screen)).run(provision)
 
 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:

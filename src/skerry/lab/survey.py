@@ -9,7 +9,7 @@ from typing import Any
 
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
-from skerry.lab.forks import FORK_S, free_cores, in_fork
+from skerry.lab.forks import free_cores, in_fork
 from skerry.tasks.data import for_model, label_counts, shuffled
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import describe, initial_model, load_state, state_of
@@ -52,7 +52,7 @@ class Survey:
     @property
     def launch_s(self) -> float:
         """Time to write the bundles and start the sites, and for the last one to get ready."""
-        return (PROVISION_S + FORK_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
+        return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
 
 
 def survey(fleet: Fleet) -> Survey:
