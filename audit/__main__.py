@@ -24,7 +24,7 @@ def audit(name, folder, seed):
 
 @click.command(epilog=EPILOG)
 @click.argument("scenarios", nargs=-1, type=click.Choice(list(SCENARIOS)), metavar="[SCENARIO]...")
-@click.option("--jobs", default=5, help="Scenarios at a time. Each takes about one core and 4 GB.")
+@click.option("--jobs", default=6, help="Scenarios at a time. Each takes most of a core, and up to 5 GB.")
 @click.option("--seed", default=0, help="Of the runs, and of the faults' victims and times.")
 @click.option("--seeds", default=1, help="Play each scenario with this many seeds, counting up.")
 @click.option("--out", type=click.Path(path_type=Path), help="Where records go. Those already there are judged again.")

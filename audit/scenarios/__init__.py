@@ -4,6 +4,6 @@ from audit.scenarios import chaos, crashes, disks, outsiders, partitions, traini
 
 SCENARIOS = {
     scenario.__name__.replace("_", "-"): scenario
-    for module in (partitions, training, outsiders, chaos, disks, crashes)
+    for module in (partitions, disks, training, outsiders, chaos, crashes)
     for scenario in module.SCENARIOS
 }

@@ -100,7 +100,7 @@ def flapping(stage):
 
 
 def trickle(stage):
-    """From before the cutoff, one site's link has 1% of its speed. The others are neither excluded nor held up."""
+    """From before the cutoff, one site's link has 1% of its speed. The others contribute, and finish without it."""
     fleet = stage.fleet(sites=6)
     slow = stage.random.choice(fleet.sites)
     fleet.start()

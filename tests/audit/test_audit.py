@@ -107,6 +107,6 @@ DOCTORS = {
 
 @pytest.mark.parametrize(("check", "doctor"), [*DOCTORS.items(), ("saved_is_kept", drop_saved)])
 def test_check_fails_on_a_doctored_record(played, tmp_path, check, doctor):
-    folder = shutil.copytree(played, tmp_path / "fleet")
+    folder = shutil.copytree(played, tmp_path / "fleet", ignore=shutil.ignore_patterns("*.sock"))
     doctor(Record(folder))
     assert any(line.startswith(f"{check}:") for line in violations(Record(folder)))
