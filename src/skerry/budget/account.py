@@ -52,6 +52,10 @@ class Account:
         is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s
         return is_overdue and not self.ledger.covers(amount, bulk=True)
 
+    async def first_tranche(self) -> None:
+        """Until then no peer knows of this life's bytes, and only the margin covers them."""
+        await until(lambda: self.ledger.witnessed, self._moved)
+
     def review(self) -> None:
         """Call after changing the ledger directly."""
         self._due.fire()

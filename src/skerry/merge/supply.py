@@ -120,6 +120,8 @@ class Supply:
         return next(filter(self.can_use, self._route(piece, self._wanted.get(piece, False))), None)
 
     async def _pump(self) -> None:
+        if self.purpose in (Purpose.STORE, Purpose.SUM):  # only fetching the result cannot wait for a quorum
+            await self._context.account.first_tranche()
         while True:
             self._wanted = {piece: owed for piece, owed in self._wanted.items() if piece not in self._held}
             self._dispatch()
