@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.storage.sqlite import SqliteDisk, SqliteReader
 
 
@@ -91,8 +91,8 @@ def test_a_flipped_bit_or_a_misplaced_value_counts_as_absent(path):
         assert asyncio.run(disk.get(["flipped", "elsewhere", "sound"])) == [None, None, b"value"]
 
 
-@pytest.mark.parametrize("start", [0, 100, 4096, 8192])
-def test_a_corrupt_file_is_set_aside_and_never_overwritten(path, start):
+@pytest.mark.parametrize(("start", "readable"), [(0, 0), (100, 0), (4096, 0), (8192, 100)])  # the last is the index
+def test_a_corrupt_file_is_set_aside_and_never_overwritten(path, start, readable):
     for number in (1, 2):
         write(path, {str(key): bytes(500) for key in range(100)})
         content = bytearray(path.read_bytes())
@@ -101,7 +101,46 @@ def test_a_corrupt_file_is_set_aside_and_never_overwritten(path, start):
         with closing(SqliteDisk(path)) as disk:
             assert disk.set_aside.name == f"shelf.db.corrupt-{number}"
             assert disk.set_aside.read_bytes() == content
-            assert asyncio.run(disk.keys()) == []
+            assert asyncio.run(disk.keys()) == sorted(map(str, range(readable)))
+
+
+def test_one_bad_page_costs_only_the_entries_near_it(path):
+    entries = {f"piece#{number}": bytes([number]) * 3000 for number in range(50)}
+    write(path, entries)
+    content = bytearray(path.read_bytes())
+    start = content.index(entries["piece#25"]) // 4096 * 4096
+    content[start : start + 4096] = bytes(4096)
+    path.write_bytes(content)
+    with closing(SqliteDisk(path)) as disk:
+        kept = asyncio.run(disk.keys())
+        assert disk.set_aside and len(kept) >= 47
+        assert asyncio.run(disk.get(kept)) == [entries[key] for key in kept]
+
+
+@pytest.mark.parametrize(
+    ("sound", "damaged"), [(b"piece#1", b"piece#x"), (b"checksum", b"chucksum"), (b"PRIMARY", b"PR\xc9MARY")]
+)
+def test_a_damaged_key_or_schema_is_found_at_the_start(path, sound, damaged):
+    write(path, {"piece#1": b"1"})
+    path.write_bytes(damaged.join(path.read_bytes().rsplit(sound, 1)))
+    with closing(SqliteDisk(path)) as disk:
+        assert disk.set_aside
+        asyncio.run(disk.put({"piece#1": b"2"}))
+        assert asyncio.run(disk.keys()) == ["piece#1"]
+
+
+def test_corruption_found_while_running_is_a_failure_and_stops_all_writes(path):
+    write(path, {str(key): bytes(3000) for key in range(200)})
+    with closing(SqliteDisk(path)) as disk:
+        with path.open("r+b") as file:
+            file.seek(3 * 4096)
+            file.write(bytes(150 * 4096))
+        with pytest.raises(OSError):
+            asyncio.run(disk.get([str(key) for key in range(200)]))
+        with pytest.raises(OSError):
+            asyncio.run(disk.put({"vote": b"1"}))
+        with pytest.raises(RunFailed, match="Start the site again"):
+            asyncio.run(disk.failure())
 
 
 def test_a_newer_format_is_refused_and_left_alone(path):

@@ -77,6 +77,7 @@ class Daemon:
         self.emit = self._bulletin.emit
         self.desk = Desk(plan, self.emit, self._bulletin.earlier_trainer, self._on_report)
         books, shelf = (stack.enter_context(closing(SqliteDisk(path))) for path in (folder.books, folder.shelf))
+        self._disks = books, shelf
         for damaged in filter(None, (books.set_aside, shelf.set_aside)):
             self.emit("disk_damaged", set_aside=damaged.name)
         identity = Identity.load(bundle.identity_dir)
@@ -116,6 +117,8 @@ class Daemon:
         site, helper = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._bulletin.keep_current(self.snapshot), self._start_trainer(), self._announce_end()):
             tasks.spawn(chore)
+        for disk in self._disks:
+            tasks.spawn(disk.failure())
         tasks.spawn(Tab(self.bundle.path).keep_settling(self.site.account, self.site.caught_up))
         if self.bundle.settings.metrics:
             tasks.spawn(serve_metrics(self.bundle, lambda: self._bulletin.latest, self.emit))

@@ -4,9 +4,9 @@ With a write-ahead log and synchronous=FULL, SQLite syncs the log before a commi
 work, in the order of the calls, and puts that queue up behind a sync share the next one.
 
 SQLite does not notice a flipped bit inside a value, so each value carries a checksum that covers its key too. A file
-that SQLite finds corrupt is renamed, never deleted, and a fresh one takes its place: the protocols already survive an
-empty disk. They recover from one only at a start, though. So once corruption shows in a running site, every call
-fails until the site is restarted.
+that SQLite finds corrupt is renamed, never deleted, and a fresh one takes its place, with every entry that can still be
+read: the protocols already survive a disk that forgets. They recover from one only at a start, though. So once
+corruption shows in a running site, every call fails, and `failure` ends the site for its supervisor to start again.
 """
 
 import asyncio
@@ -15,9 +15,9 @@ import itertools
 import queue
 import sqlite3
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -25,12 +25,15 @@ from typing import Any, Self, TypeVar
 
 from blake3 import blake3
 
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.storage.files import make_folder, sync
 
 FORMAT_VERSION = 1
 _CACHE_KIB = 256
-_CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+# Our statements never change, so a plain error such as "no such column" means that the schema is damaged.
+_CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_INSERT = "INSERT OR REPLACE INTO entries VALUES (?, ?, ?)"
+_SCHEMA = "CREATE TABLE entries (key TEXT PRIMARY KEY, checksum BLOB, value BLOB)"
 
 T = TypeVar("T")
 
@@ -48,7 +51,8 @@ class SqliteDisk:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.set_aside: Path | None = None
-        self._corruption: OSError | None = None
+        self._corrupt: Future[None] = Future()
+        self._corrupt.set_running_or_notify_cancel()
         make_folder(path.parent)
         try:
             self._connection = self._open_or_replace()
@@ -67,6 +71,11 @@ class SqliteDisk:
 
     async def keys(self, prefix: str = "") -> list[str]:
         return await self._submit(partial(_keys, prefix=prefix), writes=False)
+
+    async def failure(self) -> None:
+        """Raise `RunFailed` once a call has found the file corrupt."""
+        await asyncio.wrap_future(self._corrupt)
+        raise RunFailed(f"{self.path} is corrupt. Start the site again: it keeps what it can read, and catches up.")
 
     def close(self) -> None:
         """Finish what was asked so far."""
@@ -96,14 +105,14 @@ class SqliteDisk:
 
     def _transact(self, jobs: list[_Job]) -> None:
         try:
-            if self._corruption:
-                raise self._corruption
+            if self._corrupt.done():
+                raise OSError(errno.EIO, "the database is corrupt", str(self.path))
             with self._connection:
                 results = [job.work(self._connection) for job in jobs]
         except Exception as error:
             failure = _os_error(self.path, error) if isinstance(error, sqlite3.Error) else error
             if _is_corruption(error):
-                self._corruption = OSError(errno.EIO, "the database is corrupt; restart the site", str(self.path))
+                self._corrupt.set_result(None)
             for job in jobs:
                 job.outcome.set_exception(failure)
         else:
@@ -113,11 +122,14 @@ class SqliteDisk:
     def _open_or_replace(self) -> sqlite3.Connection:
         try:
             return _open(self.path)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, UnicodeDecodeError) as error:
             if not _is_corruption(error):
                 raise
         self.set_aside = _set_aside(self.path)
-        return _open(self.path)
+        connection = _open(self.path)
+        with suppress(sqlite3.Error), connection:  # the disk may have no room for both
+            connection.executemany(_INSERT, _sound_rows(self.set_aside))
+        return connection
 
 
 class SqliteReader:
@@ -126,7 +138,7 @@ class SqliteReader:
     def __init__(self, path: Path) -> None:
         self.path = path
         try:
-            self._connection = sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)
+            self._connection = _open_to_read(path)
         except sqlite3.Error as error:
             raise _os_error(path, error) from error
         self._read(partial(_check_version, path=path))
@@ -158,15 +170,12 @@ def _open(path: Path) -> sqlite3.Connection:
     try:
         connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
         version = _check_version(connection, path)
-        if connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+        if not _is_intact(connection, version):
             raise _Damaged
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA synchronous = FULL")
         if version == 0:
-            connection.executescript(
-                "BEGIN; CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, checksum BLOB, value BLOB);"
-                f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
-            )
+            connection.executescript(f"BEGIN; {_SCHEMA}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         # A killed process can leave a commit in the log that it never synced. It is about to be read as durable.
         with suppress(FileNotFoundError):
             sync(Path(f"{path}-wal"))  # never the database itself: closing it here would drop SQLite's locks
@@ -174,6 +183,18 @@ def _open(path: Path) -> sqlite3.Connection:
         connection.close()
         raise
     return connection
+
+
+def _open_to_read(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)
+
+
+def _is_intact(connection: sqlite3.Connection, version: int) -> bool:
+    """SQLite's `quick_check` would pass a damaged key in the index, and neither check reads the columns' names."""
+    schema = connection.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master WHERE type = 'table'").fetchall()
+    if schema != ([(_SCHEMA.encode(),)] if version else []):
+        return False
+    return bool(connection.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",))
 
 
 class _Damaged(sqlite3.DatabaseError):
@@ -197,9 +218,20 @@ def _set_aside(path: Path) -> Path:
     return aside
 
 
+def _sound_rows(path: Path) -> Iterator[tuple[str, bytes, bytes]]:
+    """Reads a corrupt file's table from each end, up to the damage."""
+    query = "SELECT CAST(key AS BLOB), CAST(checksum AS BLOB), CAST(value AS BLOB) FROM entries ORDER BY rowid"
+    for direction in ("ASC", "DESC"):
+        with suppress(sqlite3.Error, UnicodeDecodeError), closing(_open_to_read(path)) as connection:
+            for key, checksum, value in connection.execute(f"{query} {direction}"):
+                if key and value is not None and checksum == _checksum(name := key.decode(errors="replace"), value):
+                    yield name, checksum, value
+            return
+
+
 def _put(connection: sqlite3.Connection, entries: Mapping[str, bytes]) -> None:
     rows = ((key, _checksum(key, value), value) for key, value in entries.items())
-    connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+    connection.executemany(_INSERT, rows)
 
 
 def _get(connection: sqlite3.Connection, keys: Sequence[str]) -> list[bytes | None]:
@@ -222,7 +254,8 @@ def _primary_code(error: Exception) -> int:
 
 
 def _is_corruption(error: Exception) -> bool:
-    return _primary_code(error) in _CORRUPT
+    """Python fails to decode a message of SQLite's that quotes damaged text."""
+    return _primary_code(error) in _CORRUPT or isinstance(error, UnicodeDecodeError)
 
 
 def _os_error(path: Path, error: sqlite3.Error) -> OSError:
