@@ -1,5 +1,11 @@
 """The meter against the kernel's interface counters, in network namespaces."""
 
+import asyncio
+import os
+import socket
+from contextlib import suppress
+from unittest.mock import Mock
+
 import pytest
 import uvloop
 
@@ -55,3 +61,36 @@ def test_failed_dials_are_counted(tmp_path, silent):
 
     metered, counted = in_fork(conduct)
     assert 0 < counted <= metered <= 1.15 * counted
+
+
+def test_the_resets_that_answer_a_flood_are_counted(tmp_path):
+    def pour(network):
+        network.enter(1)
+        for _ in range(20):
+            with suppress(OSError), socket.create_connection((address(0), 7000), 5) as stranger:
+                stranger.sendall(bytes(2**20))
+                stranger.recv(1)
+
+    async def listen(network):
+        Authority(tmp_path).issue("site-0", tmp_path)
+        plan, meter = bare_plan(2, 1e6, LinkPlan(0, 0, 1.5)), Tally()
+        transport = TcpTransport(plan, 0, [(address(host), 7000) for host in (0, 1)], Identity.load(tmp_path), Mock())
+        await transport.start(meter, None)
+        if not (stranger := os.fork()):
+            pour(network)
+            os._exit(0)
+        await asyncio.to_thread(os.waitpid, stranger, 0)
+        await transport.close()
+        return meter.spent[Purpose.STRANGERS]
+
+    def conduct():
+        network = Network([Rates(1e6, 1e6)] * 2)
+
+        def on_host():
+            network.enter(0)
+            return uvloop.run(listen(network))
+
+        return in_fork(on_host), network.sent_bytes()[0]
+
+    metered, counted = in_fork(conduct)
+    assert 0 < counted <= metered

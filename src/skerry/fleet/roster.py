@@ -37,6 +37,7 @@ def parse_address(text: str) -> Address:
     try:
         parts = urlsplit(f"//{text}")
         host, port = parts.hostname, parts.port
+        (host or "").encode("idna")  # as a look-up does, which fails on a name such as a..b
     except ValueError:
         host = port = None
     if not host or not port or parts.netloc != text or "@" in text or len(text.split()) > 1:

@@ -22,6 +22,8 @@ _MORE_SACK_BYTES = 16  # two more, in the packet that answers one which came out
 _DUPLICATES_BYTES = 1  # a packet, for the blocks that report duplicates, of which the kernel keeps no count
 _CLOSING_PACKETS = 2  # our reset, and another for a packet that crosses it
 _FIRST_SEGMENT_BYTES = 1448
+_FIRST_WINDOW_PACKETS = 10
+_TIMESTAMP_BYTES = 12  # which a reset goes without
 
 
 class Bill:
@@ -34,7 +36,7 @@ class Bill:
         self._uncounted_bytes = 0
         self._recent: Counter[Purpose] = Counter()
         self._last_purpose = Purpose.STRANGERS
-        self._connected = False
+        self._connected = self._accepted = False
         self._packets_sent = self._out_of_order = 0  # when last settled
         self._had_gap = False
 
@@ -53,11 +55,17 @@ class Bill:
     def connected(self, purpose: Purpose, *, accepted: bool) -> None:
         """A listener's SYN-ACKs are sent before the socket exists, so its count of packets leaves them out."""
         counters = sockets.counters(self._sock)
-        self._connected = True
+        self._connected, self._accepted = True, accepted
         self.segment_bytes = counters.segment_bytes
         syns = 1 + counters.packets_resent
         self._uncounted_bytes = syns * _SYN_OPTIONS_BYTES + (accepted * syns + _CLOSING_PACKETS) * self._packet_bytes
         self._charge(self._uncounted_bytes, purpose)
+
+    def refused(self) -> None:
+        """Each packet that a caller still has in flight draws a reset. Its window grew by one for each that came."""
+        if self._accepted:
+            packets = _FIRST_WINDOW_PACKETS + sockets.counters(self._sock).data_packets_received
+            self._uncounted_bytes += packets * (self._packet_bytes - _TIMESTAMP_BYTES)
 
     def move(self, source: Purpose, target: Purpose) -> None:
         """Charge all that was paid so far, which went to `source`, to `target` instead."""

@@ -24,13 +24,13 @@ from blake3 import blake3
 from skerry.budget.meter import Meter, Purpose
 from skerry.errors import RunFailed
 from skerry.formats.plan import LinkPlan
-from skerry.net.sockets import Address, new_socket
+from skerry.net.sockets import Address, new_socket, plain_address
 
 _TOKEN_BYTES = 8
 KNOCK = struct.Struct(f">{_TOKEN_BYTES}si")  # the token, and the index that the dialler will prove
 
 _BACKLOG = 128
-_VISIT_BYTES = 2000  # about the most that one more connection can cost before it has proved anything
+_VISIT_BYTES = 4000  # about the most that one more connection can cost before it has proved anything
 _MOST_BARRED = 64
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
 
@@ -113,9 +113,11 @@ def _listen(address: Address, link: LinkPlan) -> socket.socket:
     try:
         own = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
     except ValueError:
-        own = ipaddress.ip_address("::" if _has_ipv6_only(host) else "0.0.0.0")
+        own = ipaddress.ip_address("::" if socket.has_dualstack_ipv6() else "0.0.0.0")
     sock = new_socket(socket.AF_INET6 if own.version == 6 else socket.AF_INET, link)
     try:
+        if own.version == 6:
+            sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
         try:
             sock.bind((str(own), port))
         except OSError as error:
@@ -131,18 +133,11 @@ def _listen(address: Address, link: LinkPlan) -> socket.socket:
     return sock
 
 
-def _has_ipv6_only(host: str) -> bool:
-    try:
-        return all(family == socket.AF_INET6 for family, *_ in socket.getaddrinfo(host, None))
-    except OSError:
-        return False
-
-
 def _shut(token: bytes, barred: list[str]) -> list[_Instruction]:
     """Pass all but SYNs, and those only with the token. Loading past a packet's end drops it."""
     program = [(_LOAD_BYTE, 0, 0, 13), (_IF_ANY_BIT, 1, 0, 0x02), _PASS]
     for host in barred:
-        source = ipaddress.ip_address(host)
+        source = plain_address(host)
         last_word = _IP_HEADER + (12 if source.version == 4 else 20)
         program += [(_LOAD_WORD, 0, 0, last_word), (_IF_EQUAL, 0, 1, int(source) % 2**32), _DROP]
     program += [(_LOAD_BYTE, 0, 0, 12), (_AND, 0, 0, 0xF0), (_SHIFT_RIGHT, 0, 0, 2), (_COPY_TO_X, 0, 0, 0)]

@@ -4,8 +4,10 @@ import errno
 import socket
 import struct
 from contextlib import suppress
+from ipaddress import IPv4Address, IPv6Address, ip_address
 from typing import NamedTuple
 
+from skerry.errors import BadInput
 from skerry.formats.plan import LinkPlan
 
 Address = tuple[str, int]
@@ -13,7 +15,7 @@ Address = tuple[str, int]
 _ETHERNET_MSS = 1460
 _UNSENT_BYTES = 4096  # the most that waits in the kernel, ahead of the next control message
 _LEAST_GIVE_UP_S = 10
-_TCP_INFO = struct.Struct("=16xI80xI16xQ8xI4xI52xQQ8xI")
+_TCP_INFO = struct.Struct("=16xI80xI16xQ8xI4xI4xI44xQQ8xI")
 _TCP_FASTOPEN_NO_COOKIE = 34
 _TCP_HEADER_BYTES = 32  # with timestamps
 
@@ -24,6 +26,7 @@ class Counters(NamedTuple):
     bytes_acked: int
     packets_sent: int  # of every kind, resent ones included
     bytes_unsent: int
+    data_packets_received: int
     bytes_sent: int  # payload, resent bytes included
     bytes_resent: int
     packets_out_of_order: int  # received
@@ -34,8 +37,23 @@ def counters(sock: socket.socket) -> Counters:
     return Counters._make(_TCP_INFO.unpack(info))
 
 
+def require_counters() -> None:
+    """An older kernel, or a sandbox that stands in for one, returns fewer counters."""
+    with socket.socket() as sock:
+        if len(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)) < _TCP_INFO.size:
+            raise BadInput(
+                "This kernel does not count a socket's bytes, so no budget can hold. Use Linux 5.4 or later."
+            )
+
+
+def plain_address(host: str) -> IPv4Address | IPv6Address:
+    """A socket that listens on both families shows an IPv4 address inside an IPv6 one."""
+    address = ip_address(host)
+    return (address.ipv4_mapped or address) if isinstance(address, IPv6Address) else address
+
+
 def header_bytes(sock: socket.socket) -> int:
-    return _TCP_HEADER_BYTES + (40 if sock.family == socket.AF_INET6 else 20)
+    return _TCP_HEADER_BYTES + (40 if plain_address(sock.getsockname()[0]).version == 6 else 20)
 
 
 def new_socket(family: int, link: LinkPlan) -> socket.socket:

@@ -182,6 +182,8 @@ class Stream:
         self._failure = reason
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
+        if not self.proven:
+            self.bill.refused()
         self.bill.settle(0, closing=True)
         self._sock.close()
         self._arrived.clear()

@@ -27,7 +27,7 @@ from skerry.net.greeting import Mismatch
 from skerry.net.identity import Generations, Identity
 from skerry.net.link import EmulatedLink
 from skerry.net.meeting import Meetings, Met
-from skerry.net.sockets import Address, new_socket
+from skerry.net.sockets import Address, new_socket, require_counters
 from skerry.net.stream import Stream
 from skerry.net.transport import Handler, Parcel, Unreachable
 from skerry.net.wire import Wire
@@ -40,6 +40,7 @@ _MEETING_ROUND_TRIPS = 3
 _SPARE_PAYLOAD_BYTES = 2**22
 _OBSERVER_BYTES_S = 12.5e6  # the observer is ashore
 _SMALLEST_CALL_BYTES = 200
+_LOOKUP_PACKETS, _QUERY_BYTES = 4, 66  # a resolver asks for both families, up to twice; a query has the name besides
 _STRANGER = "a stranger"
 
 
@@ -87,6 +88,7 @@ class TcpTransport:
         self._refused: dict[str, set[str]] = defaultdict(set)
 
     async def start(self, meter: Meter, handler: Handler) -> None:
+        require_counters()
         plan, site = self._plan, None if self._index == OBSERVER else self._plan.sites[self._index]
         up_bytes_s, down_bytes_s = (site.up_bytes_s, site.down_bytes_s) if site else (_OBSERVER_BYTES_S,) * 2
         largest_bytes = max(plan.layout.model_bytes, plan.merge.batch_bytes, plan.gossip.turn_bytes)
@@ -144,7 +146,7 @@ class TcpTransport:
 
     async def _dial(self, peer: int, wire: Wire) -> None:
         async with asyncio.timeout(self._meeting_s):
-            family, address = await _resolve(self._addresses[peer])
+            family, address = await _resolve(self._addresses[peer], wire)
             stream = Stream(new_socket(family, self._plan.link), wire)
             try:
                 met = await self._meetings.dial(stream, peer, address)
@@ -253,11 +255,13 @@ class TcpTransport:
             task.result()
 
 
-async def _resolve(address: Address) -> tuple[int, Address]:
-    """Prefers IPv4, as the door does. An address in digits needs no thread."""
+async def _resolve(address: Address, wire: Wire) -> tuple[int, Address]:
+    """Prefers IPv4, whose headers are shorter. An address in digits needs no thread, and costs no bytes."""
     try:
         found = socket.getaddrinfo(*address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
     except socket.gaierror:
+        query_bytes = _QUERY_BYTES + len(address[0]) + wire.plan.packet_overhead_bytes
+        await wire.spend(_LOOKUP_PACKETS * query_bytes, Purpose.UPKEEP, bulk=False)
         found = list(await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM))
     family, *_, (host, *_) = min(found, key=lambda entry: entry[0])
     return family, (str(host), address[1])
