@@ -175,7 +175,7 @@ class Run:
 
     def _checkpoint(self, *, weights_only: bool = False) -> None:
         if self._ensure_sound():
-            self._checkpointer.start(partial(self._trainee.capture, weights_only=weights_only))
+            self._checkpointer.start(partial(self._trainee.capture, self._clock_progress(), weights_only=weights_only))
 
     def _ensure_sound(self) -> bool:
         """Roll back unless the weights are sound. Returns whether they were."""

@@ -18,6 +18,8 @@ from skerry.training.feed import Feed, random_state, set_random_state
 from skerry.training.soundness import Soundness
 from skerry.training.tree import flatten, unflatten
 
+LEAST_PROGRESS = 1 / 256  # so that no contribution is coarsened by more than three bits for being early
+
 
 class Stateful(Protocol):
     def state_dict(self) -> Any: ...
@@ -43,11 +45,16 @@ class Trainee:
         self._loop_state: dict[str, Any] | None = None
         self._reset()
 
-    def capture(self, *, weights_only: bool = False) -> Checkpoint:
-        """A copy. Call it between steps."""
+    def capture(self, clock_progress: float, *, weights_only: bool = False) -> Checkpoint:
+        """A copy. Call it between steps.
+
+        Early weights have changed little, so they would be rounded on a fine grid, which every sum must then follow.
+        They therefore count as light. Steps are no guide: a late site has few, and all of its peers' change.
+        """
         mixer = self.mixer
+        typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
         label = Label(
-            steps=self.steps, weight=self._rows, typical_weight=mixer.typical_weight, behind=not mixer.may_contribute
+            steps=self.steps, weight=self._rows, typical_weight=typical_weight, behind=not mixer.may_contribute
         )
         if weights_only:
             return Checkpoint(label, state_of(self.model), {})
