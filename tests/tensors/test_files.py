@@ -62,3 +62,8 @@ def test_bad_files_are_named(tmp_path):
     path.write_bytes(path.read_bytes()[:-3])
     with pytest.raises(BadInput, match="not a readable safetensors file"):
         read_state(path)
+
+
+def test_bfloat16_is_rounded_through_float32_as_the_format_says():
+    """Sites whose libraries rounded this differently would write different models."""
+    assert np.array([1 + 2**-8 + 2**-40]).astype("bfloat16") == 1

@@ -39,7 +39,8 @@ def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | N
 
 def read_state(path: Path) -> State:
     with _opened(path) as file:
-        return {name: file.get_tensor(name) for name in file.offset_keys()}
+        names = file.keys()
+        return {name: file.get_tensor(name) for name in names}
 
 
 def read_manifest(path: Path) -> Manifest | None:
