@@ -40,6 +40,7 @@ def train(bundle: Bundle, device: str) -> None:
     spotcheck = Spotcheck(task, site_info(bundle))
     seed = (plan.seed, bundle.index)
     seed_random_state(seed)
+    torch.set_flush_denormal(True)  # a confident model's gradients underflow, which halves a CPU's speed
     data = task.site_data(site_info(bundle))
     check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
