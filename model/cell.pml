@@ -20,6 +20,9 @@
 #ifndef RESTARTS
 #define RESTARTS 1
 #endif
+#ifndef ATTEMPTS
+#define ATTEMPTS 3                    /* or only the first two */
+#endif
 #define LOST 1                        /* lost_disks_survived(N) */
 #define MAJORITY (N / 2 + 1)
 #define BLOCKING (N - MAJORITY + 1)
@@ -244,6 +247,8 @@ end:
     od
 }
 
+#define MAY_TRY_AGAIN (ATTEMPTS == 3 && attempt[2].phase == IDLE && member[0].life > 1)
+
 proctype Site() {
 end:
     do
@@ -253,8 +258,8 @@ end:
         propose(0, OWN_BALLOT(1), X)
     }
     :: d_step { attempt[1].phase == IDLE -> propose(1, BALLOT(1, 1, 1), EXCLUDED) }
-    :: d_step { attempt[2].phase == IDLE && member[0].life > 1 -> propose(2, OWN_BALLOT(1), Y) }
-    :: d_step { attempt[2].phase == IDLE && member[0].life > 1 -> propose(2, OWN_BALLOT(2), Y) }
+    :: d_step { MAY_TRY_AGAIN -> propose(2, OWN_BALLOT(1), Y) }
+    :: d_step { MAY_TRY_AGAIN -> propose(2, OWN_BALLOT(2), Y) }
     :: d_step {
         acknowledgements < KEEPERS && member[acknowledgements + 1].holds && HAS_DECISION ->
         acknowledgements++;
@@ -269,7 +274,7 @@ init {
         for (m : 0 .. N - 1) {
             member[m].life = 1;
             run Faults(m);
-            for (other : 0 .. 2) { run Votes(other, m) }
+            for (other : 0 .. ATTEMPTS - 1) { run Votes(other, m) }
             for (other : 0 .. N - 1) { run Joins(other, m) }
         }
         run Site()

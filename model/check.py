@@ -15,7 +15,8 @@ MEMORY_MB = 24_000
 @dataclass(frozen=True)
 class Case:
     members: int
-    restarts: int
+    restarts: int  # in all
+    attempts: int = 2
     flaw: str | None = None  # a switch in the model
 
 
@@ -25,20 +26,21 @@ class Result:
     states: int
 
 
-SOUND = Case(3, 1), Case(4, 1), Case(3, 2)
+SOUND = Case(3, 1, attempts=3), Case(4, 1), Case(3, 2)
 FLAWED = (
-    Case(3, 0, "IGNORE_ACCEPTED"),
-    Case(4, 0, "ACKNOWLEDGE_BEFORE_DECISION"),
-    Case(3, 1, "VOTE_BEFORE_CATCHING_UP"),
-    Case(3, 1, "NO_CRASH_VECTORS"),
-    Case(3, 1, "TRUST_RESTARTED_MEMBERS"),
-    Case(3, 1, "BALLOT_WITHOUT_LIFE"),
+    Case(3, 0, flaw="IGNORE_ACCEPTED"),
+    Case(4, 0, flaw="ACKNOWLEDGE_BEFORE_DECISION"),
+    Case(3, 1, flaw="VOTE_BEFORE_CATCHING_UP"),
+    Case(3, 1, flaw="NO_CRASH_VECTORS"),
+    Case(3, 1, flaw="TRUST_RESTARTED_MEMBERS"),
+    Case(3, 1, attempts=3, flaw="BALLOT_WITHOUT_LIFE"),
 )
 
 
 def check(case: Case) -> Result:
     """Search every state, or up to the first violation."""
-    switches = [f"-DN={case.members}", f"-DRESTARTS={case.restarts}", *([f"-D{case.flaw}"] if case.flaw else [])]
+    switches = [f"-DN={case.members}", f"-DRESTARTS={case.restarts}", f"-DATTEMPTS={case.attempts}"]
+    switches += [f"-D{case.flaw}"] if case.flaw else []
     options = ["-O2", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", f"-DMEMLIM={MEMORY_MB}"]
     with tempfile.TemporaryDirectory() as folder:
         for command in (
@@ -64,7 +66,7 @@ def main(members: int | None, restarts: int) -> None:
         result = check(case)
         surprises += result.violated != bool(case.flaw)
         click.echo(
-            f"{case.flaw or 'as shipped'}: {case.members} members, {case.restarts} restarts: "
+            f"{case.flaw or 'as shipped'}: {case.members} members, {case.restarts} restarts, {case.attempts} attempts: "
             f"{'violated' if result.violated else 'holds'} after {result.states:,} states"
         )
     raise SystemExit(bool(surprises))

@@ -8,7 +8,7 @@ pytestmark = pytest.mark.skipif(not (shutil.which("spin") and shutil.which("gcc"
 
 
 def test_a_small_cell_never_decides_twice():
-    assert not check(Case(members=3, restarts=1)).violated
+    assert not check(Case(members=3, restarts=1, attempts=3)).violated
 
 
 @pytest.mark.parametrize("case", FLAWED, ids=lambda case: case.flaw)

@@ -269,6 +269,27 @@ def test_a_site_whose_frozen_pieces_rot_freezes_them_again():
         assert contributors(fleet) == set(range(4))
 
 
+LASTING_FAULTS = {
+    "full disk": lambda trouble: trouble.fill_disk(0),
+    "pause": lambda trouble: trouble.pause(0),
+    "crawling link": lambda trouble: trouble.slow_down(0, 0.01),
+    "cut from its group": lambda trouble: trouble.isolate([0], from_sites=holders(trouble.fleet, 0)),
+    "cut from the other group": lambda trouble: trouble.isolate([0], from_sites=holders(trouble.fleet, 4)),
+    "cut from most": lambda trouble: trouble.isolate([0], from_sites=range(2, 7)),
+}
+
+
+@pytest.mark.parametrize("fault", LASTING_FAULTS)
+@pytest.mark.parametrize("moment", ["frozen", "saved"])
+def test_one_sites_lasting_fault_holds_up_nobody_else(moment, fault):
+    with story(9, parameters=200_000) as (fleet, trouble):
+        run_to(fleet, moment, site=0)
+        heal = LASTING_FAULTS[fault](trouble)
+        fleet.run_for(HOUR_S)
+        assert {final.site for final in fleet.finals} >= set(range(1, 9))
+        heal()
+
+
 def test_reset_connections_do_not_start_substitutes():
     with story(6) as (fleet, trouble):
         run_to(fleet, "saved")

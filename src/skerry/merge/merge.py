@@ -97,6 +97,14 @@ class Merge:
         return "spreading" if self.pieces_held() else "summing"
 
     def waiting(self) -> list[Waiting]:
+        context, waiting = self._context, self.out_of_reach()
+        if self._shelf.failure:
+            waiting.append(Waiting(f"its own disk ({self._shelf.failure})", ()))
+        if silent := [site for site in self.decide.undecided() if not context.peers.is_up(site)]:
+            waiting.append(Waiting("its cell's decision on silent sites", context.names(silent)))
+        return waiting
+
+    def out_of_reach(self) -> list[Waiting]:
         """What this site lacks and can get from nobody that it reaches."""
         context = self._context
         supplies = [
@@ -108,12 +116,7 @@ class Merge:
         supplies += [("other cells' decisions", self.spread.decisions)]
         supplies += [("the finished sum", self.spread.totals)] if self.spread.totals else []
         blocked = [(what, supply.blockers()) for what, supply in supplies]
-        waiting = [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
-        if self._shelf.failure:
-            waiting.append(Waiting(f"its own disk ({self._shelf.failure})", ()))
-        if silent := [site for site in self.decide.undecided() if not context.peers.is_up(site)]:
-            waiting.append(Waiting("its cell's decision on silent sites", context.names(silent)))
-        return waiting
+        return [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
 
     def _supply(self, series: str) -> Supply | None:
         supplies = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()

@@ -113,12 +113,17 @@ class Site:
             await asyncio.sleep(patience_s)
 
     async def _watch_own_link(self) -> None:
-        """A slow site says so, and its peers then hand its share of the merge's work to others."""
+        """A slow site says so, and its peers then hand its share of the merge's work to others.
+
+        So does one that has long been unable to reach what its share needs, since the others may be able to.
+        """
         await self._merge.past_cutoff.wait()
-        checks = self._context.backoff(0.125, growth=1.05)
+        checks, able_at = self._context.backoff(0.125, growth=1.05), now()
         while not self.finished.is_set() and not self.peers.standing.slow:
             await checks.sleep()
-            if self._host.transport.is_slow():
+            if self._context.reaches_quorum() and not any(item.sites for item in self._merge.out_of_reach()):
+                able_at = now()
+            if self._host.transport.is_slow() or now() - able_at > self.plan.merge.grace_s:
                 self._host.emit("slow")
                 self.peers.step_back()
 
