@@ -202,6 +202,17 @@ def test_frozen_tensors_cost_nearly_nothing(bits):
     assert np.std(merge(codec, [state], initial, [1])["head"] - state["head"]) < 0.005
 
 
+@pytest.mark.parametrize("dtype", ["float32", "int32"])
+def test_a_large_buffer_that_changes_costs_the_weights_no_precision(dtype):
+    layout = Layout((TensorSpec("queue", (50_000,), dtype, trainable=False), TensorSpec("w", (50_000,), "float32")))
+    codec, initial = Codec(layout, 4, 8), random_state(layout, 0)
+    still = trained(layout, initial, 1)
+    changed = still | {"queue": (100 * random_state(layout, 2)["w"]).astype(dtype)}
+    planned, final = (merge(codec, [state], initial, [1]) for state in (still, changed))
+    assert np.std(final["w"] - still["w"]) < 1.3 * np.std(planned["w"] - still["w"])
+    np.testing.assert_allclose(final["queue"], changed["queue"], atol=0.1)
+
+
 def test_an_untrained_site_leaves_the_model_as_it_was():
     initial = random_state(MIXED, 0)
     final = merge(Codec(MIXED, 4, 5), [initial], initial, [10])

@@ -41,7 +41,7 @@ class Codec:
             exact_bytes = sum(len(segment.body) for segments in bands for segment in segments)
             room_bytes = self.sizes.contribution_bytes - self.sizes.framing_bytes - exact_bytes
             # Large integer buffers are planned as unchanged. If they have changed, the weights must not starve.
-            room_bytes = max(room_bytes, self.sizes.grid_bytes // 2)
+            room_bytes = max(room_bytes, self.sizes.grid_bytes * 15 // 16)
             grid_weight = max(weight, LIGHT_SITE * typical_weight)
             bands.append(self._grid.encode(state, initial, weight, grid_weight, room_bytes, seed))
         return [_ENCODER.encode([segments[piece] for segments in bands]) for piece in range(self.pieces)]

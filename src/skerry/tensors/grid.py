@@ -11,6 +11,7 @@ sixteenths: value i of a piece has the spacing 2 ** ((level + i % 16) // 16). A 
 import bisect
 import math
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -32,11 +33,15 @@ class GridBand(Band):
         super().__init__(tensors, pieces)
         self._phases = np.arange(self.count) % LEVELS_PER_BIT
         self._largest = max((tensor.size for tensor in tensors if tensor.trainable), default=1)
+        self._trainable = sum(tensor.size for tensor in tensors if tensor.trainable)  # these values come first
 
     def encode(
         self, state: State, initial: State, weight: int, grid_weight: float, room_bytes: int, seed: int
     ) -> list[Segment]:
-        """Round onto the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`."""
+        """Round onto the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`.
+
+        The room is for the trainable values. Large buffers that have changed come on top, or they could take it all.
+        """
         flat = self.changes(state, initial, np.dtype(np.float32))
         for tensor, view in self.views(flat):
             view *= self._magnification(tensor)
@@ -45,13 +50,17 @@ class GridBand(Band):
             raise ValueError("a contribution must be finite")
         random = np.random.default_rng(seed)
 
-        def rounded(piece: int, level: int) -> Segment:
-            scaled = flat[self.places(piece)] * (weight / self._spacings(level))
+        def rounded(piece: int, level: int, values: NDArray[Any] = flat) -> Segment:
+            scaled = values[self.places(piece)] * (weight / self._spacings(level))
             return _pack(np.floor(scaled + random.random(self.count)).astype(np.int64), level)
 
         finest = (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT
-        level = self._estimate_level(rounded, finest, room_bytes)
-        return self._fit(rounded, level + round(LEVELS_PER_BIT * math.log2(grid_weight / weight)), room_bytes)
+        lightness = round(LEVELS_PER_BIT * math.log2(grid_weight / weight))
+        if not flat[self._trainable :].any():
+            return self._fit(rounded, self._estimate_level(rounded, finest, room_bytes) + lightness, room_bytes)
+        trainable = np.pad(flat[: self._trainable], (0, len(flat) - self._trainable))
+        level = self._estimate_level(partial(rounded, values=trainable), finest, room_bytes) + lightness
+        return [rounded(piece, level) for piece in range(self.pieces)]
 
     def add_parts(self, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
         return _pack(*self._add(parts))

@@ -147,6 +147,8 @@ class Run:
         if self._step_began_s is None:
             return
         self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
+        if not self._stepped:
+            self._trainee.check_buffers()
         self._stepped, self._checked = True, False
         self._trainee.steps += 1
         self._trainee.mixer.after_step(self.progress)

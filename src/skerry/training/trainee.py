@@ -17,6 +17,7 @@ from skerry.tensors.state import State
 from skerry.training.feed import Feed, random_state, set_random_state
 from skerry.training.soundness import Soundness
 from skerry.training.tree import flatten, unflatten
+from skerry.training.unplanned import check_buffers
 
 LEAST_PROGRESS = 1 / 256  # so that no contribution is coarsened by more than three bits for being early
 
@@ -66,6 +67,9 @@ class Trainee:
             "loop": {"random": random_state(), "extra": self._extra_state()},
         }
         return Checkpoint(label, state_of(self.model), flatten(rest))
+
+    def check_buffers(self) -> None:
+        check_buffers(self._plan, self.model, self._initial)
 
     def resume(self, checkpoint: Checkpoint) -> None:
         if rest := self._load(checkpoint):

@@ -1,0 +1,35 @@
+"""The plan takes large buffers and frozen weights as constant, since only training can show which of them change."""
+
+from collections.abc import Callable
+
+import numpy as np
+from torch import nn
+
+from skerry.errors import BadInput
+from skerry.fleet.units import format_bytes
+from skerry.formats.plan import Plan
+from skerry.planning.forecast import forecast
+from skerry.tasks.model import to_numpy
+from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
+from skerry.tensors.state import State
+
+EXACT_BITS = 32  # that a changed value takes in a lossless merge
+EXTRA_BITS = 6  # beyond the weights', in a rounded one: buffers tend to change more
+TIMES_SENT = 5  # to three keepers, into the sum, and in the result
+
+
+def check_buffers(plan: Plan, model: nn.Module, initial: Callable[[], State]) -> None:
+    """Raises `BadInput` now, rather than let the merge run dry at the end of the run."""
+    large = [spec for spec in plan.layout.tensors if not spec.trainable and spec.size > LARGEST_EXACT_BUFFER]
+    if not large:
+        return
+    before, tensors = initial(), model.state_dict()
+    changed = [s for s in large if not np.array_equal(to_numpy(tensors[s.name]), before[s.name], equal_nan=True)]
+    bits = EXACT_BITS if plan.merge.bits is None else plan.merge.bits + EXTRA_BITS
+    needed_bytes = round(TIMES_SENT * sum(spec.size for spec in changed) * bits / 8)
+    planned = forecast(plan)
+    if needed_bytes > planned.unspent_bytes + planned.repair_bytes / 2:
+        raise BadInput(
+            f"Training changes the model's {changed[0].name}, which was planned as constant. Register it with "
+            f"persistent=False, or set merge.precision and leave {format_bytes(needed_bytes)} of the budget unspent."
+        )

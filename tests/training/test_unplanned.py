@@ -1,0 +1,27 @@
+import pytest
+import torch
+from torch import nn
+
+from skerry.errors import BadInput
+from skerry.formats.plan import SitePlan
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest
+from skerry.tasks.model import layout_of, state_of
+from skerry.training.unplanned import check_buffers
+
+
+def planned(model, budget_bytes):
+    sites = tuple(SitePlan(f"s{index}", "", budget_bytes, 1e6, 1e6) for index in range(4))
+    fields = {"duration_s": 7200, "round_trip_s": 0.1, "steps": 2048, "precision": 8.0}
+    return plan_for(PlanRequest(name="run", sites=sites, layout=layout_of(model), initial_digest="", **fields))
+
+
+def test_a_large_buffer_may_change_only_if_the_budget_has_room_for_it():
+    model = nn.Linear(300, 300)
+    model.register_buffer("queue", torch.zeros(500_000))
+    initial = state_of(model)
+    check_buffers(planned(model, 2 * 10**6), model, lambda: initial)
+    model.queue[0] = 1
+    check_buffers(planned(model, 10**7), model, lambda: initial)
+    with pytest.raises(BadInput, match=r"changes the model's queue.*4\.38 MB"):
+        check_buffers(planned(model, 2 * 10**6), model, lambda: initial)
