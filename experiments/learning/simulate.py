@@ -60,7 +60,7 @@ class Site:
     def __init__(self, t, task, start, plan, index):
         self.t, self.task, self.start, self.plan, self.index = t, task, start, plan, index
         self.data = task.site_data(SiteInfo(index, t.sites, f"site-{index}", None, t.seed))
-        self.rows, self.sent_bytes, self.exchange = data.row_count(self.data), 0, None
+        self.rows, self.sent_bytes, self.away = data.row_count(self.data), 0, False
         self.batches = data.shuffled(self.data, t.batch, (t.seed, index))
         self.rng = random.Random(f"{t.seed} {index}")
         self.speed = self.rng.uniform(0.1, 0.5) if self.rng.random() < t.slow else 1
@@ -152,7 +152,9 @@ class Shard:
 def prepare(t):
     for name, value in t.constants:
         module, constant = name.split(".")
-        module = importlib.import_module(f"skerry.{'training' if module in ('recipe', 'optimizer', 'prior') else 'gossip'}.{module}")
+        module = importlib.import_module(
+            f"skerry.{'training' if module in ('recipe', 'optimizer', 'prior') else 'gossip'}.{module}"
+        )
         assert hasattr(module, constant), name
         setattr(module, constant, ast.literal_eval(value))
     task = load_task(f"skerry.tasks.{t.task}")
@@ -205,6 +207,7 @@ def run(t):
     fleet = Fleet(t)
     task, model, plan = prepare(t)
     rounds, done = int(t.gossip) if t.method == "server" else plan.rounds, 0
+    drifts = []
     for round in range(rounds):
         due = int(((round + 1) / (rounds + 1)) ** t.timing * t.steps)
         fleet.each("train", range(done, due))
@@ -213,6 +216,8 @@ def run(t):
             fleet.each("load", fleet.average())
             continue
         fleet.gossip(round, catching_up=False)
+        if round in (rounds // 8, rounds // 4, rounds // 2, rounds - 1):
+            drifts.append(np.median([report.drift for shard in fleet.each("reports") for _, report in shard]))
         for _ in range(4):
             if not fleet.gossip(round, catching_up=True):
                 break
@@ -228,7 +233,7 @@ def run(t):
         "accuracy": f"{merged['accuracy']:.2f}",
         "balanced": f"{merged['balanced_accuracy']:.2f}",
         "site": f"{own:.1f}",
-        "drift": f"{np.median([report.drift for report in reports]):.2f}",
+        "drift": "/".join(f"{drift:.2f}" for drift in drifts),
         "warned": sum(report.warning is not None for report in reports),
         "rounds": rounds,
         "spent": "/".join(f"{f(sent) / max(1, plan.rounds * plan.round_bytes):.2f}" for f in (np.mean, max)),

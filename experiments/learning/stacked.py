@@ -1,7 +1,7 @@
 """Ideas tried on the turbine workload, with a whole fleet's MLPs stacked in one tensor so that a trial is quick.
 
 Lock step, no network, and arithmetic of its own: what won here was then built in `skerry.gossip` and measured again
-by `simulate.py`. Usage: python stacked.py PROCESSES "sites=600 rank=8,16 lr=0.3,0.6" ...   (commas make a grid)
+by `simulate.py`. Usage: python stacked.py --processes 4 "sites=96 rank=4/4/4,8/8/3 lr=0.3,0.6"   (commas make a grid)
 """
 
 import itertools
@@ -13,11 +13,13 @@ from functools import cache
 import numpy as np
 import torch
 import torch.nn.functional as F
-import workload
 from sweep import main
 
+from skerry.tasks import turbine
+from skerry.tasks.loading import FleetInfo
+from skerry.tasks.turbine import CLASSES, FEATURES
+
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
-FEATURES, CLASSES = 96, 12
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,7 @@ class Trial:
     smooth: float = 0.0  # label smoothing, towards the site's own mix
     noise: float = 0.0  # added to the inputs
     momentum: float = 0.0
-    whiten: str = ""  # precondition by the covariance of each layer's inputs: local, shared, batch or mean
+    whiten: str = ""  # precondition by the covariance of each layer's inputs: local, shared, peers, batch, mean
     layers: str = "012"  # which layers are preconditioned
     damp: float = 0.03  # as a share of the covariance's trace
     samples: int = 2  # for whiten=peers: vectors that a site sends of each layer's gradient, each round
@@ -49,7 +51,9 @@ class Trial:
     normal: float = 0.0  # size steps by the weights and the fleet's mean gradient norm over this many steps
     rounds: int = 512
     timing: float = 1.0  # above 1 exchanges come early, below 1 late
-    mix: str = "sketch"  # sketch, whole, server or own (the leader's own movement gives the directions)
+    mix: str = (
+        "sketch"  # whole, server, or by other probes: own or warm (the leader's movement), last (its last sketch)
+    )
     rank: str = "12/12/12"
     power: int = 0  # extra power iterations, not paid for
     fresh: float = 0.0  # for mix=own: how much of the movement not yet sketched is remembered each round
@@ -68,10 +72,10 @@ class Trial:
 
 @cache
 def fleet_data(count, seed):
-    sites = [workload.Site(index, seed) for index in range(count)]
+    sites = [turbine.Turbine(index, seed) for index in range(count)]
     features, labels = zip(*(site.training_rows() for site in sites), strict=True)
     counts = np.stack([np.bincount(y, minlength=CLASSES) for y in labels])
-    arrays = (np.concatenate(features), np.concatenate(labels), counts, *workload.heldout(sites))
+    arrays = (np.concatenate(features), np.concatenate(labels), counts, *turbine.heldout(FleetInfo(count, seed)))
     return [torch.tensor(array, device=DEVICE) for array in arrays]
 
 
@@ -152,7 +156,8 @@ class PeerWhitener:
         heard = noisy(F.normalize(self.sample, dim=1), 2.5)[peers] * (rate / self.t.samples) ** 0.5
         both = torch.cat([self.factor * (1 - rate) ** 0.5, heard], 2)
         gram = both.mT @ both
-        self.factor = both @ orthonormal(gram @ torch.randn_like(gram[..., :kept]) if self.rounds < 20 else gram[..., :kept])
+        guess = gram @ torch.randn_like(gram[..., :kept]) if self.rounds < 20 else gram[..., :kept]
+        self.factor = both @ orthonormal(guess)
         ridge = self.damp * torch.eye(kept, device=DEVICE)
         self.solved = self.factor @ torch.linalg.inv_ex(self.factor.mT @ self.factor + ridge).inverse
         self.sample.zero_()

@@ -15,6 +15,7 @@ from skerry.gossip.blocks import Block
 from skerry.gossip.sketch import Survey
 
 CALM, HIGH = 0.7, 1.0
+ALARMING, SETTLED_PROGRESS = 0.8, 0.25
 SURVEY_EVERY = 8  # exchanges between looks at how far the weights have travelled
 SMALLEST_GUESS = 0.01  # of one block's gap, against the largest
 
@@ -50,6 +51,10 @@ class Drift:
     def calm(self) -> float:
         """1 up to the calm drift, and 0 from the high one."""
         return min(max((HIGH - self.overall()) / (HIGH - CALM), 0.0), 1.0)
+
+    def is_alarming(self, progress: float) -> bool:
+        """Early in a run more is normal, since the sites have not yet come far together."""
+        return self.overall() * math.sqrt(min(progress / SETTLED_PROGRESS, 1)) > ALARMING
 
     def own_length(self) -> float:
         """About the norm of the site's weights, and never near zero."""

@@ -34,7 +34,6 @@ INERTIA = 0.5  # a site resists a pull in proportion to its rows to this power
 NEWS_SHARE = 0.06  # of a round's bytes, for each teller
 SKETCH_SHARE = 0.9  # of what a site can afford for a round
 SILENT_ROUNDS = 8  # after this many without an exchange, momentum fades
-SETTLED_PROGRESS = 0.1  # before this, a high drift is normal
 LONGEST_MOVE = 4.0  # in lengths of the site's own weights; a peer further away than that is broken
 LONGEST_CATCH_UP = 1000.0  # likewise, for a site that may still be at the start
 
@@ -104,7 +103,7 @@ class Mixer:
 
     def report(self) -> GossipReport:
         drift, warning = self._drift.overall(), None
-        if not self._drift.calm() and self._progress > SETTLED_PROGRESS:
+        if self._drift.is_alarming(self._progress):
             warning = (
                 f"This site is {drift:.1f} times as far from its peers as from the start, so their average may be "
                 "poor. Raise the budget, lower the optimizer's rate, or take fewer steps."

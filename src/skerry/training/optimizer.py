@@ -57,7 +57,7 @@ class FleetSGD(torch.optim.Optimizer):
         self._normalised, depth = _normalised(model), math.sqrt(max(len(self._matrices), 3))
         tables = [module.weight for module in model.modules() if isinstance(module, nn.Embedding | nn.EmbeddingBag)]
         boosts = dict.fromkeys(tables, EMBEDDING_BOOST) | dict.fromkeys(self._normalised, NORMALISED_BOOST)
-        self._scales = {p: _scale(p.detach()) * boosts.get(p, 1) / depth for p in self._tensors}
+        self._scales: dict[Tensor, float] = {p: _scale(p.detach()) * boosts.get(p, 1) / depth for p in self._tensors}
 
     @torch.no_grad()
     def step(self, closure: None = None) -> None:  # type: ignore[override]

@@ -1,5 +1,6 @@
 """How a site trains when its task does not say: the optimizer, its rate, clipping and the loss."""
 
+import math
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -8,14 +9,13 @@ import torch
 from torch import Tensor, nn
 from torch.nn.functional import cross_entropy, mse_loss
 
-from skerry.gossip.schedule import DEFAULT_STEPS
 from skerry.tasks.scoring import class_axis
 from skerry.training.optimizer import FleetSGD
 from skerry.training.prior import ClassPrior
 
 WARM_UP_STEPS = 50
 TAIL = 0.15  # the last share of the run, over which the rate falls to nothing
-LONG_RUN = 0.5  # past the default number of steps, the default rate falls as their number to this power
+LONG_RUN_STEPS = 8192  # past this many, the default rate falls with the square root of their number
 CLIP = 4.0  # for a task's own optimizer: the largest gradient, in recent typical ones
 CLIP_MEMORY_STEPS = 50
 
@@ -53,7 +53,7 @@ class Recipe:
             self._first_progress = progress
         elif isinstance(self.optimizer, FleetSGD):
             pace = max(0.0, progress - self._first_progress) / (self._steps - 1)
-            fade *= min(1.0, pace * DEFAULT_STEPS) ** LONG_RUN
+            fade *= math.sqrt(min(1.0, pace * LONG_RUN_STEPS))
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * fade
         loss = self._loss(self._model, batch)
