@@ -95,6 +95,18 @@ def test_a_task_of_several_files_travels_whole(project):
     }
 
 
+@pytest.mark.parametrize("statement", ["import nets.deep.mlp", "from nets.deep import mlp"])
+def test_a_folder_of_modules_needs_no_init_file(project, statement):
+    (project.folder / "nets/deep").mkdir(parents=True)
+    (project.folder / "nets/deep/mlp.py").write_text("")
+    (project.folder / "json").mkdir()  # data, in a folder that is called like a library
+    task = project.folder / "task.py"
+    task.write_text(f"{task.read_text()}\ndef later():\n    import json\n    {statement}\n")
+    project.provision()
+    folder = project.site("east") / "task"
+    assert {str(file.relative_to(folder)) for file in folder.rglob("*.*")} == {"task.py", "nets/deep/mlp.py"}
+
+
 def test_a_run_that_is_already_over_is_refused(project):
     project.set(start="2020-01-01T00:00:00Z")
     assert "has passed" in project.provision(status=2)

@@ -1,7 +1,7 @@
 """Which files a task consists of: the modules beside it that it imports, and those that `run.files` lists."""
 
 from collections.abc import Iterable
-from modulefinder import ModuleFinder
+from modulefinder import Module, ModuleFinder
 from pathlib import Path
 
 from skerry.errors import BadInput
@@ -34,8 +34,20 @@ def _is_ours(file: Path) -> bool:
     return any((folder / marker).exists() for folder in file.resolve().parents for marker in markers)
 
 
+class _Finder(ModuleFinder):
+    """Also follows imports into folders without an `__init__.py`, on which the standard one crashes."""
+
+    def import_module(self, partname: str, fqname: str, parent: Module) -> Module | None:
+        folder = Path(self.path[0], *fqname.split("."))
+        if not folder.is_dir() or (folder / "__init__.py").exists() or folder.with_suffix(".py").exists():
+            return super().import_module(partname, fqname, parent)
+        package = self.add_module(fqname)
+        vars(package)["__path__"] = [str(folder)]
+        return package
+
+
 def _imported(task: Path) -> Iterable[Path]:
-    finder = ModuleFinder(path=[str(task.parent)])
+    finder = _Finder(path=[str(task.parent)])
     finder.run_script(str(task))
     files = (getattr(module, "__file__", None) for module in finder.modules.values())
     return [Path(file) for file in files if file and Path(file).is_relative_to(task.parent)]
