@@ -2,6 +2,7 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.errors import BadInput
 from skerry.tasks.model import layout_of
 from skerry.training.soundness import Soundness
 
@@ -31,6 +32,14 @@ def test_one_bad_value_is_unsound(model, tensor, value):
     soundness = settled(model, 3)
     model.state_dict()[tensor].view(-1)[0] = value
     assert not soundness.holds(3)
+
+
+@pytest.mark.parametrize("value", [0.5, torch.inf, torch.nan])
+def test_a_buffer_that_starts_infinite_may_not_change(model, value):
+    soundness = settled(model, 3)
+    model.mask[0] = value
+    with pytest.raises(BadInput, match="mask starts with infinities"):
+        soundness.holds(3)
 
 
 @pytest.mark.parametrize("factor", [1.02, 1.5, 50])

@@ -11,8 +11,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
+from skerry.errors import BadInput
 from skerry.formats.layout import Layout
 
 SLACK = 3.0
@@ -28,19 +29,27 @@ class Soundness:
         self._model = model
         self._weights = [parameter for parameter in model.parameters() if parameter.requires_grad]
         tensors = model.state_dict()
-        self._finite_buffers = [  # an attention mask may hold infinities by design
-            spec.name for spec in layout.tensors if not spec.trainable and tensors[spec.name].isfinite().all()
-        ]
+        buffers = {spec.name: tensors[spec.name] for spec in layout.tensors if not spec.trainable}
+        # An attention mask may hold infinities by design.
+        self._masks = {name: _infinities(buffer) for name, buffer in buffers.items() if buffer.isinf().any()}
+        self._finite_buffers = buffers.keys() - self._masks.keys()
         self._size = self._measure()
         self.scale = EARLY_SLACK * self._size / _parabola(0)
 
     def holds(self, steps: int) -> bool:
+        """Raises `BadInput` for a model that no rollback could make fit to average."""
         self._size = self._measure()
-        tensors = self._model.state_dict() if self._finite_buffers else {}
+        tensors = self._model.state_dict() if self._finite_buffers or self._masks else {}
         if not all(tensors[name].isfinite().all() for name in self._finite_buffers):
             return False
         if not self._size <= SLACK * self.scale * _parabola(steps):  # NaN fails too
             return False
+        for name, infinities in self._masks.items():
+            if not _infinities(tensors[name]).equal(infinities):
+                raise BadInput(
+                    f"The model's {name} starts with infinities and training changes it, so it cannot be averaged. "
+                    "Start it from finite values, or register it with persistent=False."
+                )
         if steps >= EARLY_STEPS:
             self.scale = min(self.scale, self._size / _parabola(steps))
         return True
@@ -57,6 +66,10 @@ class Soundness:
     def _measure(self) -> float:
         norms = [torch.linalg.vector_norm(w, dtype=torch.promote_types(w.dtype, torch.float32)) for w in self._weights]
         return NORM_FLOOR + math.hypot(*map(float, norms))
+
+
+def _infinities(buffer: Tensor) -> Tensor:
+    return torch.stack([buffer.isfinite(), buffer.isposinf(), buffer.isneginf()]).cpu()
 
 
 def _parabola(steps: int) -> int:
