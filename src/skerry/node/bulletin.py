@@ -50,9 +50,14 @@ class Bulletin:
             self._log.emit("progress", **msgspec.structs.asdict(self._history[-1]), exchanges=trainer.exchanges)
 
     def look_for_score(self) -> None:
-        if not self._scored and self._score_path.exists():
+        if self._scored or not self._score_path.exists():
+            return
+        try:
+            self._score = msgspec.json.decode(self._score_path.read_bytes(), type=dict[str, Any] | None)
+        except msgspec.DecodeError:
+            self._score_path.unlink()  # it has gone bad on the disk, and the trainer scores the model again
+        else:
             self._scored = True
-            self._score = msgspec.json.decode(self._score_path.read_bytes())
             self.emit("scored", score=self._score)
 
     def renew(self, site: SiteStatus, trainer: TrainerStatus, *, running: bool) -> Snapshot:

@@ -114,7 +114,7 @@ class Daemon:
             asyncio.get_running_loop().add_signal_handler(number, told_to_stop.set)
         server = await asyncio.start_unix_server(self.desk.serve, sock=self._trainer_socket())
         tasks = Background()
-        site, helper = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
+        site, beside = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._bulletin.keep_current(self.snapshot), self._start_trainer(), self._announce_end()):
             tasks.spawn(chore)
         for disk in self._disks:
@@ -123,21 +123,21 @@ class Daemon:
         if self.bundle.settings.metrics:
             tasks.spawn(serve_metrics(self.bundle, lambda: self._bulletin.latest, self.emit))
         try:
-            await race(self._outlast(site, helper), self._obey(told_to_stop), tasks.failure())
+            await race(self._outlast(site, beside), self._obey(told_to_stop), tasks.failure())
         except Exception as error:
             self.emit("failed", problem=str(error))
             self.desk.announce(messages.Failed(str(error)))
             raise
         finally:
             tasks.stop()
-            await asyncio.wait([site, helper])
+            await asyncio.wait([site, beside])
             server.close()
             self.desk.hang_up()
             self.snapshot(running=False)
 
-    async def _outlast(self, site: asyncio.Task[object], helper: asyncio.Task[object]) -> None:
+    async def _outlast(self, site: asyncio.Task[object], companion: asyncio.Task[object]) -> None:
         await asyncio.shield(site)
-        await asyncio.wait([helper], timeout=PARTING_S)
+        await asyncio.wait([companion], timeout=PARTING_S)
 
     async def _obey(self, told_to_stop: asyncio.Event) -> None:
         await told_to_stop.wait()

@@ -8,23 +8,19 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import structlog
-from structlog.typing import EventDict
 
 
 class EventLog:
     def __init__(self, path: Path, site: str) -> None:
         self._file = path.open("a+b", buffering=0)
-        self._log = structlog.wrap_logger(
-            structlog.BytesLogger(self._file),
-            processors=[_render],
-            wrapper_class=structlog.BoundLogger,
-        ).bind(site=site)
+        self._site = site
         self._drop_torn_line()
 
     def emit(self, event: str, /, **fields: object) -> None:
+        """Safe in any thread: a line is appended in one write."""
+        line = msgspec.json.encode({"time": time.time(), "event": event, "site": self._site, **fields})
         with suppress(OSError):  # a full disk must not stop a site from voting and serving what it holds
-            self._log.msg(event, **fields)
+            self._file.write(line + b"\n")
 
     def close(self) -> None:
         self._file.close()
@@ -35,10 +31,6 @@ class EventLog:
         if size and os.pread(self._file.fileno(), 1, size - 1) != b"\n":
             self._file.seek(0)
             self._file.truncate(self._file.read().rfind(b"\n") + 1)
-
-
-def _render(logger: object, level: str, line: EventDict) -> bytes:
-    return msgspec.json.encode({"time": time.time(), "event": line.pop("event"), **line})
 
 
 def read_events(path: Path) -> Iterator[dict[str, Any]]:
