@@ -18,14 +18,20 @@ from blake3 import blake3
 from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed
+from skerry.formats.documents import Versioned, read_json
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
-from skerry.storage.files import write_atomically
+from skerry.storage.files import make_folder, sync, write_atomically
 
 BUNDLE_VERSION = 1
+SITES_DIR = "sites"  # holds a fleet's bundles, each under its site's name
 SETTINGS_FILE = "bundle.json"
 PLAN_FILE = "plan.json"
 IDENTITY_DIR = "identity"
 TASK_DIR = "task"
+STATE_DIR = "state"
+EVENTS_FILE = "events.jsonl"
+STATUS_FILE = "status.json"
+FINAL_FILE = "final.safetensors"
 _OCCUPANT_FILE = "occupant.json"
 _LOCK_FILE = "lock"
 _LOCK_PATIENCE_S = 2.0  # `status` holds the lock for a moment, and so does a node that was just killed
@@ -64,10 +70,6 @@ class Occupant(Struct, frozen=True):
     site: str
 
 
-class _Versioned(Struct):
-    version: int
-
-
 class Bundle:
     def __init__(self, path: Path, settings: Settings, plan: Plan) -> None:
         self.path = path
@@ -79,11 +81,11 @@ class Bundle:
         self.data = settings.data
         self.task = str(path / settings.task) if settings.task.endswith(".py") else settings.task
         self.identity_dir = path / IDENTITY_DIR
-        self.state_dir = path / "state"
-        self.events_path = path / "events.jsonl"
-        self.status_path = path / "status.json"
+        self.state_dir = path / STATE_DIR
+        self.events_path = path / EVENTS_FILE
+        self.status_path = path / STATUS_FILE
         self.metrics_path = path / "metrics.json"
-        self.final_path = path / "final.safetensors"
+        self.final_path = path / FINAL_FILE
 
     @classmethod
     def open(cls, path: Path | str) -> Self:
@@ -108,7 +110,7 @@ class Bundle:
         by_hand = self.path / "parent.safetensors"
         places = (
             by_hand,
-            *sorted(self.path.glob("earlier/*/final.safetensors")),
+            *sorted(self.path.glob(f"earlier/*/{FINAL_FILE}")),
             self.final_path,  # an earlier run's, until this one first starts
             Path(parent.path),
         )
@@ -123,7 +125,7 @@ class Bundle:
     @property
     def salvaged_state_dir(self) -> Path | None:
         """In a salvage run, the state of the stuck run. It may be missing, if this site lost its disk."""
-        return self._earlier(self.settings.salvages) / self.state_dir.name if self.settings.salvages else None
+        return self._earlier(self.settings.salvages) / STATE_DIR if self.settings.salvages else None
 
     @property
     def holds_earlier_run(self) -> bool:
@@ -162,10 +164,11 @@ class Bundle:
     def _set_aside(self, run: str) -> None:
         """The occupant changes only afterwards, so a crash in here is made good by the next start."""
         folder = self._earlier(run)
-        folder.mkdir(parents=True, exist_ok=True)
+        make_folder(folder)
         for path in (self.events_path, self.status_path, self.final_path, self.state_dir):
             if path.exists():
                 path.rename(folder / path.name)
+        sync(folder)
 
 
 def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
@@ -177,7 +180,7 @@ def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
     path = folder / _OCCUPANT_FILE
     if not path.exists():
         return None
-    occupant = _read(path, Occupant)
+    occupant = read_json(path, Occupant, "delete it, if this folder has held no other site or run")
     if occupant.site != newcomer.site:
         raise BadInput(f'{folder} holds the state of "{occupant.site}"; put "{newcomer.site}" in a folder of its own')
     if occupant.run == newcomer.run and occupant.plan != newcomer.plan:
@@ -199,14 +202,11 @@ def _try_lock(file: IO[str], kind: int) -> bool:
     return False
 
 
-def _read(path: Path, form: type[T], version: int | None = None) -> T:
-    try:
-        content = path.read_bytes()
-        if version and (found := msgspec.json.decode(content, type=_Versioned).version) != version:
-            raise BadInput(
-                f"{path} is in format {found}, and this skerry reads format {version}; "
-                "install the same version of skerry ashore and on the sites"
-            )
-        return msgspec.json.decode(content, type=form)
-    except (OSError, msgspec.DecodeError) as error:
-        raise BadInput(f"{path} cannot be read ({error}); copy the bundle again") from None
+def _read(path: Path, form: type[T], version: int) -> T:
+    fix = "copy the bundle again"
+    if (found := read_json(path, Versioned, fix).version) != version:
+        raise BadInput(
+            f"{path} is in format {found}, and this skerry reads format {version}; "
+            "install the same version of skerry ashore and on the sites"
+        )
+    return read_json(path, form, fix)

@@ -6,8 +6,8 @@ import msgspec
 from msgspec import Struct
 
 from skerry.fleet.config import Fleet
+from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan
-from skerry.report.record import read_json
 from skerry.storage.files import write_atomically
 
 AUTHORITY_DIR = "authority"

@@ -13,6 +13,7 @@ from skerry.fleet.bundle import (
     IDENTITY_DIR,
     PLAN_FILE,
     SETTINGS_FILE,
+    SITES_DIR,
     TASK_DIR,
     Occupant,
     Parent,
@@ -33,7 +34,7 @@ UNIT_FILE = "skerry.service"
 
 
 def site_folder(out: Path, name: str) -> Path:
-    return out / "sites" / name
+    return out / SITES_DIR / name
 
 
 def observer_folder(out: Path) -> Path:

@@ -4,21 +4,20 @@ import statistics
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
 
-from skerry.errors import BadInput
+from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, PLAN_FILE, SITES_DIR, STATUS_FILE
+from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan
 from skerry.node.event_log import read_events
 from skerry.node.snapshot import Snapshot, read_snapshot
 
 RECORD_VERSION = 1
 MARKER_FILE = "rehearsal.json"
-PLAN_FILE = "plan.json"
 INITIAL_FILE = "initial.safetensors"
-FINAL_FILE = "final.safetensors"
 FAULTS_FILE = "faults.jsonl"
 SUMMARY_FILE = "summary.json"
 BASELINE_FILE = "baseline.json"
@@ -28,7 +27,6 @@ AUDIT_FILE = "audit.json"
 AUDIT_FOLDER = "audit"
 
 Event = dict[str, Any]
-T = TypeVar("T")
 
 
 class Launch(Struct, kw_only=True):
@@ -68,15 +66,6 @@ def transfer_s(plan: Plan) -> float:
     return plan.layout.model_bytes / statistics.median_high(site.up_bytes_s for site in plan.sites)
 
 
-def read_json(path: Path, form: type[T]) -> T:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=form)
-    except OSError as error:
-        raise BadInput(f"{path}: {error.strerror}") from None
-    except msgspec.DecodeError as error:
-        raise BadInput(f"{path} is damaged, or from another version of skerry: {error}") from None
-
-
 def write_json(path: Path, content: object) -> None:
     path.write_bytes(msgspec.json.format(msgspec.json.encode(content)) + b"\n")
 
@@ -93,7 +82,7 @@ class SiteRecord:
 
     @cached_property
     def events(self) -> list[Event]:
-        return list(read_events(self.folder / "events.jsonl"))
+        return list(read_events(self.folder / EVENTS_FILE))
 
     @cached_property
     def launch(self) -> Launch:
@@ -102,7 +91,7 @@ class SiteRecord:
 
     @cached_property
     def snapshot(self) -> Snapshot | None:
-        return read_snapshot(self.folder / "status.json")
+        return read_snapshot(self.folder / STATUS_FILE)
 
     def named(self, *names: str) -> list[Event]:
         return [event for event in self.events if event["event"] in names]
@@ -113,7 +102,7 @@ class RunRecord:
         self.folder = folder
         self.plan = read_json(folder / PLAN_FILE, Plan)
         self.sites = [
-            SiteRecord(index, site.name, folder / "sites" / site.name) for index, site in enumerate(self.plan.sites)
+            SiteRecord(index, site.name, folder / SITES_DIR / site.name) for index, site in enumerate(self.plan.sites)
         ]
 
     @cached_property

@@ -8,9 +8,11 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from skerry.fleet.bundle import STATE_DIR
 from skerry.formats.manifest import Contributor, Manifest, contribution_digest
 from skerry.formats.plan import Plan
 from skerry.formats.shelf import copy_series, piece_key
+from skerry.node.folder import StateFolder
 from skerry.report.average import Amount, Average
 from skerry.report.record import audit_path
 from skerry.storage.sqlite import SqliteReader
@@ -88,6 +90,6 @@ class _Cell:
     def _whole_copies(self, series: str) -> Iterator[tuple[str, list[bytes]]]:
         keys = [piece_key(series, piece) for piece in range(self.plan.merge.pieces)]
         for name in (self.plan.sites[member].name for member in self.members):
-            with suppress(OSError), SqliteReader(self.sites_folder / name / "state" / "shelf.db") as shelf:
+            with suppress(OSError), SqliteReader(StateFolder(self.sites_folder / name / STATE_DIR).shelf) as shelf:
                 if len(shelf.keys(piece_key(series, 0)[:-1])) == len(keys) and all(copy := shelf.get(keys)):
                     yield name, [piece for piece in copy if piece]

@@ -1,0 +1,25 @@
+"""Reading the JSON files that skerry writes, with a short message for one that is missing or damaged."""
+
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from skerry.errors import BadInput
+
+T = TypeVar("T")
+
+
+class Versioned(msgspec.Struct):
+    """What can be read of a document in any version of its format."""
+
+    version: int
+
+
+def read_json(path: Path, form: type[T], fix: str = "it may be damaged, or from another version of skerry") -> T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=form)
+    except OSError as error:
+        raise BadInput(f"{path} cannot be read ({error.strerror}); {fix}") from None
+    except msgspec.DecodeError as error:
+        raise BadInput(f"{path} cannot be read ({error}); {fix}") from None
