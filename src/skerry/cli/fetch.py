@@ -11,10 +11,9 @@ import uvloop
 from rich.progress import Progress
 
 from skerry.cli.output import bundle_argument, console, json_option, out_option, print_json
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
 from skerry.ops.fetch import Fetched, fetch
-from skerry.report.record import FINAL_FILE
 
 
 @click.command("fetch")

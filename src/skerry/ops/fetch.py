@@ -17,34 +17,22 @@ import msgspec
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
-from skerry.formats.manifest import Manifest, Record, build_manifest
+from skerry.formats.manifest import Manifest, build_manifest
 from skerry.formats.messages import Hello, Standing
 from skerry.formats.plan import Plan
 from skerry.formats.shelf import DECISIONS, copy_series, decode_decisions, totals_series
+from skerry.merge.spread import DECISION_BYTES, total_weight
 from skerry.net.transport import Unreachable
 from skerry.node.inspection import SUMMARY
 from skerry.node.snapshot import Snapshot
 from skerry.ops.download import Downloader
 from skerry.ops.observer import Caller, Survey, observing
-from skerry.report.record import (
-    AUDIT_FILE,
-    AUDIT_FOLDER,
-    FINAL_FILE,
-    INITIAL_FILE,
-    PLAN_FILE,
-    SUMMARIES_FILE,
-    Audit,
-    audit_path,
-    read_json,
-)
+from skerry.report.fetched import FetchedFolder
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tensors.codec import Codec
 from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.state import State, state_digest
-
-PARTIAL_DIR = "partial"
-DECISION_BYTES = 60
 
 Progress = Callable[[str, int], Callable[[], None]]  # takes what is pulled and how many pieces; gives a counter
 
@@ -57,9 +45,9 @@ class Fetched:
     audit_pieces_missing: int
 
 
-async def fetch(bundle: Bundle, out: Path, *, audit: int, wait: bool, progress: Progress) -> Fetched:
-    """Does only what is still missing from `out`, apart from the summaries, which it always asks for again."""
-    plan = bundle.plan
+async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress: Progress) -> Fetched:
+    """Does only what is still missing from the folder, apart from the summaries, which it always asks for again."""
+    plan, out = bundle.plan, FetchedFolder(path)
     manifest = _fetched_before(out, plan)
     async with observing(bundle) as observer:
         if wait and not manifest:
@@ -67,27 +55,28 @@ async def fetch(bundle: Bundle, out: Path, *, audit: int, wait: bool, progress: 
         fresh, unreachable = await _gather_summaries(observer, wait)
         if not manifest:
             _check_one_model(fresh, unreachable)
-        write_atomically(out / PLAN_FILE, msgspec.json.encode(plan))
-        summaries = _update_summaries(out, fresh)
-        with closing(SqliteDisk(out / PARTIAL_DIR / "pieces.db")) as disk:
+        write_atomically(out.plan_path, msgspec.json.encode(plan))
+        summaries = out.summaries() | fresh
+        write_atomically(out.summaries_path, msgspec.json.encode(summaries))
+        with closing(SqliteDisk(out.download_path)) as disk:
 
             def downloader(what: str, pieces: int) -> Downloader:
                 return Downloader(observer, disk, progress(what, pieces))
 
             manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
-    shutil.rmtree(out / PARTIAL_DIR)
+    shutil.rmtree(out.download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
 
 
-def _fetched_before(out: Path, plan: Plan) -> Manifest | None:
-    has_model = (out / FINAL_FILE).exists()
-    if (out / PLAN_FILE).exists():
-        if (other := read_json(out / PLAN_FILE, Plan)) != plan:
-            raise BadInput(f'--out: {out} holds another run, "{other.name}"; choose a new folder')
+def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
+    has_model = out.final_path.exists()
+    if out.plan_path.exists():
+        if (other := out.plan()) != plan:
+            raise BadInput(f'--out: {out.path} holds another run, "{other.name}"; choose a new folder')
     elif has_model:
-        raise BadInput(f"--out: {out} already holds a {FINAL_FILE}; choose a new folder")
-    return read_manifest(out / FINAL_FILE) if has_model else None
+        raise BadInput(f"--out: {out.path} already holds a {out.final_path.name}; choose a new folder")
+    return read_manifest(out.final_path) if has_model else None
 
 
 async def _await_merge(observer: Caller) -> None:
@@ -122,21 +111,14 @@ async def _gather_summaries(observer: Caller, wait: bool) -> Survey:
     return snapshots, unreachable
 
 
-def _update_summaries(out: Path, fresh: dict[str, Snapshot]) -> dict[str, Snapshot]:
-    path = out / SUMMARIES_FILE
-    summaries = (read_json(path, dict[str, Snapshot]) if path.exists() else {}) | fresh
-    write_atomically(path, msgspec.json.encode(summaries))
-    return summaries
-
-
 async def _fetch_model(
-    bundle: Bundle, out: Path, snapshots: dict[str, Snapshot], downloader: Callable[[str, int], Downloader]
+    bundle: Bundle, out: FetchedFolder, snapshots: dict[str, Snapshot], downloader: Callable[[str, int], Downloader]
 ) -> Manifest:
     plan = bundle.plan
     sites = {index: snapshots[site.name].site for index, site in enumerate(plan.sites) if site.name in snapshots}
     finished = {index: site for index, site in sites.items() if site.model_digest}
     sources = sorted(finished, key=lambda index: finished[index].bytes_spent - finished[index].budget_bytes)
-    initial = await asyncio.to_thread(_initial_weights, bundle, out / INITIAL_FILE)
+    initial = await asyncio.to_thread(_initial_weights, bundle, out.initial_path)
 
     async def whole(what: str, series: str, count: int, total_bytes: int) -> list[bytes]:
         held = await downloader(what, count).get(series, range(count), total_bytes // count, sources)
@@ -150,12 +132,11 @@ async def _fetch_model(
     cells = await whole("the manifest", DECISIONS, len(plan.cells), DECISION_BYTES * len(plan.sites))
     decisions = [decision for cell in cells for decision in decode_decisions(cell)]
     totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
-    total_weight = sum(decision.weight for decision in decisions if isinstance(decision, Record))
-    state = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight, initial)
+    state = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight(decisions), initial)
     if (digest := state_digest(plan.layout, state)) != finished[sources[0]].model_digest:
-        raise RunFailed(f"the pieces do not add up to the model that the sites hold; delete {out} and fetch again")
+        raise RunFailed(f"the pieces do not add up to the model that the sites hold; delete {out.path} and fetch again")
     manifest = build_manifest(plan, decisions, digest)
-    write_state(out / FINAL_FILE, plan.layout, state, manifest)
+    write_state(out.final_path, plan.layout, state, manifest)
     return manifest
 
 
@@ -188,17 +169,16 @@ def _initial_weights(bundle: Bundle, path: Path) -> State:
 
 
 async def _fetch_audit(
-    plan: Plan, manifest: Manifest, out: Path, count: int, downloader: Callable[[str, int], Downloader]
+    plan: Plan, manifest: Manifest, out: FetchedFolder, count: int, downloader: Callable[[str, int], Downloader]
 ) -> int:
     """Brings the same random pieces of every contribution. Returns how many of them no holder could serve."""
-    chosen = read_json(out / AUDIT_FILE, Audit).pieces if (out / AUDIT_FILE).exists() else []
+    chosen = out.audit()
     others = [piece for piece in range(plan.merge.pieces) if piece not in chosen]
     chosen += random.sample(others, max(0, min(count - len(chosen), len(others))))
-    write_atomically(out / AUDIT_FILE, msgspec.json.encode(Audit(chosen)))
-    folder = out / AUDIT_FOLDER
+    out.write_audit(chosen)
     index_of = {site.name: index for index, site in enumerate(plan.sites)}
     wanted = {
-        contributor: [piece for piece in chosen if not audit_path(folder, index_of[contributor.site], piece).exists()]
+        contributor: [piece for piece in chosen if not out.piece_path(index_of[contributor.site], piece).exists()]
         for contributor in manifest.contributors
     }
     pulling = downloader("the audit", sum(map(len, wanted.values())))
@@ -207,7 +187,7 @@ async def _fetch_audit(
         piece_bytes = plan.merge.contribution_bytes // plan.merge.pieces
         held = await pulling.get(copy_series(site, bytes.fromhex(digest)), pieces, piece_bytes, [*keepers, site])
         for piece, content in held.items():
-            await asyncio.to_thread(write_atomically, audit_path(folder, site, piece), content)
+            await asyncio.to_thread(write_atomically, out.piece_path(site, piece), content)
         return len(pieces) - len(held)
 
     bringing = (

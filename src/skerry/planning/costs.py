@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, Cells, majority
 from skerry.formats.plan import SitePlan
+from skerry.merge.spread import DECISION_BYTES
 from skerry.tensors.sizes import Sizes
 
 SEGMENT_BYTES = 1448
@@ -23,7 +24,6 @@ TLS_SHARE = 0.005
 CALL_BYTES, CALL_PACKETS = 420, 3  # a small request and its answer
 HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
 CALLS_A_MEMBER = 4  # to announce, decide and learn
-DECISION_BYTES = 60
 REPAIR_CONTRIBUTIONS, REPAIR_TOTALS = 1.5, 0.25  # what standing in for failed peers can cost one site
 LAST_HOLDER_CONTRIBUTIONS = KEEPERS + 1.5  # its group's four, and what it sends before it knows that it is alone
 WINDOW_OVER_FLOOR = 1.08

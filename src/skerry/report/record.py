@@ -22,9 +22,6 @@ FAULTS_FILE = "faults.jsonl"
 SUMMARY_FILE = "summary.json"
 BASELINE_FILE = "baseline.json"
 LAUNCH_FILE = "launch.json"
-SUMMARIES_FILE = "summaries.json"
-AUDIT_FILE = "audit.json"
-AUDIT_FOLDER = "audit"
 
 Event = dict[str, Any]
 
@@ -49,16 +46,6 @@ class FaultEntry(Struct, frozen=True, omit_defaults=True):
     action: Literal["begin", "end", "missed"]  # missed: its moment never came
     disk: str = "intact"
     silent: bool = False
-
-
-class Audit(Struct):
-    """The pieces that `fetch` chose to bring of every contribution."""
-
-    pieces: list[int]
-
-
-def audit_path(audit_folder: Path, site: int, piece: int) -> Path:
-    return audit_folder / f"{site}-{piece}.piece"
 
 
 def transfer_s(plan: Plan) -> float:
@@ -95,6 +82,10 @@ class SiteRecord:
 
     def named(self, *names: str) -> list[Event]:
         return [event for event in self.events if event["event"] in names]
+
+
+def is_rehearsal(folder: Path) -> bool:
+    return (folder / SITES_DIR).is_dir() and (folder / PLAN_FILE).is_file()
 
 
 class RunRecord:

@@ -14,7 +14,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.shelf import copy_series, piece_key
 from skerry.node.folder import StateFolder
 from skerry.report.average import Amount, Average
-from skerry.report.record import audit_path
+from skerry.report.fetched import FetchedFolder
 from skerry.storage.sqlite import SqliteReader
 
 MOST_WORKERS = 16
@@ -43,13 +43,13 @@ def sum_shelves(sites_folder: Path, plan: Plan, manifest: Manifest) -> list[Cell
         return list(pool.map(_Cell.add, cells))
 
 
-def sum_audit(audit_folder: Path, plan: Plan, manifest: Manifest, pieces: Sequence[int]) -> list[CellSum]:
+def sum_audit(fetched: FetchedFolder, plan: Plan, manifest: Manifest, pieces: Sequence[int]) -> list[CellSum]:
     """`pieces` must be among those of `audited_pieces`."""
     average = Average(plan, pieces)
     return [
         CellSum(
             average.cell_sum(
-                (contributor.weight, [audit_path(audit_folder, site, piece).read_bytes() for piece in pieces])
+                (contributor.weight, [fetched.piece_path(site, piece).read_bytes() for piece in pieces])
                 for site, contributor in cell
             )
         )
@@ -57,10 +57,10 @@ def sum_audit(audit_folder: Path, plan: Plan, manifest: Manifest, pieces: Sequen
     ]
 
 
-def audited_pieces(audit_folder: Path, plan: Plan, manifest: Manifest, asked: Sequence[int]) -> list[int]:
+def audited_pieces(fetched: FetchedFolder, plan: Plan, manifest: Manifest) -> list[int]:
     """Those that came ashore for every contribution."""
     sites = [site for cell in contributors_by_cell(plan, manifest) for site, _ in cell]
-    return [piece for piece in asked if all(audit_path(audit_folder, site, piece).is_file() for site in sites)]
+    return [piece for piece in fetched.audit() if all(fetched.piece_path(site, piece).is_file() for site in sites)]
 
 
 @dataclass

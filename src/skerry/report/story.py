@@ -6,10 +6,12 @@ from pathlib import Path
 from typing import Any
 
 from skerry.errors import BadInput
+from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan, SitePlan
 from skerry.node.snapshot import Snapshot
 from skerry.report import record
-from skerry.report.record import SUMMARIES_FILE, RunRecord, read_json
+from skerry.report.fetched import FetchedFolder
+from skerry.report.record import RunRecord, is_rehearsal
 from skerry.report.summary import Summary, traffic_of
 from skerry.report.verdict import Verdict
 from skerry.report.verify import verify
@@ -67,9 +69,9 @@ class Story:
 
 
 def read_story(folder: Path) -> Story:
-    if (folder / SUMMARIES_FILE).is_file():
-        return _fetched(folder)
-    if (folder / "sites").is_dir() and (folder / record.PLAN_FILE).is_file():
+    if (fetched := FetchedFolder(folder)).summaries_path.is_file():
+        return _fetched(fetched)
+    if is_rehearsal(folder):
         return _rehearsal(folder)
     raise BadInput(f"{folder} is not a run's folder. Give the folder that `skerry local` or `skerry fetch` wrote.")
 
@@ -91,13 +93,12 @@ def _rehearsal(folder: Path) -> Story:
     return Story(run.plan, verify(folder), sites, summary, baseline)
 
 
-def _fetched(folder: Path) -> Story:
-    plan = read_json(folder / record.PLAN_FILE, Plan)
-    snapshots = read_json(folder / SUMMARIES_FILE, dict[str, Snapshot])
+def _fetched(folder: FetchedFolder) -> Story:
+    plan, snapshots = folder.plan(), folder.summaries()
     sites = [
         SiteStory(site, snapshot, snapshot.site.bytes_spent, snapshot.site.bytes_by_purpose)
         if (snapshot := snapshots.get(site.name))
         else SiteStory(site, None, 0, {})
         for site in plan.sites
     ]
-    return Story(plan, verify(folder), sites)
+    return Story(plan, verify(folder.path), sites)

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from skerry.errors import BadInput
-from skerry.fleet.bundle import file_digest
+from skerry.fleet.bundle import FINAL_FILE, SITES_DIR, file_digest
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.node.snapshot import Snapshot
 from skerry.report import promises, record
 from skerry.report.average import Average
-from skerry.report.record import AUDIT_FILE, AUDIT_FOLDER, SUMMARIES_FILE, Audit, RunRecord, read_json
+from skerry.report.fetched import FetchedFolder
+from skerry.report.record import RunRecord, is_rehearsal
 from skerry.report.shelves import CellSum, audited_pieces, sum_audit, sum_shelves
 from skerry.report.verdict import Check, Verdict, judged, listed, unchecked, verdict_of
 from skerry.tensors.files import read_manifest, read_state
@@ -31,11 +31,11 @@ class _Final:
 def verify(path: Path) -> Verdict:
     if not path.exists():
         raise BadInput(f"{path}: no such file or folder.")
-    if (path / "sites").is_dir() and (path / record.PLAN_FILE).is_file():
+    if is_rehearsal(path):
         return _verify_rehearsal(RunRecord(path))
-    if (path / SUMMARIES_FILE).is_file():
-        return _verify_fetched(path)
-    if path.is_dir() and not (path := path / record.FINAL_FILE).is_file():
+    if (fetched := FetchedFolder(path)).summaries_path.is_file():
+        return _verify_fetched(fetched)
+    if path.is_dir() and not (path := path / FINAL_FILE).is_file():
         raise BadInput(f"{path.parent} holds no final model. Give a model file, or the folder of `local` or `fetch`.")
     check, final = _open_final(path, None)
     average = unchecked(1, "average", "the contributions are not in a model file; verify the run's folder")
@@ -55,7 +55,7 @@ def _verify_rehearsal(run: RunRecord) -> Verdict:
         return verdict_of("rehearsal", checks, None)
     checks.append(promises.manifest_matches_events(run, final.manifest))
     try:
-        sums = sum_shelves(run.folder / "sites", run.plan, final.manifest)
+        sums = sum_shelves(run.folder / SITES_DIR, run.plan, final.manifest)
     except ValueError as error:
         sums = []
         checks.append(judged(1, "average", [f"a stored contribution is malformed: {error}"], ""))
@@ -72,12 +72,11 @@ def _verify_rehearsal(run: RunRecord) -> Verdict:
     return verdict_of("rehearsal", checks, final.manifest)
 
 
-def _verify_fetched(folder: Path) -> Verdict:
-    plan = read_json(folder / record.PLAN_FILE, Plan)
-    snapshots = read_json(folder / SUMMARIES_FILE, dict[str, Snapshot])
-    if not (folder / record.FINAL_FILE).is_file():
-        raise BadInput(f"{folder} holds no final model yet. Run `skerry fetch` again once a site has finished.")
-    check, final = _open_final(folder / record.FINAL_FILE, plan)
+def _verify_fetched(folder: FetchedFolder) -> Verdict:
+    plan, snapshots = folder.plan(), folder.summaries()
+    if not folder.final_path.is_file():
+        raise BadInput(f"{folder.path} holds no final model yet. Run `skerry fetch` again once a site has finished.")
+    check, final = _open_final(folder.final_path, plan)
     if final is None:
         return verdict_of("fetched", [check], None)
     reports = promises.from_reports(plan, final.manifest, [snapshot.site for snapshot in snapshots.values()])
@@ -131,16 +130,15 @@ def _check_shelves(run: RunRecord, final: _Final, sums: list[CellSum]) -> Check:
     return _check_average(run.folder, run.plan, final, range(run.plan.merge.pieces), sums)
 
 
-def _check_audit(folder: Path, plan: Plan, final: _Final) -> Check:
-    asked = read_json(folder / AUDIT_FILE, Audit).pieces if (folder / AUDIT_FILE).is_file() else []
-    pieces = audited_pieces(folder / AUDIT_FOLDER, plan, final.manifest, asked)
+def _check_audit(folder: FetchedFolder, plan: Plan, final: _Final) -> Check:
+    pieces = audited_pieces(folder, plan, final.manifest)
     if not pieces:
         return unchecked(1, "average", "no piece of every contribution is here; use `skerry fetch --audit N`")
     try:
-        sums = sum_audit(folder / AUDIT_FOLDER, plan, final.manifest, pieces)
+        sums = sum_audit(folder, plan, final.manifest, pieces)
     except ValueError as error:
         return judged(1, "average", [f"an audited piece is malformed: {error}"], "")
-    return _check_average(folder, plan, final, pieces, sums)
+    return _check_average(folder.path, plan, final, pieces, sums)
 
 
 def _check_average(folder: Path, plan: Plan, final: _Final, pieces: Sequence[int], sums: list[CellSum]) -> Check:
