@@ -70,13 +70,12 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
 
 
 def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
-    has_model = out.final_path.exists()
-    if out.plan_path.exists():
-        if (other := out.plan()) != plan:
-            raise BadInput(f'--out: {out.path} holds another run, "{other.name}"; choose a new folder')
-    elif has_model:
-        raise BadInput(f"--out: {out.path} already holds a {out.final_path.name}; choose a new folder")
-    return read_manifest(out.final_path) if has_model else None
+    if not out.plan_path.exists():
+        if taken := [path.name for path in out.contents() if path.exists()]:
+            raise BadInput(f"--out: {out.path} already holds {taken[0]}; choose a new folder")
+    elif (other := out.plan()) != plan:
+        raise BadInput(f'--out: {out.path} holds another run, "{other.name}"; choose a new folder')
+    return read_manifest(out.final_path) if out.final_path.exists() else None
 
 
 async def _await_merge(observer: Caller) -> None:
@@ -134,7 +133,7 @@ async def _fetch_model(
     totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
     state = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight(decisions), initial)
     if (digest := state_digest(plan.layout, state)) != finished[sources[0]].model_digest:
-        raise RunFailed(f"the pieces do not add up to the model that the sites hold; delete {out.path} and fetch again")
+        raise RunFailed("the pieces do not add up to the model that the sites hold; fetch again, into a new folder")
     manifest = build_manifest(plan, decisions, digest)
     write_state(out.final_path, plan.layout, state, manifest)
     return manifest

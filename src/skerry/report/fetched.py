@@ -25,6 +25,12 @@ class FetchedFolder:
         self.summaries_path = path / "summaries.json"
         self.download_path = path / "partial" / "pieces.db"
         self._audit_path = path / "audit.json"
+        self._pieces_dir = path / "audit"
+
+    def contents(self) -> list[Path]:
+        """All that `fetch` writes, replaces or deletes once it has put the plan here."""
+        models = [self.final_path, self.initial_path]
+        return [*models, self.summaries_path, self.download_path.parent, self._audit_path, self._pieces_dir]
 
     def plan(self) -> Plan:
         return read_json(self.plan_path, Plan)
@@ -40,4 +46,4 @@ class FetchedFolder:
         write_atomically(self._audit_path, msgspec.json.encode(_Audit(pieces)))
 
     def piece_path(self, site: int, piece: int) -> Path:
-        return self.path / "audit" / f"{site}-{piece}.piece"
+        return self._pieces_dir / f"{site}-{piece}.piece"
