@@ -138,9 +138,9 @@ def format_address(address: tuple[str, int]) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-def list_names(names: Sequence[str], most: int | None = 20) -> str:
+def list_names(names: Sequence[str], most: int | None = 20, separator: str = ", ") -> str:
     shown = names[:most]
-    return ", ".join(shown) + (f" and {len(names) - len(shown)} more" if len(shown) < len(names) else "")
+    return separator.join(shown) + (f" and {len(names) - len(shown):,} more" if len(shown) < len(names) else "")
 
 
 def _tidy(text: str) -> str:

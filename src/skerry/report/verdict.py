@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from skerry.fleet.units import list_names
 from skerry.formats.manifest import Manifest
 
 Status = Literal["passed", "failed", "not checked"]
@@ -69,5 +70,4 @@ def unchecked(promise: int, name: str, why: str) -> Check:
 
 
 def listed(items: Sequence[str], separator: str = ", ") -> str:
-    more = [f"and {len(items) - _MOST_LISTED:,} more"] if len(items) > _MOST_LISTED else []
-    return separator.join([*items[:_MOST_LISTED], *more])
+    return list_names(items, _MOST_LISTED, separator)
