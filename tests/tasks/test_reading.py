@@ -9,8 +9,8 @@ import torch
 
 from skerry import read_rows
 from skerry.errors import BadInput
-from skerry.tasks import sources
 from skerry.tasks.data import shuffled
+from skerry.tasks.reading import sources
 
 ROWS = 9000
 FEATURES = np.stack([np.arange(ROWS), np.random.default_rng(0).normal(size=ROWS)], 1).astype(np.float32)

@@ -26,9 +26,9 @@ from torch import Tensor
 
 from skerry.errors import BadInput
 from skerry.storage.files import replacing
-from skerry.tasks.columns import Columns, Converter
 from skerry.tasks.data import Table, add_counts
-from skerry.tasks.sources import SUFFIXES, column_key, label_file, read_chunks
+from skerry.tasks.reading.columns import Columns, Converter
+from skerry.tasks.reading.sources import SUFFIXES, column_key, label_file, read_chunks
 
 COPY_VERSION = 1
 LENGTH_BYTES = 8

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skerry.errors import BadInput
 from skerry.tasks.data import MOST_CLASSES
-from skerry.tasks.sources import Chunk, Column, column_key
+from skerry.tasks.reading.sources import Chunk, Column, column_key
 
 
 @dataclass(frozen=True)
