@@ -38,7 +38,7 @@ def test_the_observer_sums_up_the_fleet(project, monkeypatch):
         "east": snapshot("east", [1.0] * 7 + [50.0], warning="drifting apart", waiting=(STALLED,)),
         "south": snapshot("south", [1.0] * 8, outcome="excluded", reason="it was silent"),
     }
-    monkeypatch.setattr("skerry.ops.observer.survey_fleet", lambda *_: (snapshots, {"west": "no reply"}))
+    monkeypatch.setattr("skerry.ops.observer.inspect_fleet", lambda *_: (snapshots, {"west": "no reply"}))
     lines = [" ".join(line.split()) for line in skerry("status", project.observer).splitlines()]
     assert {
         "Run first-run: 3 of 4 sites answered",

@@ -14,7 +14,7 @@ from skerry.fleet.units import format_bytes, format_duration, format_time, list_
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.node.inspection import STATUS
 from skerry.node.snapshot import Snapshot
-from skerry.ops.standing import FleetStanding, Need, Trend, fleet_standing, is_overdue, needs, own_snapshot, problems
+from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
 
 MOST_ROWS = 20
 
@@ -84,9 +84,9 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
 
 
 def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
-    from skerry.ops.observer import survey_fleet  # a site's own status needs no network code
+    from skerry.ops.observer import inspect_fleet  # a site's own status needs no network code
 
-    fleet = fleet_standing(bundle.plan, *survey_fleet(bundle, STATUS))
+    fleet = overview_of(bundle.plan, *inspect_fleet(bundle, STATUS))
     if as_json:
         print_json(fleet)
         return
@@ -100,7 +100,7 @@ def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
         print_table(map(_site_line, fleet.sites.values()), header=("Site", "Phase", "Steps", "Loss", "Drift", "Spent"))
 
 
-def _fleet_rows(plan: Plan, fleet: FleetStanding, most: int | None) -> Iterator[Row]:
+def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     yield "Run", f"{plan.name}: {len(fleet.sites)} of {len(plan.sites)} sites answered"
     if fleet.elapsed_s is not None:
         yield "Phases", ", ".join(f"{count} {_words(phase)}" for phase, count in fleet.phases.items())

@@ -26,7 +26,7 @@ from skerry.net.transport import Unreachable
 from skerry.node.inspection import SUMMARY
 from skerry.node.snapshot import Snapshot
 from skerry.ops.download import Downloader
-from skerry.ops.observer import Caller, Survey, observing
+from skerry.ops.observer import Answers, Caller, observing
 from skerry.report.fetched import FetchedFolder
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
@@ -98,15 +98,15 @@ async def _await_merge(observer: Caller) -> None:
         pause_s *= 1.2
 
 
-async def _gather_summaries(observer: Caller, wait: bool) -> Survey:
+async def _gather_summaries(observer: Caller, wait: bool) -> Answers:
     """Sites finish a little apart, and then take a moment to score the model. `wait` gives them a grace period."""
     plan = observer.plan
-    snapshots, unreachable = await observer.survey(SUMMARY, range(len(plan.sites)))
+    snapshots, unreachable = await observer.inspect(SUMMARY, range(len(plan.sites)))
     for share in (1 / 16, 1 / 16, 1 / 8, 1 / 4, 1 / 2) if wait else ():
         late = [i for i, site in enumerate(plan.sites) if site.name in snapshots and not snapshots[site.name].score]
         if late:
             await asyncio.sleep(share * plan.merge.grace_s)
-            snapshots |= (await observer.survey(SUMMARY, late))[0]
+            snapshots |= (await observer.inspect(SUMMARY, late))[0]
     return snapshots, unreachable
 
 

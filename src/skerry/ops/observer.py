@@ -29,7 +29,7 @@ from skerry.node.snapshot import Snapshot
 SITES_A_SHARE = 128
 
 T = TypeVar("T")
-Survey = tuple[dict[str, Snapshot], dict[str, str]]  # by name: the snapshots, and why the other sites gave none
+Answers = tuple[dict[str, Snapshot], dict[str, str]]  # by name: the snapshots, and why the other sites gave none
 
 
 class Caller:
@@ -53,8 +53,8 @@ class Caller:
         except msgspec.DecodeError:
             raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
 
-    async def survey(self, question: Inspect, sites: Iterable[int]) -> Survey:
-        async def inspect(site: int) -> Snapshot | str:
+    async def inspect(self, question: Inspect, sites: Iterable[int]) -> Answers:
+        async def ask_one(site: int) -> Snapshot | str:
             try:
                 return read_answer(await self.ask(site, question, bytes))
             except Unreachable as error:
@@ -62,7 +62,7 @@ class Caller:
 
         sites = list(sites)
         names = [self.plan.sites[site].name for site in sites]
-        answers = dict(zip(names, await asyncio.gather(*map(inspect, sites)), strict=True))
+        answers = dict(zip(names, await asyncio.gather(*map(ask_one, sites)), strict=True))
         return (
             {name: answer for name, answer in answers.items() if not isinstance(answer, str)},
             {name: answer for name, answer in answers.items() if isinstance(answer, str)},
@@ -94,27 +94,27 @@ async def observing(bundle: Bundle) -> AsyncIterator[Caller]:
         yield caller
 
 
-def survey_fleet(bundle: Bundle, question: Inspect) -> Survey:
+def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
     """A thousand handshakes take seconds of one core, so a large fleet is shared out among processes."""
     sites = range(len(bundle.plan.sites))
     shares = [sites[first : first + SITES_A_SHARE] for first in sites[::SITES_A_SHARE]]
-    survey = partial(_survey_share, bundle.path, question)
+    inspect = partial(_inspect_share, bundle.path, question)
     if len(shares) == 1:
-        return survey(sites)
+        return inspect(sites)
     with ProcessPoolExecutor(len(shares), multiprocessing.get_context("fork")) as pool:
-        snapshots, unreachable = zip(*pool.map(survey, shares), strict=True)
+        snapshots, unreachable = zip(*pool.map(inspect, shares), strict=True)
     return (
         {name: snapshot for share in snapshots for name, snapshot in share.items()},
         {name: reason for share in unreachable for name, reason in share.items()},
     )
 
 
-def _survey_share(bundle_path: Path, question: Inspect, sites: range) -> Survey:
-    async def survey() -> Survey:
+def _inspect_share(bundle_path: Path, question: Inspect, sites: range) -> Answers:
+    async def inspect() -> Answers:
         async with observing(Bundle.open(bundle_path)) as observer:
-            return await observer.survey(question, sites)
+            return await observer.inspect(question, sites)
 
-    return uvloop.run(survey())
+    return uvloop.run(inspect())
 
 
 async def _refuse(peer: int, request: bytes) -> Parcel:

@@ -27,7 +27,7 @@ from skerry.node.inspection import PULSE, Pulse, pulse
 from skerry.node.tab import Tab
 from skerry.ops.finding import Finding
 from skerry.ops.observer import Caller, calling, observing
-from skerry.ops.standing import WRONG_CLOCK_S, own_snapshot
+from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 NOT_LISTENING = os.strerror(errno.ECONNREFUSED)

@@ -17,7 +17,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.node.folder import StateFolder
 from skerry.tasks.batchnorm import convert
 from skerry.training.initial import check_layout, initial_weights
-from skerry.training.link import DaemonGone, Link, Stopped
+from skerry.training.link import DaemonGone, DaemonLink, Stopped
 from skerry.training.run import Run
 from skerry.training.trainee import Stateful, Trainee
 
@@ -43,7 +43,7 @@ def join(
     model = getattr(model, "_orig_mod", model)  # torch.compile wraps the model, and renames its tensors
     _check_arguments(model, optimizer, rows)
     check_layout(convert(model), bundle.plan.layout, "The model given to skerry.join")
-    with closing(Link(bundle)) as link, link.attached(), _on_sigterm(link.interrupt):
+    with closing(DaemonLink(bundle)) as link, link.attached(), _on_sigterm(link.interrupt):
         trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, partial(initial_weights, bundle))
         run = Run(bundle, trainee, link)
         StateFolder(bundle.state_dir).joined.touch()

@@ -30,7 +30,7 @@ class DaemonGone(RunFailed):
     pass
 
 
-class Link:
+class DaemonLink:
     def __init__(self, bundle: Bundle) -> None:
         self._bundle, self._folder = bundle, StateFolder(bundle.state_dir)
         self._socket = _connect(self._folder) or _start_daemon(bundle, self._folder)

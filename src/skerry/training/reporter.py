@@ -10,7 +10,7 @@ from skerry.formats.plan import Plan
 from skerry.node.snapshot import TrainerState, TrainerStatus
 from skerry.node.trainer_messages import Report
 from skerry.training.checkpointer import Checkpointer
-from skerry.training.link import Link
+from skerry.training.link import DaemonLink
 from skerry.training.trainee import Trainee
 
 REPORT_EVERY_S = 2.0
@@ -19,7 +19,7 @@ LOSSES_AVERAGED = 32
 
 
 class Reporter:
-    def __init__(self, plan: Plan, trainee: Trainee, checkpointer: Checkpointer, link: Link) -> None:
+    def __init__(self, plan: Plan, trainee: Trainee, checkpointer: Checkpointer, link: DaemonLink) -> None:
         self.state: TrainerState = "waiting"
         self.problem: str | None = None
         self.losses: deque[Tensor | float] = deque(maxlen=LOSSES_AVERAGED)

@@ -23,7 +23,7 @@ from skerry.tensors.files import read_manifest, read_state
 from skerry.training.checkpointer import Checkpointer
 from skerry.training.exchanges import Exchanges
 from skerry.training.feed import Batch, Loader
-from skerry.training.link import Link
+from skerry.training.link import DaemonLink
 from skerry.training.pace import Pace
 from skerry.training.reporter import Reporter
 from skerry.training.scoring import score_final_model
@@ -35,7 +35,7 @@ CHECK_SHARE = 0.005  # the most of the training time that routine checks of the 
 class Run:
     """Made by `skerry.join`. `manifest` is set by `final_model`."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, link: Link) -> None:
+    def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink) -> None:
         self.manifest: Manifest | None = None
         self._bundle, self._plan, self._trainee, self._link = bundle, bundle.plan, trainee, link
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)

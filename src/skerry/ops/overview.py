@@ -37,7 +37,7 @@ class Trend:
 
 
 @dataclass(frozen=True)
-class FleetStanding:
+class Overview:
     run: str
     elapsed_s: float | None  # on the run's clock; None if no site answered
     overdue: bool
@@ -50,9 +50,9 @@ class FleetStanding:
     sites: Mapping[str, Snapshot]
 
 
-def fleet_standing(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> FleetStanding:
+def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> Overview:
     sites = [snapshot.site for snapshot in snapshots.values()]
-    return FleetStanding(
+    return Overview(
         run=plan.name,
         elapsed_s=statistics.median(site.elapsed_s for site in sites) if sites else None,
         overdue=any(is_overdue(plan, snapshot) for snapshot in snapshots.values()),
