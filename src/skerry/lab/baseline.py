@@ -5,7 +5,7 @@ logit adjustment, and the slower ones drop out. The best of each kind trains unt
 nothing, and is then annealed. Every choice is made on the held-out rows themselves, and each figure is the best that
 any model reached, so whatever bias there is favours the baseline.
 
-Learners run in threads: torch releases the interpreter's lock while it computes, and they share one copy of the rows.
+Trainers run in threads: torch releases the interpreter's lock while it computes, and they share one copy of the rows.
 """
 
 import math
@@ -22,7 +22,7 @@ from torch import nn
 
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
-from skerry.lab.pooled import Learner, Pool, Setting
+from skerry.lab.pooled import Pool, PooledTrainer, Setting
 from skerry.tasks.data import Data
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.model import unconverted_model
@@ -59,7 +59,7 @@ def train_baseline(
     fleet: Fleet, threads: int | None = None, on_score: Callable[[Attempt], None] = lambda _: None
 ) -> Baseline:
     """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
-    torch.set_num_threads(1)  # a core for each learner is quicker than many cores for each operation
+    torch.set_num_threads(1)  # a core for each trainer is quicker than many cores for each operation
     task, count, seed = load_task(fleet.run.task), len(fleet.sites), fleet.run.seed
     if (heldout := task.heldout(FleetInfo(count, seed))) is None:
         raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")
@@ -77,7 +77,7 @@ def train_baseline(
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
     model.to("cuda" if torch.cuda.is_available() else "cpu")
     entrants = [
-        _Entrant(Learner(task, model, pool, setting, batch_size, seed), Attempt(setting))
+        _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
         for setting in _settings(task, pool)
     ]
     race = _Race(task, heldout, rows // batch_size, threads or len(os.sched_getaffinity(0)), on_score)
@@ -99,7 +99,7 @@ def _settings(task: Task, pool: Pool) -> list[Setting]:
 
 @dataclass
 class _Entrant:
-    learner: Learner
+    trainer: PooledTrainer
     best: Attempt
 
 
@@ -135,25 +135,25 @@ class _Race:
                 raise
 
     def _finish(self, entrant: _Entrant) -> None:
-        learner, before = entrant.learner, -math.inf
-        while entrant.best.merit >= before + LEAST_GAIN or learner.steps < self.steps_a_pass:
+        trainer, before = entrant.trainer, -math.inf
+        while entrant.best.merit >= before + LEAST_GAIN or trainer.steps < self.steps_a_pass:
             before = entrant.best.merit
-            self._train_until(entrant, learner.steps * 3 // 2)
-        self._train_until(entrant, learner.steps * 5 // 4, anneal=True)
-        self._score(entrant, learner.model)
+            self._train_until(entrant, trainer.steps * 3 // 2)
+        self._train_until(entrant, trainer.steps * 5 // 4, anneal=True)
+        self._score(entrant, trainer.model)
 
     def _train_until(self, entrant: _Entrant, steps: int, anneal: bool = False) -> None:
-        learner = entrant.learner
-        span = steps - learner.steps
-        while learner.steps < steps:
+        trainer = entrant.trainer
+        span = steps - trainer.steps
+        while trainer.steps < steps:
             if self._abandoned.is_set():
                 raise CancelledError
-            learner.step((steps - learner.steps) / span if anneal else 1.0)
-        self._score(entrant, learner.average)
+            trainer.step((steps - trainer.steps) / span if anneal else 1.0)
+        self._score(entrant, trainer.average)
 
     def _score(self, entrant: _Entrant, model: nn.Module) -> None:
         scores, best = score(self.task, model, self.heldout), entrant.best
-        best.steps = entrant.learner.steps
+        best.steps = entrant.trainer.steps
         best.accuracy = max(best.accuracy, scores["accuracy"])
         best.balanced_accuracy = max(best.balanced_accuracy, scores.get("balanced_accuracy", scores["accuracy"]))
         self.on_score(best)

@@ -14,9 +14,9 @@ import msgspec
 
 from skerry.errors import BadInput, RunFailed
 from skerry.formats.plan import Plan
+from skerry.lab.actor import Actor
 from skerry.lab.faults import Strike
 from skerry.lab.links import Links
-from skerry.lab.member import Member
 from skerry.lab.progress import Display
 from skerry.ops.provision import site_folder
 from skerry.report.record import FAULTS_FILE, FaultEntry
@@ -50,13 +50,13 @@ class Cast:
 class Conductor:
     def __init__(self, cast: Cast, links: Links, display: Display) -> None:
         self._cast, self._plan, self._links, self._display = cast, cast.plan, links, display
-        self._members = {
-            site: Member(site, site_folder(cast.folder, cast.plan.sites[site].name), links, cast.own_trainer_processes)
+        self._actors = {
+            site: Actor(site, site_folder(cast.folder, cast.plan.sites[site].name), links, cast.own_trainer_processes)
             for site in cast.sites
         }
-        self._to_measure = itertools.cycle(self._members.values())
+        self._to_measure = itertools.cycle(self._actors.values())
         self._agenda = sched.scheduler(time.time, lambda _: None)
-        self._unstruck = [strike for strike in cast.strikes if strike.site in self._members]
+        self._unstruck = [strike for strike in cast.strikes if strike.site in self._actors]
         self._struck: set[int] = set()
         self._awaited: dict[tuple[int, str], list[Strike]] = {}
         self._last_progress_unix_s = self._measure_at_s = 0.0
@@ -72,16 +72,16 @@ class Conductor:
         signal.signal(signal.SIGTERM, self._note_dismissal)
         (self._cast.folder / FAULTS_FILE).touch()
         try:
-            for member in self._members.values():
+            for actor in self._actors.values():
                 self._pause(0)
-                member.start()
+                actor.start()
             self._plan = provision()
             with self._display.following(self._plan):
                 self._schedule()
                 self._agenda.run(blocking=False)  # faults from before the launch
                 self._wake()
                 while not self._over():
-                    self._pause(max(TICK_S, TICK_A_SITE_S * len(self._members)))
+                    self._pause(max(TICK_S, TICK_A_SITE_S * len(self._actors)))
                     self._tick()
                 self._wind_down()
         finally:
@@ -108,22 +108,22 @@ class Conductor:
                 self._agenda.enterabs(start_unix_s + strike.delay_s, 0, self._begin, (strike,))
             if strike.fault.disk == "old":
                 copy_s = (self._plan.cutoff_s if strike.event else min(self._plan.cutoff_s, strike.delay_s)) / 2
-                self._agenda.enterabs(start_unix_s + copy_s, 0, self._members[strike.site].keep_old_disk)
+                self._agenda.enterabs(start_unix_s + copy_s, 0, self._actors[strike.site].keep_old_disk)
 
     def _wake(self) -> None:
         """Cell by cell, so that a site soon finds its quorum."""
-        in_order = [site for cell in self._plan.cells for site in cell if site in self._members]
+        in_order = [site for cell in self._plan.cells for site in cell if site in self._actors]
         for place, site in enumerate(in_order):
             self._links.conditions[site].wake_at_s = time.monotonic() + place * self._cast.start_gap_s
 
     def _tick(self) -> None:
-        for member in self._members.values():
-            status = member.poll()
-            self._follow(member)
+        for actor in self._actors.values():
+            status = actor.poll()
+            self._follow(actor)
             if status == 2:
-                raise BadInput(f"{member.name}: {member.last_words()}")
+                raise BadInput(f"{actor.name}: {actor.last_words()}")
             if status not in (None, 0, 3):
-                self._display.say(f"{member.name} ended with status {status}: {member.last_words()}")
+                self._display.say(f"{actor.name} ended with status {status}: {actor.last_words()}")
         self._agenda.run(blocking=False)
         if time.monotonic() >= self._measure_at_s:
             began_cpu_s = time.process_time()
@@ -131,31 +131,29 @@ class Conductor:
             self._measure_at_s = time.monotonic() + (time.process_time() - began_cpu_s) / MEASURING_SHARE
         self._show()
 
-    def _measure(self, members: Iterable[Member]) -> None:
-        for member in members:
-            member.measure()
-        memory_bytes = sum(member.memory_bytes for member in self._members.values())
+    def _measure(self, actors: Iterable[Actor]) -> None:
+        for actor in actors:
+            actor.measure()
+        memory_bytes = sum(actor.memory_bytes for actor in self._actors.values())
         self._peak_memory_bytes = max(self._peak_memory_bytes, memory_bytes)
 
-    def _follow(self, member: Member) -> None:
-        for event in member.new_events():
+    def _follow(self, actor: Actor) -> None:
+        for event in actor.new_events():
             if event["event"] in _MILESTONES:
                 self._last_progress_unix_s = time.time()
-            for strike in self._awaited.pop((member.index, event["event"]), ()):
+            for strike in self._awaited.pop((actor.index, event["event"]), ()):
                 self._agenda.enterabs(event["time"] + strike.delay_s, 0, self._begin, (strike,))
 
     def _take_roll(self) -> None:
         """Once faults have begun, they may be why a site has not met its cell."""
         needed = {"trainer"} if self._struck else {"trainer", "caught_up"}
-        spared = [member for site, member in self._members.items() if site not in self._struck]
-        late = [
-            member for member in spared if not (member.gone or needed <= member.seen or "trainer_failed" in member.seen)
-        ]
+        spared = [actor for site, actor in self._actors.items() if site not in self._struck]
+        late = [actor for actor in spared if not (actor.gone or needed <= actor.seen or "trainer_failed" in actor.seen)]
         if len(late) > TOLERATED_LATENESS * len(spared):
             raise LateStart
 
     def _begin(self, strike: Strike) -> None:
-        self._members[strike.site].begin(strike)
+        self._actors[strike.site].begin(strike)
         self._unstruck.remove(strike)
         self._struck.add(strike.site)
         self._log(strike, "begin")
@@ -163,61 +161,61 @@ class Conductor:
             self._agenda.enter(strike.lasts_s, 0, self._end, (strike,))
 
     def _end(self, strike: Strike) -> None:
-        self._follow(self._members[strike.site])  # so that the last life's events do not count for the next
+        self._follow(self._actors[strike.site])  # so that the last life's events do not count for the next
         self._log(strike, "end")
-        self._members[strike.site].end(strike)
+        self._actors[strike.site].end(strike)
         self._last_progress_unix_s = time.time()
 
     def _log(self, strike: Strike, action: Literal["begin", "end", "missed"]) -> None:
         fault = strike.fault
-        entry = FaultEntry(time.time(), self._members[strike.site].name, fault.kind, action, fault.disk, fault.silent)
+        entry = FaultEntry(time.time(), self._actors[strike.site].name, fault.kind, action, fault.disk, fault.silent)
         with (self._cast.folder / FAULTS_FILE).open("ab") as log:
             log.write(msgspec.json.encode(entry) + b"\n")
         self._display.fault(entry)
 
     def _over(self) -> bool:
         """Past the deadline a merge is given up only once it stalls, so that a busy machine does not fail it."""
-        plan, members = self._plan, self._members.values()
-        if all(member.gone for member in members) and not any(member.standing == "finished" for member in members):
+        plan, actors = self._plan, self._actors.values()
+        if all(actor.gone for actor in actors) and not any(actor.stage == "finished" for actor in actors):
             return True
         if not self._agenda.empty():
             return False
-        others_may_need_ours = len(members) < len(plan.sites)  # for as long as they linger
-        if all(member.gone or (member.standing == "finished" and not others_may_need_ours) for member in members):
+        others_may_need_ours = len(actors) < len(plan.sites)  # for as long as they linger
+        if all(actor.gone or (actor.stage == "finished" and not others_may_need_ours) for actor in actors):
             return True
         stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s
         return time.time() > max(plan.start_unix_s + plan.duration_s, self._last_progress_unix_s + stall_s)
 
     def _wind_down(self) -> None:
-        members = self._members.values()
-        self._measure(members)
-        self._wait_for(lambda member: member.lost or member.standing != "finished" or bool(member.seen & _SCORED))
-        for member in members:
-            member.ask_to_stop()
-        self._wait_for(lambda member: False)
+        actors = self._actors.values()
+        self._measure(actors)
+        self._wait_for(lambda actor: actor.lost or actor.stage != "finished" or bool(actor.seen & _SCORED))
+        for actor in actors:
+            actor.ask_to_stop()
+        self._wait_for(lambda actor: False)
 
-    def _wait_for(self, ready: Callable[[Member], bool]) -> None:
+    def _wait_for(self, ready: Callable[[Actor], bool]) -> None:
         """Until every site is ready or has ended, or none has got there for a while."""
-        waited_for = list(self._members.values())
+        waited_for = list(self._actors.values())
         give_up_s = time.monotonic() + STOP_WAIT_S
         while waited_for and time.monotonic() < give_up_s:
             self._pause(TICK_S)
-            for member in waited_for:
-                member.poll()
-                self._follow(member)
-            if (left := [member for member in waited_for if member.running and not ready(member)]) != waited_for:
+            for actor in waited_for:
+                actor.poll()
+                self._follow(actor)
+            if (left := [actor for actor in waited_for if actor.running and not ready(actor)]) != waited_for:
                 waited_for, give_up_s = left, time.monotonic() + STOP_WAIT_S
 
     def _close(self) -> None:
-        for member in self._members.values():
-            member.doom()
-        for member in self._members.values():
-            member.close()
+        for actor in self._actors.values():
+            actor.doom()
+        for actor in self._actors.values():
+            actor.close()
         billed_bytes = self._links.billed_bytes()
-        for member in self._members.values():
-            member.record(billed_bytes[member.index] if billed_bytes else None)
+        for actor in self._actors.values():
+            actor.record(billed_bytes[actor.index] if billed_bytes else None)
         for strike in self._unstruck:
             self._log(strike, "missed")
 
     def _show(self) -> None:
-        self._display.show(member.standing for member in self._members.values())
+        self._display.show(actor.stage for actor in self._actors.values())

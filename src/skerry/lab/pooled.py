@@ -57,7 +57,7 @@ class Setting:
         return f"{name}, adjusted" if self.adjusted else name
 
 
-class Learner:
+class PooledTrainer:
     """Trains at a steady rate, and keeps an average of its recent weights, which scores like an annealed run."""
 
     def __init__(self, task: Task, model: nn.Module, pool: Pool, setting: Setting, batch_size: int, seed: int) -> None:

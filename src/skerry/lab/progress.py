@@ -14,7 +14,7 @@ from skerry.fleet.units import format_duration
 from skerry.formats.plan import Plan
 from skerry.report.record import FaultEntry
 
-STANDINGS = ("starting", "training", "storing", "summing", "finished", "down")
+STAGES = ("starting", "training", "storing", "summing", "finished", "down")
 _LIVE_EVERY_S, _PLAIN_EVERY_S = 0.2, 10.0
 _MOST_FAULTS_SHOWN = 12
 _VERBS = {
@@ -55,21 +55,21 @@ class Display:
         elif self._faults == _MOST_FAULTS_SHOWN + 1:
             self.say("further faults are listed only in faults.jsonl")
 
-    def show(self, standings: Iterable[str]) -> None:
+    def show(self, stages: Iterable[str]) -> None:
         if time.monotonic() < self._next_s:
             return
         self._next_s = time.monotonic() + (_LIVE_EVERY_S if self._screen.is_terminal else _PLAIN_EVERY_S)
-        counts = Counter(standings)
-        sites = ", ".join(f"{counts[standing]} {standing}" for standing in STANDINGS if counts[standing])
-        stage, share = self._stage(counts)
+        counts = Counter(stages)
+        sites = ", ".join(f"{counts[stage]} {stage}" for stage in STAGES if counts[stage])
+        period, share = self._period(counts)
         if self._screen.is_terminal:
             line = Table.grid(padding=(0, 2))
-            line.add_row(f"{self._elapsed_s():5.0f} s", ProgressBar(1, share, width=24), stage, sites)
+            line.add_row(f"{self._elapsed_s():5.0f} s", ProgressBar(1, share, width=24), period, sites)
             self._live.update(line, refresh=True)
         else:
-            self.say(f"{stage}: {sites}")
+            self.say(f"{period}: {sites}")
 
-    def _stage(self, counts: Counter[str]) -> tuple[str, float]:
+    def _period(self, counts: Counter[str]) -> tuple[str, float]:
         elapsed_s, cutoff_s = self._elapsed_s(), self._plan.cutoff_s
         if elapsed_s < 0:
             return "before the start", 0.0

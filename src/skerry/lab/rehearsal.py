@@ -12,6 +12,7 @@ from pathlib import Path
 from rich.console import Console
 
 from skerry.errors import BadInput
+from skerry.fleet.bundle import PLAN_FILE, SITES_DIR
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
@@ -33,8 +34,8 @@ from skerry.tensors.files import write_state
 
 LAUNCHES, MORE_TIME = 3, 3
 _OWN_FILES = (
-    *(record.PLAN_FILE, record.INITIAL_FILE, record.FAULTS_FILE, record.SUMMARY_FILE, record.BASELINE_FILE),
-    *("sites", "observer", "authority", "report.html"),
+    *(PLAN_FILE, record.INITIAL_FILE, record.FAULTS_FILE, record.SUMMARY_FILE, record.BASELINE_FILE),
+    *(SITES_DIR, "observer", "authority", "report.html"),
 )
 
 
@@ -137,7 +138,7 @@ def _launch(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, scree
             return in_fork(partial(_conduct, fleet, replace(cast, must_be_punctual=True), start_in_s, options, screen))
         except LateStart:
             screen.print("The sites were not ready in time. Starting again, with longer to get ready.")
-            shutil.rmtree(cast.folder / "sites")
+            shutil.rmtree(cast.folder / SITES_DIR)
             (cast.folder / record.FAULTS_FILE).unlink()
             start_in_s *= MORE_TIME
     return in_fork(partial(_conduct, fleet, cast, start_in_s, options, screen))
@@ -149,7 +150,7 @@ def _conduct(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, scre
 
     def provision() -> Plan:
         plan = write_bundles(fleet, cast.plan, cast.folder, addresses, start_in_s)
-        write_json(cast.folder / record.PLAN_FILE, plan)
+        write_json(cast.folder / PLAN_FILE, plan)
         return plan
 
     return Conductor(cast, links, Display(screen)).run(provision)

@@ -15,22 +15,22 @@ from pathlib import Path
 import msgspec
 import torch._dynamo  # noqa: F401 (optimizers import it, and the forks should share it)
 
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATE_DIR, STATUS_FILE, Bundle
 from skerry.lab.faults import Fault, Strike
 from skerry.lab.forks import SiteProcess
 from skerry.lab.links import Links
-from skerry.report.record import FINAL_FILE, LAUNCH_FILE, Event, Launch, write_json
+from skerry.report.record import LAUNCH_FILE, Event, Launch, write_json
 from skerry.training import jobs  # noqa: F401 (so that the forks share it)
 from skerry.training.runner import run_site
 
 LOG_FILE = "output.log"
-_DISK = ("state", "status.json", FINAL_FILE)  # events.jsonl is the record of the experiment, and outlives the disk
+_DISK = (STATE_DIR, STATUS_FILE, FINAL_FILE)  # events.jsonl is the record of the experiment, and outlives the disk
 _DOZE_S = 0.5
 _OLD_STATE = "old-state"
 _DISABLING = ("kill", "pause", "cut_off")
 
 
-class Member:
+class Actor:
     def __init__(self, index: int, folder: Path, links: Links, own_trainer_process: bool) -> None:
         self.index, self.folder, self.name = index, folder, folder.name
         self.launch = Launch()
@@ -56,7 +56,7 @@ class Member:
         return self.lost or (self._process is None and not self._under("kill"))
 
     @property
-    def standing(self) -> str:
+    def stage(self) -> str:
         if self._holds_model:
             return "finished"
         ended = self._process is None and self.launch.exit_statuses
@@ -92,13 +92,13 @@ class Member:
         """Copy the disk as a crash would leave it, for a later fault to put back."""
         if self._process:
             self._process.stop()
-        if (self.folder / "state").exists():
+        if (self.folder / STATE_DIR).exists():
             shutil.rmtree(self.folder / _OLD_STATE, ignore_errors=True)
-            shutil.copytree(self.folder / "state", self.folder / _OLD_STATE, ignore=shutil.ignore_patterns("*.sock"))
+            shutil.copytree(self.folder / STATE_DIR, self.folder / _OLD_STATE, ignore=shutil.ignore_patterns("*.sock"))
         self._apply_faults()
 
     def new_events(self) -> Iterator[Event]:
-        path = self.folder / "events.jsonl"
+        path = self.folder / EVENTS_FILE
         if not path.exists() or path.stat().st_size <= self._events_read_bytes:
             return
         with path.open("rb") as file:
@@ -185,6 +185,6 @@ class Member:
                 shutil.rmtree(path)
             path.unlink(missing_ok=True)
         if disk == "old" and (self.folder / _OLD_STATE).exists():
-            shutil.copytree(self.folder / _OLD_STATE, self.folder / "state")
+            shutil.copytree(self.folder / _OLD_STATE, self.folder / STATE_DIR)
         self._holds_model = False
         self.seen -= {"frozen", "saved", "excluded", "finished", "scored"}
