@@ -1,7 +1,8 @@
-"""The few calls of Linux and its C library that Python's standard library lacks."""
+"""What skerry asks of Linux and its C library about a process."""
 
 import ctypes
 import os
+import resource
 import signal
 
 _PR_SET_PDEATHSIG = 1
@@ -14,6 +15,12 @@ def follow_parent(parent: int, last_signal: signal.Signals) -> None:
     call("prctl", _PR_SET_PDEATHSIG, int(last_signal), 0, 0, 0)
     if os.getppid() != parent:  # it ended before the call
         os.kill(os.getpid(), last_signal)
+
+
+def raise_file_limit() -> None:
+    """To the most that this process may have open."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
 
 def share_one_heap() -> None:

@@ -5,7 +5,7 @@ from typing import Any
 
 import click
 
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput, RunFailed, exit_status
 
 COMMANDS = {
     "demo": "Run a small fleet here, kill a site, and check each promise.",
@@ -46,7 +46,7 @@ class _Commands(click.Group):
             raise  # click ends quietly when the reader of our output has gone
         except (BadInput, RunFailed, OSError) as error:
             click.echo(f"skerry: {error}", err=True)
-            ctx.exit(2 if isinstance(error, BadInput) else 1)
+            ctx.exit(exit_status(error))
 
 
 @click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})

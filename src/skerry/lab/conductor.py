@@ -12,7 +12,7 @@ from typing import Literal
 
 import msgspec
 
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BAD_INPUT_STATUS, EXCLUDED_STATUS, BadInput, RunFailed
 from skerry.formats.plan import Plan
 from skerry.lab.actor import Actor
 from skerry.lab.faults import Strike
@@ -120,9 +120,9 @@ class Conductor:
         for actor in self._actors.values():
             status = actor.poll()
             self._follow(actor)
-            if status == 2:
+            if status == BAD_INPUT_STATUS:
                 raise BadInput(f"{actor.name}: {actor.last_words()}")
-            if status not in (None, 0, 3):
+            if status not in (None, 0, EXCLUDED_STATUS):
                 self._display.say(f"{actor.name} ended with status {status}: {actor.last_words()}")
         self._agenda.run(blocking=False)
         if time.monotonic() >= self._measure_at_s:

@@ -26,7 +26,7 @@ import torch
 from threadpoolctl import threadpool_limits
 
 from skerry import linux
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput, RunFailed, exit_status
 
 T = TypeVar("T")
 _SPIN_S = 0.5
@@ -89,8 +89,7 @@ def _do_job(work: Callable[[], object], results: Connection, parent: int) -> Non
     linux.follow_parent(parent, signal.SIGTERM)
     os.environ.setdefault("CUDA_VISIBLE_DEVICES", "")  # a context for each site would not fit on one GPU
     os.environ["OMP_NUM_THREADS"] = "1"
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    linux.raise_file_limit()
     try:
         results.send(work())
     except (BadInput, RunFailed, OSError) as error:
@@ -111,7 +110,7 @@ class SiteProcess:
                 enter()
                 _detach(log)
                 threading.Thread(target=_keep_small, daemon=True).start()
-                os._exit(_exit_status(run))
+                os._exit(_run_to_end(run))
             finally:
                 os._exit(1)
         with suppress(ProcessLookupError):
@@ -170,12 +169,12 @@ def _keep_small() -> None:
         linux.release_freed_memory()
 
 
-def _exit_status(run: Callable[[], int]) -> int:
+def _run_to_end(run: Callable[[], int]) -> int:
     try:
         return run()
     except (BadInput, RunFailed) as error:
         print(error)
-        return 2 if isinstance(error, BadInput) else 1
+        return exit_status(error)
     except Exception:
         traceback.print_exc()
         return 1

@@ -2,7 +2,7 @@
 
 import sys
 
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput, RunFailed, exit_status
 from skerry.fleet.bundle import Bundle
 from skerry.node.daemon import Daemon, run_daemon
 
@@ -23,4 +23,4 @@ if __name__ == "__main__":
         sys.exit(run_daemon(Bundle.open(sys.argv[1]), host_first_trainer))
     except (BadInput, RunFailed, OSError) as error:
         print(error, file=sys.stderr)
-        sys.exit(2 if isinstance(error, BadInput) else 1)
+        sys.exit(exit_status(error))

@@ -12,7 +12,7 @@ from typing import Any
 
 import uvloop
 
-from skerry.errors import BadInput
+from skerry.errors import EXCLUDED_STATUS, BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import Gossip, Inspect
 from skerry.formats.plan import OBSERVER
@@ -35,7 +35,6 @@ from skerry.node.tab import Tab
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, race
 
-EXCLUDED_STATUS = 3
 WORKER_THREADS = 3
 PARTING_S = 60.0  # how long the companion may hold up a site that has lingered long enough
 

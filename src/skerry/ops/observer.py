@@ -4,7 +4,6 @@ import asyncio
 import errno
 import multiprocessing
 import os
-import resource
 from collections.abc import AsyncIterator, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
@@ -15,6 +14,7 @@ from typing import TypeVar
 import msgspec
 import uvloop
 
+from skerry import linux
 from skerry.budget.meter import Meter, Purpose
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
@@ -88,8 +88,7 @@ async def observing(bundle: Bundle) -> AsyncIterator[Caller]:
     """The observer has no budget of its own. Each site meters and caps what it sends in answer."""
     if bundle.index != OBSERVER:
         raise BadInput(f'{bundle.path} is the bundle of the site "{bundle.name}"; use the observer\'s bundle')
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one socket for each site
+    linux.raise_file_limit()  # one socket for each site
     async with calling(bundle, Unmetered()) as caller:
         yield caller
 

@@ -4,13 +4,13 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+from skerry.errors import EXCLUDED_STATUS
 from skerry.fleet.cells import KEEPERS
 from skerry.fleet.units import format_bytes
 from skerry.formats.documents import read_json
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.status import SiteStatus
-from skerry.node.daemon import EXCLUDED_STATUS
 from skerry.report import record
 from skerry.report.record import RunRecord, SiteRecord
 from skerry.report.summary import traffic_of

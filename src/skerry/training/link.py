@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BAD_INPUT_STATUS, BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.node import trainer_messages as messages
 from skerry.node.folder import StateFolder
@@ -120,6 +120,8 @@ def _start_daemon(bundle: Bundle, folder: StateFolder) -> socket.socket:
     while (connection := _connect(folder)) is None:
         if daemon.returncode is not None:
             last_words = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
-            raise (BadInput if daemon.returncode == 2 else RunFailed)(f"The daemon did not start: {last_words}")
+            raise (BadInput if daemon.returncode == BAD_INPUT_STATUS else RunFailed)(
+                f"The daemon did not start: {last_words}"
+            )
         time.sleep(CONNECT_POLL_S)
     return connection
