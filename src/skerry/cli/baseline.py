@@ -4,14 +4,19 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.output import console, fleet_argument, json_option, print_json, print_table
+from skerry.cli.options import (
+    fleet_argument,
+    json_option,
+    seed_option,
+)
+from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.config import load_fleet
 
 
 @click.command("baseline")
 @fleet_argument
 @click.option("--sites", type=int, help="Pool this many sites, chosen as `local` does.")
-@click.option("--seed", type=click.IntRange(0, 2**32 - 1), help="In place of the fleet file's seed.")
+@seed_option
 @click.option("--threads", type=click.IntRange(1), help="The most cores to use.")
 @json_option
 def command(fleet_path: Path, sites: int | None, seed: int | None, threads: int | None, as_json: bool) -> None:

@@ -6,8 +6,12 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.local import print_summary, seed_option
-from skerry.cli.output import console, json_option, print_json
+from skerry.cli.local import print_summary
+from skerry.cli.options import (
+    json_option,
+    seed_option,
+)
+from skerry.cli.output import console, print_json
 from skerry.cli.verify import print_verdict
 from skerry.fleet.config import load_fleet
 from skerry.lab import faults

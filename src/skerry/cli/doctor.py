@@ -5,7 +5,11 @@ from pathlib import Path
 import click
 import uvloop
 
-from skerry.cli.output import bundle_argument, json_option, print_json, print_table
+from skerry.cli.options import (
+    bundle_argument,
+    json_option,
+)
+from skerry.cli.output import print_json, print_table
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import parse_duration
 from skerry.ops.doctor import examine

@@ -10,7 +10,12 @@ import click
 import uvloop
 from rich.progress import Progress
 
-from skerry.cli.output import bundle_argument, console, json_option, out_option, print_json
+from skerry.cli.options import (
+    bundle_argument,
+    json_option,
+    out_option,
+)
+from skerry.cli.output import console, print_json
 from skerry.fleet.bundle import FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
 from skerry.ops.fetch import Fetched, fetch

@@ -1,12 +1,21 @@
 """`skerry local`."""
 
 import sys
-from collections.abc import Callable
 from pathlib import Path
 
 import click
 
-from skerry.cli.output import console, fleet_argument, json_option, out_option, print_json, print_table
+from skerry.cli.options import (
+    amount,
+    budget_option,
+    duration_option,
+    fleet_argument,
+    json_option,
+    out_option,
+    seed_option,
+    sites_option,
+)
+from skerry.cli.output import console, print_json, print_table
 from skerry.errors import BadInput
 from skerry.fleet import units
 from skerry.fleet.config import load_fleet
@@ -16,28 +25,6 @@ from skerry.report.summary import Summary
 from skerry.report.verdict import listed
 
 
-def amount(parse: Callable[[str], object]) -> Callable[[str], object]:
-    """The type of an option with a unit, such as "5 min" or "3 models"."""
-
-    def convert(text: str) -> object:
-        if not (value := parse(text)):
-            raise ValueError("must be more than 0")
-        return value
-
-    return convert
-
-
-sites_option = click.option("--sites", type=int, help="Use this many sites, sampled evenly from the roster.")
-seed_option = click.option("--seed", type=click.IntRange(0, 2**32 - 1), help="In place of the fleet file's seed.")
-duration_option = click.option(
-    "--duration",
-    "duration_s",
-    type=amount(units.parse_duration),
-    metavar="TIME",
-    help='Squeeze the run into this time, such as "5 min". Links speed up and times shrink to match.',
-)
-
-
 @click.command()
 @fleet_argument
 @out_option
@@ -45,9 +32,7 @@ duration_option = click.option(
 @seed_option
 @duration_option
 @click.option("--faults", "faults_path", type=click.Path(path_type=Path), help="A file of faults to inflict.")
-@click.option(
-    "--budget", type=amount(units.parse_budget), metavar="SIZE", help='For every site, such as "3 models" or "20 MB".'
-)
+@budget_option
 @click.option("--baseline", is_flag=True, help="Also train on the pooled data, so that `verify` can check accuracy.")
 @click.option(
     "--links",
@@ -88,10 +73,10 @@ def command(
         raise BadInput("--loss: only the kernel can drop packets. Add --links kernel.")
     fleet = load_fleet(fleet_path, sites, seed)
     faults = Faults.read(faults_path) if faults_path else Faults()
-    from skerry.lab.rehearsal import Options, rehearse, with_budget  # imports torch
+    from skerry.lab.rehearsal import Options, rehearse  # imports torch
 
-    options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline)
-    summary = rehearse(with_budget(fleet, budget) if budget else fleet, out, options, console(stderr=True))
+    options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline, budget)
+    summary = rehearse(fleet, out, options, console(stderr=True))
     if as_json:
         print_json(summary)
     else:

@@ -4,7 +4,11 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.output import bundle_argument, json_option, print_json
+from skerry.cli.options import (
+    bundle_argument,
+    json_option,
+)
+from skerry.cli.output import print_json
 from skerry.fleet.bundle import Bundle
 from skerry.node.snapshot import Snapshot, read_snapshot
 from skerry.training.runner import run_site

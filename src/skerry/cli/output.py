@@ -1,19 +1,11 @@
-"""What the commands share: common arguments, and printing that keeps users' text as text."""
+"""Printing that keeps users' text as text."""
 
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 
 import click
 import msgspec
 from rich.console import Console
 from rich.table import Table
-
-json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
-fleet_argument = click.argument("fleet_path", metavar="FLEET", type=click.Path(path_type=Path))
-bundle_argument = click.argument("bundle_path", metavar="BUNDLE", type=click.Path(path_type=Path))
-out_option = click.option(
-    "--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="The folder to write."
-)
 
 
 def console(*, stderr: bool = False) -> Console:

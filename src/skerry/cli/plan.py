@@ -6,11 +6,15 @@ from pathlib import Path
 import click
 import msgspec
 
-from skerry.cli.output import console, fleet_argument, json_option, print_json, print_table
-from skerry.errors import BadInput
+from skerry.cli.options import (
+    budget_option,
+    fleet_argument,
+    json_option,
+)
+from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.cells import KEEPERS
-from skerry.fleet.config import Fleet, load_fleet
-from skerry.fleet.units import Price, format_bytes, format_duration, parse_budget
+from skerry.fleet.config import Fleet, load_fleet, with_budget
+from skerry.fleet.units import Budget, Price, format_bytes, format_duration
 from skerry.formats.plan import Plan
 from skerry.planning.forecast import Forecast, forecast
 from skerry.planning.planner import make_plan
@@ -19,13 +23,13 @@ from skerry.planning.planner import make_plan
 @click.command()
 @fleet_argument
 @click.option("--sites", type=int, help="Plan for this many sites.")
-@click.option("--budget", help='Plan for this budget at every site, such as "800 MB" or "3 models".')
+@budget_option
 @json_option
-def command(fleet_path: Path, sites: int | None, budget: str | None, as_json: bool) -> None:
+def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json: bool) -> None:
     """Show bytes by purpose, the timeline, the precision and the failures survived."""
     fleet = load_fleet(fleet_path, sites=sites)
     if budget is not None:
-        fleet = _with_budget(fleet, budget)
+        fleet = with_budget(fleet, budget)
     from skerry.tasks.model import describe  # importing torch takes seconds, so check the file first
 
     plan = make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, fleet.training.init_from))
@@ -43,14 +47,6 @@ def command(fleet_path: Path, sites: int | None, budget: str | None, as_json: bo
     print_table(_facts(plan, expected, fleet.link.price))
     for note in _notes(fleet, plan, expected):
         console().print(f"\n{note}")
-
-
-def _with_budget(fleet: Fleet, text: str) -> Fleet:
-    try:
-        budget = parse_budget(text)
-    except ValueError as error:
-        raise BadInput(f"--budget: {error}") from None
-    return dataclasses.replace(fleet, sites=tuple(dataclasses.replace(site, budget=budget) for site in fleet.sites))
 
 
 def _bill(plan: Plan, expected: Forecast, price: Price) -> tuple[float, float]:

@@ -6,7 +6,12 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.output import fleet_argument, json_option, out_option, print_json
+from skerry.cli.options import (
+    fleet_argument,
+    json_option,
+    out_option,
+)
+from skerry.cli.output import print_json
 from skerry.fleet.config import Fleet, load_fleet
 from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan

@@ -6,8 +6,15 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.local import amount, duration_option, seed_option
-from skerry.cli.output import console, fleet_argument, json_option, out_option, print_json, print_table
+from skerry.cli.options import (
+    amount,
+    duration_option,
+    fleet_argument,
+    json_option,
+    out_option,
+    seed_option,
+)
+from skerry.cli.output import console, print_json, print_table
 from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes

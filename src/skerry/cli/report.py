@@ -5,7 +5,10 @@ from pathlib import Path
 
 import click
 
-from skerry.cli.output import json_option, print_json
+from skerry.cli.options import (
+    json_option,
+)
+from skerry.cli.output import print_json
 from skerry.report.page import render_page
 from skerry.report.story import read_story
 from skerry.storage.files import write_atomically

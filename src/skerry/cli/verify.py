@@ -7,7 +7,10 @@ import click
 from rich.padding import Padding
 from rich.text import Text
 
-from skerry.cli.output import console, json_option, print_json, print_table
+from skerry.cli.options import (
+    json_option,
+)
+from skerry.cli.output import console, print_json, print_table
 from skerry.formats.manifest import Manifest
 from skerry.report.verdict import Verdict
 from skerry.report.verify import verify

@@ -1,7 +1,7 @@
 """`fleet.toml`: what the user asks for. The planner turns it into a plan."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Literal
@@ -160,6 +160,12 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
         for row in _rows(path, file.sites, sites)
     )
     return Fleet(path.absolute(), run, training, file.link, file.gossip, file.merge, file.metrics.listen, roster)
+
+
+def with_budget(fleet: Fleet, budget: units.Budget) -> Fleet:
+    """The same budget at every site, whatever the roster says."""
+    sites = tuple(replace(site, budget=budget) for site in fleet.sites)
+    return replace(fleet, run=fleet.run.model_copy(update={"budget": budget}), sites=sites)
 
 
 def _locate_task(path: Path, task: str) -> str:

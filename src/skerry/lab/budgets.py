@@ -9,10 +9,10 @@ from msgspec import Struct
 from rich.console import Console
 
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.config import Fleet
+from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.lab.outlook import fitting_duration_s
-from skerry.lab.rehearsal import Options, own_folder, rehearse, with_budget
+from skerry.lab.rehearsal import Options, own_folder, rehearse
 from skerry.lab.survey import survey
 from skerry.planning.planner import make_plan
 from skerry.report.promises import MOST_GAP

@@ -13,7 +13,7 @@ from rich.console import Console
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import PLAN_FILE, SITES_DIR
-from skerry.fleet.config import Fleet
+from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
 from skerry.lab.baseline import Baseline, train_baseline
@@ -47,11 +47,12 @@ class Options:
     loss: float = 0.0  # the share of packets that kernel links drop
     own_trainer_processes: bool = False
     baseline: bool = False
+    budget: Budget | None = None  # in place of every site's
 
 
 def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summary:
     speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
-    fleet = sped_up(fleet, speedup)
+    fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
     task = survey(fleet)
     plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
     return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
@@ -83,12 +84,6 @@ def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
     summary = summarise(run, score, peak_memory_bytes)
     write_json(out / record.SUMMARY_FILE, summary)
     return summary
-
-
-def with_budget(fleet: Fleet, budget: Budget) -> Fleet:
-    """The same budget at every site, whatever the roster says."""
-    sites = tuple(replace(site, budget=budget) for site in fleet.sites)
-    return replace(fleet, run=fleet.run.model_copy(update={"budget": budget}), sites=sites)
 
 
 def sped_up(fleet: Fleet, speedup: float) -> Fleet:
