@@ -12,14 +12,11 @@ import safetensors
 import safetensors.numpy
 
 from skerry.errors import BadInput
+from skerry.formats.documents import Versioned
 from skerry.formats.layout import Layout
 from skerry.formats.manifest import MANIFEST_VERSION, METADATA_KEY, Manifest
 from skerry.storage.files import replacing
 from skerry.tensors.state import State
-
-
-class _Versioned(msgspec.Struct):
-    version: int
 
 
 def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | None = None) -> None:
@@ -50,7 +47,7 @@ def read_manifest(path: Path) -> Manifest | None:
     if text is None:
         return None
     try:
-        if msgspec.json.decode(text, type=_Versioned).version > MANIFEST_VERSION:
+        if msgspec.json.decode(text, type=Versioned).version > MANIFEST_VERSION:
             raise BadInput(f"{path}: written by a newer skerry. Upgrade skerry to read it.")
         return msgspec.json.decode(text, type=Manifest)
     except msgspec.DecodeError as error:
