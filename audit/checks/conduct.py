@@ -10,7 +10,7 @@ def survivors_finish(record):
     excused = {site for fault in record.faults if fault["fault"] == "drained" for site in fault["sites"]}
     for machine in record.machines:
         if not machine.gone and not machine.final.exists() and machine.site not in excused:
-            yield f"{machine.site} has no final model; exit {machine.lives[-1]['exit']}; {machine.status['site']}"
+            yield f"{machine.site} has no final model; exit {machine.lives[-1]['exit']}; see {machine.bundle}"
 
 
 def told(record):

@@ -43,6 +43,10 @@ class Fleet:
         for site in self.sites:
             site.start()
 
+    def back_up(self, site):
+        self.until_event(site, "checkpoint")
+        return site.back_up()
+
     def elapsed_s(self):
         return time.time() - self.plan["start_unix_s"]
 
@@ -91,6 +95,7 @@ class Fleet:
 
     def clone(self, site):
         """A second machine with the site's key and a copy of its disk, as after a careless restore."""
+        self.until_event(site, "checkpoint")
         bundle = self.folder / "bundles/clones" / site.name
         shutil.copytree(site.bundle, bundle, ignore=shutil.ignore_patterns("state", "attic", "*.jsonl", "*.log"))
         site.back_up(bundle)

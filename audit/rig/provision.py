@@ -4,7 +4,8 @@ import json
 import shutil
 import subprocess
 import sys
-from dataclasses import dataclass, field
+import time
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import tomli_w
@@ -39,7 +40,15 @@ def site_rows(index):
 
 
 def provision(folder, settings, addresses, seed):
-    """Write `folder`/bundles, and return the plan."""
+    """Write `folder`/bundles, and return the plan. On a machine so busy that this uses up the lead, double it."""
+    plan = write_bundles(folder, settings, addresses, seed)
+    if plan["start_unix_s"] - time.time() >= settings.lead_s / 2:
+        return plan
+    shutil.rmtree(folder)
+    return provision(folder, replace(settings, lead_s=2 * settings.lead_s), addresses, seed)
+
+
+def write_bundles(folder, settings, addresses, seed):
     folder.mkdir(parents=True)
     shutil.copy(Path(__file__).with_name("task.py"), folder)
     rate = f"{settings.kbit_s} kbit/s"

@@ -27,7 +27,7 @@ class Stage:
             for fleet in self.fleets:
                 fleet.until_finished(fleet.sites)
         except Stuck as stuck:
-            self.fleets[0].claim("the run goes on", False, stuck)
+            self.fleets[-1].claim("the run goes on", False, stuck)
         finally:
             for fleet in self.fleets:
                 fleet.close()

@@ -37,7 +37,7 @@ def random_faults(stage):
     stage.network.lose(stage.random.choice([0, 1, 3]))
     fleet.start()
     fleet.at(0.3)
-    backups = {site: site.back_up() for site in fleet.sites}
+    backups = {site: fleet.back_up(site) for site in fleet.sites}
     fleet.at(1, plus_s=-8)
     endings = []
     for _ in range(12):

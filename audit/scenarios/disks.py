@@ -9,7 +9,7 @@ def lose_disks(stage, old):
     (before, during, *_), (keeper, after, *_) = (stage.random.sample(cell, 4) for cell in fleet.cells)
     fleet.start()
     fleet.at(0.2)
-    backups = {site: site.back_up() if old else None for site in (before, during, keeper, after)}
+    backups = {site: fleet.back_up(site) if old else None for site in (before, during, keeper, after)}
     fleet.at(0.45)
     before.restart_without_disk(backups[before])
     fleet.until_event(before, "caught_up")
