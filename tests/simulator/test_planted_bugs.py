@@ -109,7 +109,7 @@ def trust_the_own_clock(patch):
 
 
 def vote_with_an_empty_disk(patch):
-    patch.setattr(Tally, "_blocking", lambda _: 1)
+    wrap(patch, Tally, "_blocking", lambda original, tally: original(tally) - 1)  # so it may hear from nobody who knows
 
 
 def exclude_on_one_members_word(patch):

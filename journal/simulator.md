@@ -1,0 +1,98 @@
+# The simulator and the model check
+
+The promises are about what happens at the worst moment, and a real fleet gives a few such moments an hour. So the
+shipped `Site` also runs on virtual time, where a merge with its faults takes about a CPU-second and replays from a seed.
+
+## Design
+
+**A loop for each process, on one timeline.** A library's virtual-time loop can only cancel tasks, and cancelling runs
+every `finally`, which a power loss does not. With a loop of its own, a process is crashed by never running its callbacks
+again, and paused by holding them. Replay needed two more things: tasks that hash by serial number, and keeping a crashed
+process's tasks referenced so that the garbage collector cannot run their clean-up. A test replays seeds in a second
+process with another hash seed.
+
+**A tiny model that weighs as much as a real one.** With a tiny model alone, control traffic is the whole budget, and
+no transfer lasts long enough to be hit. So a piece carries eight real values through the real codec, and a mark that
+says how many bytes it stands for. The plan comes from the shipped planner at the default 5 models. That choice found
+most of the bugs below: nearly all of them are about running out of bytes, and a generous budget would have hidden them.
+
+**Links are queues, not packets.** Bulk flows take turns in chunks, and control goes first. There is no congestion
+control and no offer-and-grant round trip, so the timing mode is a lower bound, good for comparing schedules.
+
+**Cost.** It grows with the square of a cell's size: about 30 CPU-seconds for a cell of 32. Seeds therefore favour small
+cells, and nine in ten use 200,000 parameters. The first 1,300 seeds used a million, and cost twice as much.
+
+## What it found
+
+No seed gave two models, a wrong average or a dropped contribution. Paxos and the crash vectors held from the first run.
+The faults were in progress, fairness and thrift. Seeds are as they were on the day; they mean something else now that the
+plans and the draws have changed, so the cases are kept as stories.
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| 5, 37, 50 | A restarted keeper asked for its pieces to add as part of restoring its copy. Holders refused, in order to save bytes for that very sum, and the merge hung. | Keeping and adding pull separately. |
+| 9, 149 | One reset connection made substitutes redo a member's work, and they never stopped when it was back. A site that had been cut off redid everybody's. Sums cost five times the plan. | A quick failure gets a second try. Making a piece is abandoned when its route changes. A site that lost many peers at once presumes them up when one answers. |
+| 316, 683 | A fixed set-aside stopped a whole cell at 95% stored, with a fifth of its budget unspent. | `merge/thrift.py` |
+| Story | A site and two keepers die after "saved". The last holder ran dry, mostly on three substitutes that each pulled a whole copy from it. | Substitutes relay for each other. What only one site holds comes first. The plan reserves 4.5 contributions for that site. |
+| 396, 870 | Without a tranche, a bulk answer stalled, timed out and was asked for again, all through a 24-hour outage. | Refuse while a tranche is overdue. Failed pulls back off even if probes pass. |
+| Story | After an even split healed, sites were excluded because of probes, refusals and holds that had backed off for hours. | All three start afresh when an outage ends. |
+| 549, 608 | A finished site opened half of its remaining budget, reckoned before it had caught up. Two restarts forfeited all of it. | The half is reckoned when it is asked for. |
+| 734 | A latecomer learned of its exclusion from a refused `Join`, and nothing woke up to log it. | Fire the signal. |
+| 1669 | A keeper with a full disk stayed willing, so healthy sites missed the deadline and were excluded. | A keeper that stops moving while another is done is replaced. |
+| 1528 | Lives that lost their disks before any tranche were never charged. | Each life that the cell remembers and the disk does not is charged for a start. |
+| 114 | A site whose frozen pieces rotted before they were stored waited for ever. | It freezes again. |
+| Story | One site cut off from one group of holders held its pieces, and so the whole fleet, until its link healed. | After the grace period it steps back, as a slow site does. |
+
+Seeds 333 and 615 (a rotted piece was never asked for again) and 10106 (a full disk kept promising pieces) hit faults that
+were being fixed already. Seed 748 was the simulator's own: a control message hid the progress of a bulk one.
+
+The last holder took four tries. Reserving bytes for decided contributions leaked through answers already queued. Counting
+pieces as sent ignored that their receivers had died. Rescuing undecided contributions by halves spent everything and
+rescued none. A single ranking of all uses, in one file, was the first version that held at 8, 16 and 32 sites.
+
+## Where a checker was wrong
+
+- **Progress.** It began as "finish within budget, given at most 3 restarts of a site". That is false for any budget: 2%
+  of messages resetting their connection doubles the cost of storing (739), as do four partitions in 30 seconds (743) or
+  five losses of pieces in one group (342). The limits now count cuts, pauses, resets and losses too. To make up for it, a
+  seed that runs dry past them is run again with 40 more models and must finish. That rerun found 549 and 608.
+- **The meter's memory.** It compared one copy's count with two running copies' bytes (1345), and ignored that the margin
+  is planned for two lives that reach nobody and then lose their disks (4201 had five). The cap itself is checked always.
+
+## Still true
+
+- If the last holder cannot afford to rescue a dead site's undecided contribution, the cell waits for the storing deadline
+  before excluding it: about 8 T instead of 3.
+- A reset connection loses the whole batch in flight. Resuming a batch would raise the limit of 20 resets.
+
+## Planted bugs
+
+`tests/simulator/test_planted_bugs.py` patches each into the shipped code.
+
+| Bug | Caught by |
+| --- | --- |
+| Acknowledge before fsync | Saved, on random seeds |
+| Acknowledge without the decision on disk | Saved, on random seeds |
+| Count two keepers as saved | Saved, on random seeds |
+| Count a retried contribution twice | Average, on random seeds |
+| Leave out a dead site's contribution | One model or average, on random seeds |
+| List contributors in each site's own order | One model, on random seeds |
+| Let an empty disk reset the meter | Budget, on random seeds |
+| Never redo a dead member's work | Progress, on random seeds |
+| Leave a latecomer untold | Told, on random seeds |
+| Vote with an empty disk | One decision, in a story |
+| Ignore the budget | Budget, in a story |
+| Trust one's own clock | The run's clock, in a story |
+| Exclude on one member's word | Fairness, in a story |
+
+## The model check
+
+Channels made no sense for a protocol whose requests may arrive at any time, or twice. So a request is a standing
+offer, and a tally that never expires stands for votes in flight. Each of six planted flaws is caught: ignoring accepted
+values, acknowledging before the decision, voting before catching up, no crash vectors, trusting restarted members, and a
+ballot without the life in it.
+
+With three attempts on the slot, 4 members with 1 restart and 3 members with 2 each passed 5 GB unfinished, and were
+stopped with no violation found.
+
+## Counts
