@@ -1,0 +1,84 @@
+# What the code assumes of the systems under it
+
+A reader who wrote none of the code listed each assumption, and checked it against a source or a small experiment.
+Linux 7.3, Python 3.11, SQLite 3.40, OpenSSL 3.0 and PyTorch 2.13 on a CPU, unless a row says otherwise. Each fix has
+a test in `tests/`, except the home folder's. The other experiments were one-off scripts.
+
+## TCP
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| The offsets of nine `TCP_INFO` fields | `offsetof` on `linux/tcp.h` | Holds |
+| `bytes_sent` and `segs_out` include resent packets and bare acknowledgements | `__tcp_transmit_skb` in the kernel's `tcp_output.c` | Holds |
+| Every kernel returns all those fields | The header: the last ends at byte 228. That it came with Linux 5.4 is from memory | **Fixed.** A shorter answer raised `struct.error` at the first connection. A site now refuses to start |
+| Closing costs two packets | Interface counters, 20 callers that pour data | **Fixed.** Each packet still in flight draws a reset: 14.9 kB sent, 10.0 kB metered. A refused caller is now charged its whole possible window, which reads 33 kB there |
+| Only sockets of ours send | Reading `net/tcp.py` | **Fixed.** Each dial of a host name made unmetered DNS queries. They are charged at four, an estimate |
+| A site's own look-up of its name tells which family its peers will dial | Tests on `::1` and on a name | **Fixed.** The look-up may fail at boot, or come from `/etc/hosts`. A site behind a name now listens on both |
+| The door's filter and the header size work on IPv6 | The same tests, on loopback only | Holds. Link-local addresses lose their zone, and will not work |
+| A paused site's kernel resends a packet at most 10 times | Arithmetic: from 0.2 s, doubling, until `TCP_USER_TIMEOUT` | Holds for a patience of up to 100 s. Not measured |
+| Half-open connections are metered | `net/bill.py`: there is no socket to ask | Does not hold, and cannot without root. Now in the guarantees |
+| `doctor` and `status` are metered | Reading `node/tab.py`, `ops/probe.py` and the ledger | Holds. `status` on a site sends nothing |
+
+## TLS
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| A record adds 22 bytes, and the certificates pass | A handshake in memory, also on Python 3.13 with OpenSSL 3.6 | Holds |
+| A handshake costs a side under the planned 3,000 bytes | The same: 0.95 kB of TLS, and 2.1 kB with OpenSSL 3.6 | Holds, narrowly. Pinning X25519 gives 0.9 kB on both, but would give up the newer default key exchange |
+
+## SQLite and fsync
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| With a write-ahead log, `synchronous = FULL` syncs at each commit | SQLite's page on the log, as quoted elsewhere | Holds. No real power cut was tried |
+| `quick_check` finds whatever would later go wrong | *Using SQLite*: it skips the index's content. One bit flipped in each of 1,174 copies of a file | **Fixed.** 26 copies left a site failing at every start or write, or listing keys that never existed. Now 5 do: four flips of the version, which read as a newer format, and one that marks the file read-only |
+| A site that finds corruption while running gets restarted | Reading the callers | **Fixed.** It retried for ever, alive and useless. It now exits with 1 |
+| A corrupt file may be dropped whole | Promise 2: the site may be the last holder | **Fixed.** Entries that pass their checksum are kept: at least 47 of 50 with one bad page |
+
+## Libraries
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| safetensors writes the same bytes in every version | 0.5.0 against 0.8.0, with all ten dtypes | Holds |
+| The lowest declared versions work | The codec, storage, planning and refusal tests on the floors of safetensors, ml_dtypes, zstandard, NumPy, msgspec, uvloop, click and blake3 | **Fixed.** safetensors 0.5.0 has no `offset_keys`. PyTorch 2.6 was not tried |
+| Sites need the same zstd | Reading `tensors/` | Not assumed: sums and the model depend on values alone, and a contribution is copied as bytes |
+| A cast rounds once | `1 + 2**-8 + 2**-40` in ml_dtypes 0.5 and 0.6 | Not to bfloat16, which passes through float32. Both versions agree. The format now says so, and a test pins it |
+| Odd tensors survive a run | `skerry local`, 4 sites, lossless and 8 bits: tied, frozen, bfloat16, float64, scalar, empty, integer, bool, infinite and BatchNorm tensors | Holds. Both verify bit for bit and load with plain `load_state_dict` |
+| The code runs on CUDA | Reading `gossip/`, `training/` and `tasks/` | Never run. No tensor was found on the wrong device |
+| `read_rows` can write to `~/.cache` | `useradd --system` makes no home folder | **Fixed.** The service's home is now the bundle. `doctor` makes the copy before it measures free space; `plan` does not count it |
+
+## A large buffer that changes
+
+The plan takes buffers and frozen weights of over 16,384 values as constant. One that changed, such as a queue of
+features, took its bits from the weights, and nothing said so. With 300,000 weights that moved by 0.05, and a buffer that
+moved by 1, at 4 bits:
+
+| Values in the buffer | The weights' rounding error, over their change | Now | Size now, over the plan's |
+| --- | --- | --- | --- |
+| None that change | 0.12 | 0.12 | 1.0 |
+| 20,000 | 0.24 | 0.12 | 1.3 |
+| 100,000 | 0.97 | 0.12 | 2.0 |
+| 300,000 | 2.86 | 0.12 | 3.6 |
+
+The weights now keep their grid. That turns a wrong model into a larger merge, so a site checks after its first step that
+the budget has room, and stops its trainer with the tensor's name if not. A buffer that starts to change only later
+escapes that check: the cap holds, but the merge may run dry. Planning every large buffer as changing lost on paper, as
+it would charge each frozen backbone and attention mask in full.
+
+## A site that stops early
+
+Its change is small, so it is rounded on a fine grid, and the exact sum must follow the finest. One such site among 32,
+at 4 bits, with its grid coarsened by a power of 1/p, where p is its share of the 2,048 steps. Each cell is the size of
+the finished sum, and then that site's rounding error over a full change. A healthy site has 1.00 and 0.12.
+
+| Stopped after | Not coarsened | By the root | In proportion |
+| --- | --- | --- | --- |
+| 1 step | 1.59, 0.00 | 1.16, 0.00 | 1.05, 0.01 |
+| 16 | 1.46, 0.00 | 1.21, 0.01 | 1.00, 0.05 |
+| 64 | 1.25, 0.03 | 1.06, 0.07 | 1.00, 0.27 |
+| 256 | 1.07, 0.07 | 1.02, 0.10 | 1.00, 0.25 |
+| 16, having caught up with its peers' model | error 0.12 | error 0.54 | error 2.65 |
+
+The first idea was steps planned over steps done. The last row rules that out. So p is the share of the run's *clock* at
+the checkpoint, which is high for a latecomer. The root is used, up to a factor of 16, which leaves the first row larger
+than shown.
