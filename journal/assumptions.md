@@ -31,7 +31,7 @@ a test in `tests/`, except the home folder's. The other experiments were one-off
 | Assumption | Source | Verdict |
 | --- | --- | --- |
 | With a write-ahead log, `synchronous = FULL` syncs at each commit | SQLite's page on the log, as quoted elsewhere | Holds. No real power cut was tried |
-| `quick_check` finds whatever would later go wrong | *Using SQLite*: it skips the index's content. One bit flipped in each of 1,174 copies of a file | **Fixed.** 26 copies left a site failing at every start or write, or listing keys that never existed. Now 5 do: four flips of the version, which read as a newer format, and one that marks the file read-only |
+| `quick_check` finds whatever would later go wrong | *Using SQLite*: it skips the index's content. One bit flipped in each of 1,174 copies of a file | **Fixed.** 32 copies left a site failing at every start or write, or listing keys that never existed. Now 5 do: four flips of the version, which read as a newer format, and one that marks the file read-only |
 | A site that finds corruption while running gets restarted | Reading the callers | **Fixed.** It retried for ever, alive and useless. It now exits with 1 |
 | A corrupt file may be dropped whole | Promise 2: the site may be the last holder | **Fixed.** Entries that pass their checksum are kept: at least 47 of 50 with one bad page |
 
