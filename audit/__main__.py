@@ -11,7 +11,7 @@ import click
 from audit import runner
 from audit.scenarios import SCENARIOS
 
-EPILOG = "\b\n" + "\n".join(f"{name:18}{scenario.__doc__}" for name, scenario in SCENARIOS.items())
+EPILOG = "\b\n" + "\n".join(f"{name:20}{scenario.__doc__}" for name, scenario in SCENARIOS.items())
 
 
 def audit(name, folder, seed):

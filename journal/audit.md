@@ -42,7 +42,7 @@ No run gave two models, a wrong average, a lost saved contribution, a step count
 | | Scenario | What happened | State |
 | --- | --- | --- | --- |
 | 1 | `damaged-disks` | One site's disk was full. It stayed a keeper, so a healthy site was excluded. It also kept its pieces to add, so nobody in either cell finished, and no `status` said why | Fixed, and passes. The fleet still waits out the storing deadline for that site |
-| 2 | `siege` | Strangers who pour data at the port cost about a third more than the meter charged. The miss grew with the budget and the margin did not: 72,794 B against a margin of 26,580 B, on a 20 MB budget | Passes at `5ee4515`, in one run |
+| 2 | `siege` | Strangers who pour data at the port cost about a third more than the meter charged. The miss grew with the budget and the margin did not: 72,794 B against a margin of 26,580 B, on a 20 MB budget | Fixed. The meter now reads 753,906 B where the kernel counts 679,009 B |
 | 3 | `random-faults`, seeds 1 and 5 | A wiped site that restarted mid-merge sent up to 20,508 B before it had caught up. Two such lives pass the margin of 37,460 B | Fixed. Both seeds pass |
 | 4 | `drained` | A wiped site took a whole copy before it had caught up | Passes at `5ee4515`, in one run |
 | 5 | `drained` | With its meter at 131% of its budget, each new wiped life still sent about 11 kB. The kernel's count was at 20%, but nothing bounds it | Reported. A wiped site must ask to learn that it is dry |
