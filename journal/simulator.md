@@ -61,6 +61,11 @@ rescued none. A single ranking of all uses, in one file, was the first version t
 
 ## Still true
 
+- **Some seeds run dry within the limits, and the command fails on them.** At commit 4781982, seed 10230 restarts the whole
+  fleet twice inside the merge, and seed 10638 has five overlapping partitions. Both have 200,000 parameters, where
+  handshakes and forfeited tranches take a tenth of the budget or more. The cap holds and no wrong model is written, but the
+  merge does not finish. Keepers that are replaced start again from nothing, and substitutes pull work that they then give up.
+- After a split that leaves no quorum, every site steps back, and then none counts as slow.
 - If the last holder cannot afford to rescue a dead site's undecided contribution, the cell waits for the storing deadline
   before excluding it: about 8 T instead of 3.
 - A reset connection loses the whole batch in flight. Resuming a batch would raise the limit of 20 resets.
@@ -93,6 +98,16 @@ values, acknowledging before the decision, voting before catching up, no crash v
 ballot without the life in it.
 
 With three attempts on the slot, 4 members with 1 restart and 3 members with 2 each passed 5 GB unfinished, and were
-stopped with no violation found.
+stopped with no violation found. What was searched to the end:
+
+| Members | Restarts | Attempts | States |
+| --- | --- | --- | --- |
+| 3 | 1 | 3 | 692,816 |
+| 4 | 1 | 2 | 12,153,446 |
 
 ## Counts
+
+| Seeds | Code | Result |
+| --- | --- | --- |
+| 0 to 999, up to 24 sites | Midway through the fixes | 979 finished, 5 ran dry past the limits, 2 were broken (734, 870; since fixed), 1 was stopped for its cost |
+| 0 to 299, up to 40 sites (`make test`) | After the last fix | None broken |
