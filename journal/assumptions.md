@@ -35,6 +35,13 @@ a test in `tests/`, except the home folder's. The other experiments were one-off
 | A site that finds corruption while running gets restarted | Reading the callers | **Fixed.** It retried for ever, alive and useless. It now exits with 1 |
 | A corrupt file may be dropped whole | Promise 2: the site may be the last holder | **Fixed.** Entries that pass their checksum are kept: at least 47 of 50 with one bad page |
 
+## The meter on disk
+
+The ledger assumed that its mark on disk keeps up with the spending. It moved only when spending passed the cell's mark,
+which a healthy site never does. So a site that restarted with a sound disk and no quorum believed that it had sent
+0.15 MB of its 9 MB, and its retries took it 10% over its budget (simulator seed 700209, one of 217 fresh ones). The disk
+now follows every tranche. After a lost disk, a life without a quorum still cannot know; the guarantees say so.
+
 ## Libraries
 
 | Assumption | Source | Verdict |

@@ -303,3 +303,13 @@ def test_sites_that_were_cut_off_do_not_redo_everyones_work():
         fleet.run_for(5 * fleet.plan.link.patience_s)
         for heal in heals:
             heal()
+
+
+def test_a_site_that_restarts_alone_still_knows_what_it_has_sent():
+    with story(5) as (fleet, trouble):
+        run_to(fleet, "saved", site=0)
+        heal = trouble.isolate([0])
+        trouble.crash(0, power_loss=True)()
+        fleet.run_for(60)
+        assert status(fleet, 0).bytes_spent >= fleet.network.sent_bytes[0].total()
+        heal()

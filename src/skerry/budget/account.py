@@ -88,7 +88,7 @@ class Account:
             self.ledger.witnessed = await witness(lambda: self._next_tranche() or self.ledger.witnessed)
             self._asked_at = None
             self.report()
-            self._moved.fire()
+            self.review()
 
     def _next_reservation(self) -> int | None:
         return self.ledger.next_reservation(self._waiting_bytes[False])

@@ -71,8 +71,9 @@ class Ledger:
         self._finished = True
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
-        """The mark to write to disk now, if one is due."""
-        return self._next_mark(max(self.reserved, self.witnessed), self._step, waiting_bytes)
+        """The mark to write to disk now, if one is due. It follows the cell's, since the next life may reach nobody."""
+        mark = max(self.reserved, self.witnessed)
+        return self._next_mark(mark, self._step, waiting_bytes) or (mark if mark > self.reserved else None)
 
     def next_tranche(self, waiting_bytes: int) -> int | None:
         """The mark to ask the cell for now, if one is due.
