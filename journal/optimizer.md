@@ -99,6 +99,28 @@ How much to smooth the counts (`tiny`, 16 sites): blending in 5% of an even mix 
 because it pushes down classes that are rare in the whole fleet. Blending in the fleet's own mix gave 87.8, 86.5 and
 83.8 for 0.2%, 5% and 30%. With 24 sites, 0 to 2% made no difference. We use 0.5%.
 
+## At 600 sites the limit is the bytes again
+
+The first run of 600 real sites ended 2.85 points short. Its sites were half as far from each other as from the start
+(a drift of 0.5, against 0.02 on the narrow model), and their own losses had fallen to 0.05. We guessed that sites were
+memorising their rows in directions that no sketch carries, and that a regulariser or a lower rate would stop them. So we
+built that regime in `stacked.py`: 128 sites, 256 and 192 units, ranks of 5, 4 and 2.
+
+| Change | Accuracy |
+| --- | --- |
+| None | 90.9 |
+| The rate at 0.5, 0.73 and 1.5 times | 90.3, 91.0, 90.0 |
+| A lower rate for the widest layer, or for the first | 91.0, 91.0 |
+| Label smoothing of 0.05 and 0.2 | 91.0, 91.1 |
+| Input noise of 0.15 and 0.3 | 90.8, 90.7 |
+| Weight decay, weak and strong | 90.7, 89.5 |
+| Momentum of 0.7 and 0.8, at lower rates | 91.1, 90.7 |
+| Twice the correction; overshooting the midpoint by 40% | 91.0; 91.2 |
+
+Nothing moved it by more than the noise, so the guess was wrong and the defaults stayed. What is left is more gossip,
+or more for each byte. At 5 models gossip is held to 1.8 by the rule that the merge gets most of the bytes; a merge in
+3 bits would leave it about 3.5.
+
 ## Open
 
 - `vibration` learns slowly. A site's own model scores 6 to 18 points below the merged one even at a low
