@@ -17,8 +17,8 @@ import torch._dynamo  # noqa: F401 (optimizers import it, and the forks should s
 
 from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATE_DIR, STATUS_FILE, Bundle
 from skerry.lab.faults import Fault, Strike
-from skerry.lab.forks import SiteProcess
 from skerry.lab.links import Links
+from skerry.lab.process import SiteProcess
 from skerry.report.record import LAUNCH_FILE, Event, Launch, write_json
 from skerry.training import jobs  # noqa: F401 (so that the forks share it)
 from skerry.training.runner import run_site

@@ -38,10 +38,10 @@ class Caller:
         self._transport = transport
         self._purpose = Purpose.OBSERVER if bundle.index == OBSERVER else Purpose.UPKEEP
 
-    async def ask(self, site: int, request: Request, form: type[T], hold_s: float = 0, expect_bytes: int = 0) -> T:
+    async def ask(self, site: int, request: Request, form: type[T], expect_bytes: int = 0) -> T:
         """Raises `Unreachable`, with the reason."""
         parcel = Parcel(msgspec.msgpack.encode(request), self._purpose)
-        patience_s = self.plan.link.patience_s + hold_s
+        patience_s = self.plan.link.patience_s
         try:
             answer = await self._transport.call(site, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
             return msgspec.msgpack.decode(answer, type=form)
