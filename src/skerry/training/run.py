@@ -23,6 +23,7 @@ from skerry.tensors.files import read_manifest, read_state
 from skerry.training.checkpointer import Checkpointer
 from skerry.training.exchanges import Exchanges
 from skerry.training.feed import Batch, Loader
+from skerry.training.initial import initial_weights
 from skerry.training.link import DaemonLink
 from skerry.training.pace import Pace
 from skerry.training.reporter import Reporter
@@ -97,6 +98,7 @@ class Run:
         """Wait for the merge, load its result into the model that was given to `join`, and return that model."""
         self._begin()
         self._freeze()
+        initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
         while not self._finished:
             self._listen(math.inf)
         load_state(self._trainee.model, read_state(self._bundle.final_path))

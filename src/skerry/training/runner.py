@@ -59,7 +59,8 @@ async def _keep_training(worker: Worker, daemon: Daemon) -> None:
         await asyncio.sleep(retry_s)
         retry_s = min(2 * retry_s, LONGEST_RETRY_S)
         past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
-        if desk.dismissed or ((past_cutoff or desk.status.state == "done") and daemon.folder.initial.exists()):
+        is_over = past_cutoff or desk.status.state == "done"
+        if desk.dismissed or (is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan)):
             return
 
 
