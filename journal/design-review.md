@@ -22,7 +22,7 @@ Each of these has a test.
 | A task imports from a folder without `__init__.py` | `provision` ended in a traceback from `modulefinder` | Such folders are followed |
 | A damaged `score.json` | The daemon failed at every start | The model is scored again |
 
-These were found by reading the protocols, and were fixed without being reproduced first.
+These were found by reading the protocols, not by a failing run.
 
 | Fault | Fix |
 | --- | --- |

@@ -60,7 +60,7 @@ async def _keep_training(worker: Worker, daemon: Daemon) -> None:
         retry_s = min(2 * retry_s, LONGEST_RETRY_S)
         past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
         is_over = past_cutoff or desk.status.state == "done"
-        if desk.dismissed or (is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan)):
+        if desk.dismissed or (is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan) is not None):
             return
 
 
