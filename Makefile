@@ -1,4 +1,6 @@
 BIN := .venv/bin
+# Many tests run a fleet of processes against the clock, so each worker gets about four cores.
+JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: demo test lint install
 
@@ -6,7 +8,7 @@ demo: install
 	$(BIN)/skerry demo
 
 test: lint
-	$(BIN)/pytest
+	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(JOBS)
 
 lint: install
 	$(BIN)/ruff check .

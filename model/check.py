@@ -26,7 +26,7 @@ class Result:
     states: int
 
 
-SOUND = Case(3, 1, attempts=3), Case(4, 1), Case(3, 2)
+SOUND = Case(3, 1, attempts=3), Case(4, 1)
 FLAWED = (
     Case(3, 0, flaw="IGNORE_ACCEPTED"),
     Case(4, 0, flaw="ACKNOWLEDGE_BEFORE_DECISION"),

@@ -122,7 +122,7 @@ class Member:
             if vote and vote.memory:
                 self._voter.memory.absorb(vote.memory)
         self._voter.changed.fire()  # it may have learned decisions, even if it was refused
-        return joined and self._set_clock(poll)
+        return joined and (self._set_clock(poll) or await self._join(life))  # the same life may ask twice
 
     def _set_clock(self, poll: Poll) -> bool:
         """Returns whether enough of the readings were fresh."""

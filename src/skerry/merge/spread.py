@@ -1,7 +1,7 @@
 """Spread: getting every cell's decisions and the finished sum to this site, and building the final model from them.
 
-A piece of the total is made in its home cell. In each other cell the piece's first worker pulls it from there. The second
-worker pulls it from the first, and passes it on to the rest. That extra hop deals a seat's pieces out over the whole
+A piece of the total is made in its home cell. In each other cell the piece's first worker pulls it from there. The
+second pulls it from the first, and passes it on to the rest. That extra hop deals a seat's pieces out over the whole
 cell: when a death delays one seat's sums in every cell, no member is left with all of its sending still to do.
 
 None of this needs a quorum: a latecomer can get it all from any finished peer.
