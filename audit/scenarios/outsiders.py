@@ -87,4 +87,16 @@ def siege(stage):
     fleet.claim("memory is bounded", growth < MEMORY_GROWTH_BYTES, f"{growth} bytes more, {connections} connections")
 
 
-SCENARIOS = [intruders, siege]
+def knocking(stage):
+    """A stranger connects for a minute, up to 20,000 times. The site still contributes, within its budget."""
+    fleet = stage.fleet(sites=4, budget="5 models", precision="6 bits", duration_s=100)
+    outside = stage.network.add_host(100_000)
+    target = stage.random.choice(fleet.sites)
+    fleet.start()
+    fleet.until_event(target, "caught_up")
+    with ThreadPoolExecutor(8) as pool:
+        arguments = {"address": target.host.address, "sends": "noise", "times": 2500, "for_s": 60}
+        list(pool.map(lambda seed: run_on(outside, "intrude", seed=seed, **arguments), range(8)))
+
+
+SCENARIOS = [intruders, siege, knocking]
