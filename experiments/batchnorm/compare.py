@@ -20,6 +20,7 @@ from skerry.tasks.data import label_counts, shuffled
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import layout_of, unconverted_model
 from skerry.tasks.scoring import score
+from skerry.training import optimizer
 from skerry.training.recipe import Recipe
 
 GOSSIP_MODELS = 2
@@ -50,8 +51,8 @@ def frozen(norm, x, step, steps):
     return running(norm, x)
 
 
-def batch_then_frozen(norm, x, step, steps):
-    return (batch if step < steps / 2 else frozen)(norm, x, step, steps)
+def batch_then_frozen(norm, x, step, steps, share=0.5):
+    return (batch if step < steps * share else frozen)(norm, x, step, steps)
 
 
 def calibrated(norm, x, step, steps):
@@ -110,6 +111,9 @@ OPTIONS = {  # how a layer normalises in training, and whether exchanges carry i
     "batch-then-frozen": (batch_then_frozen, True),
     "frozen": (frozen, False),
     "derived": (frozen, False),
+    "derived-plain": (frozen, False),
+    "frozen-late": (partial(batch_then_frozen, share=0.75), True),
+    "frozen-early": (partial(batch_then_frozen, share=0.2), True),
     "calibrated": (calibrated, True),
     "slow": (slow, False),
     "slow-shared": (slow, True),
@@ -138,11 +142,13 @@ def main(name, option, count=16, steps=768, seed=0):
     layout = layout_of(models[0])
     link = {"training_s": 1e6, "round_trip_s": 1, "up_bytes_s": 1e6}
     gossip = plan_gossip(layout, "sketch", GOSSIP_MODELS * layout.model_bytes, steps=steps, **link)
-    if option == "derived":
+    if option == "derived-plain":  # the optimizer treats the layers as it would without a norm
+        optimizer.NORMS = ()
+    if option.startswith("derived"):
         for model in models:
             derive(model)
-    recipes = [Recipe(model, label_counts(rows)) for model, rows in zip(models, data, strict=True)]
-    mixers = [Mixer(gossip, seed, m, r.optimizer, len(d)) for m, r, d in zip(models, recipes, data, strict=True)]
+    recipes = [Recipe(model, label_counts(rows), sites=count) for model, rows in zip(models, data, strict=True)]
+    mixers = [Mixer(gossip, seed, m, r.optimizer, len(d), [r]) for m, r, d in zip(models, recipes, data, strict=True)]
     batches = [shuffled(rows, 32, (seed, index)) for index, rows in enumerate(data)]
 
     round = 0
