@@ -46,8 +46,22 @@ All are seed 0 unless shown. On a narrow `vibration` net the four per-row and pe
 
 `digits` was meant as a check, but took part in this choice.
 
+## Again, under the default optimizer
+
+We hoped that a preconditioner would make up for the missing normalisation, so that frozen statistics could win. They did
+not. `frozen-early` and `frozen-late` switch at a fifth and at three quarters of the run; `derived-plain` also drops the
+optimizer's special rate for normalised layers. Seed 0.
+
+| Option | `vibration`, 8 sites, 768 steps | `digits`, 12, 512 |
+| --- | --- | --- |
+| **`batch`** | **60.0** | 91.5 |
+| `derived`, `derived-plain` | 43.1, 43.9 | 88.1, **92.6** |
+| `frozen-early` | 40.2 | 88.8 |
+| `frozen-late` | 9.9, collapsed | 92.0 |
+| `renormalised` | 37.4 | |
+
 ## Open
 
-The gap is wide: centralized training scores 97.6 on `digits` (split over 96 sites; the rows are the same). How much of it
-is BatchNorm's, and how much the recipe's and the short runs', is not separated. The next trial is `batch-then-frozen`
-with a late switch, where the rate is already falling, at 96 sites and 2,048 steps.
+The gap is wide; see [accuracy](../docs/accuracy.md). On real nodes `digits` scored less after 2,048 steps at 16 sites than
+after 512 at 12, and its sites' losses were zero from the first tenth of the run. So one suspect is not BatchNorm at all:
+a step normalised by the fleet's gradient does not shrink when there is nothing left to learn.
