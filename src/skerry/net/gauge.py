@@ -2,7 +2,8 @@
 
 A connection is *strained* when the network does not take its bytes as fast as we hand them over. A slow peer strains
 one connection. A busy processor strains none, because it hands over too little. So the link is to blame when several
-connections are strained at once, and all of them together deliver less than half of the planned rate.
+connections are strained at once, and all of them together carry less than half of the planned rate in either
+direction. A full downlink delays acknowledgements, and so strains the connections of a site with little to send.
 """
 
 import math
@@ -23,12 +24,12 @@ class Gauge:
         )
         self._slow_until_s = 0.0
 
-    def sample(self, took_s: float, delivered_bytes: int, strained: int) -> None:
-        self._samples.append((took_s, delivered_bytes, strained >= _FEWEST_STRAINED))
+    def sample(self, took_s: float, carried_bytes: int, strained: int) -> None:
+        self._samples.append((took_s, carried_bytes, strained >= _FEWEST_STRAINED))
         if len(self._samples) != self._samples.maxlen:
             return
-        seconds, delivered, blocked = map(sum, zip(*self._samples, strict=True))
-        if delivered / seconds >= self._planned_bytes_s / 2:
+        seconds, carried, blocked = map(sum, zip(*self._samples, strict=True))
+        if carried / seconds >= self._planned_bytes_s / 2:
             self._slow_until_s = 0.0
         elif blocked >= _STRAINED_SHARE * len(self._samples):
             self._slow_until_s = time.monotonic() + _REMEMBERED_PERIODS * self._period_s

@@ -156,7 +156,7 @@ class Stream:
 
     def read_counters(self) -> Reading:
         if self._failure is not None:
-            return Reading(0, strained=False, busy=False)
+            return Reading(0, 0, strained=False, busy=False)
         self.flush()
         acked = self.bill.settle(self._waiting_bytes).bytes_acked
         written_then, acked_then, received_then = self._counted
@@ -166,9 +166,8 @@ class Stream:
             self._delivered_s = now_s
         is_alive = now_s - self._delivered_s < self._wire.plan.patience_s / 2
         strained = is_alive and (self.is_blocked or acked < written_then)
-        return Reading(
-            acked - acked_then, strained, acked < self._written_bytes or received_then < self._received_bytes
-        )
+        busy = acked < self._written_bytes or received_then < self._received_bytes
+        return Reading(acked - acked_then, self._received_bytes - received_then, strained, busy)
 
     async def delivered(self) -> None:
         """Wait until the peer's kernel has all that was sent, or the stream has failed. Closing would drop the rest."""

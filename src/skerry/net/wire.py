@@ -14,6 +14,7 @@ from skerry.net.pacing import Uplink
 
 class Reading(NamedTuple):
     delivered_bytes: int
+    received_bytes: int
     strained: bool
     busy: bool  # the kernel may have more to send
 
@@ -64,6 +65,6 @@ class Wire:
         for stream, reading in readings.items():
             if reading.busy:
                 self.watch(stream)
-        delivered_bytes, strained, _ = map(sum, zip(*readings.values(), strict=True))
-        self.gauge.sample(time.monotonic() - since_s, delivered_bytes, strained)
+        delivered_bytes, received_bytes, strained, _ = map(sum, zip(*readings.values(), strict=True))
+        self.gauge.sample(time.monotonic() - since_s, max(delivered_bytes, received_bytes), strained)
         self._after_settling()
