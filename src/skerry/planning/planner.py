@@ -18,7 +18,7 @@ from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
 AMPLE_BITS = 8  # more buy no accuracy, in any fleet
-MOST_BITS = 24
+MOST_BITS = 20  # trained float32 weights hold no more, so the merge would fall short of its share
 AS_GOOD = 0.995  # of the most gossip
 LOSSLESS_TRAINING_SHARE = 0.9  # lossless is not worth more of the training time than the rest of this
 
