@@ -39,5 +39,5 @@ def package_file(package: str, path: str) -> Path:
     """A data file of an optional package, found without importing the package's code."""
     spec = importlib.util.find_spec(package)
     if spec is None or spec.origin is None:
-        raise BadInput(f"This workload's data is in the package {package}. Run: pip install 'skerry[workloads]'")
+        raise BadInput(f"This workload's data is in the package {package}. Run: pip install {package}")
     return Path(spec.origin).parent / path
