@@ -105,6 +105,7 @@ class Placement:
     async def _ask(self, keeper: int, keepers: tuple[int, ...]) -> None:
         context, record = self._context, self._record
         holds, moved_at = context.backoff(0.5, growth=1.3), now()
+        stuck_after_s = context.plan.merge.grace_s + context.plan.merge.store_s  # one pull can take as long as the sum
         while True:
             request = Keep(record, self._decided, keepers, round(holds.delay_s(), 3))
             kept = await context.peers.try_ask(keeper, request, Kept, Purpose.STORE, hold_s=request.hold_s)
@@ -114,7 +115,7 @@ class Placement:
                 holds.reset()
                 moved_at = now()
             # Its disk may be full, say. That another keeper is done shows that the fault is not the source's.
-            is_stuck = kept and not kept.whole and self._done and now() - moved_at > context.plan.merge.grace_s
+            is_stuck = kept and not kept.whole and self._done and now() - moved_at > stuck_after_s
             if not kept or not kept.willing or is_stuck:
                 if context.peers.is_up(keeper):
                     self._unwilling.add(keeper)
