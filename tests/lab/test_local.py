@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -90,7 +91,8 @@ def test_no_process_is_left_behind(tmp_path, send, number):
     fleet, out = write_fleet(tmp_path, sites=4, duration="1h"), tmp_path / "out"
     (tmp_path / "faults.toml").write_text('[[fault]]\nkind = "pause"\nsites = [0]\nat = "started"\n')
     command = [*SKERRY, "local", fleet, "--out", out, "--faults", tmp_path / "faults.toml"]
-    with subprocess.Popen(command, start_new_session=True, stderr=subprocess.DEVNULL) as launcher:
+    heed = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)  # tests run in the background inherit "ignore"
+    with subprocess.Popen(command, start_new_session=True, preexec_fn=heed, stderr=subprocess.DEVNULL) as launcher:
         try:
             wait_until(lambda: (out / "faults.jsonl").exists() and (out / "faults.jsonl").read_text())
             assert len(processes_using(out)) >= 3
