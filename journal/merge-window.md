@@ -44,6 +44,17 @@ simulator's model of the link. The fleet changed between the first row and the r
   540 pieces in place of 280.
 - **A restarted site took its work back** from substitutes that had nearly finished it. It now steps back, as a slow site does.
 
+## Two false alarms that only real sockets showed
+
+The first timed comparison gave 2.85 T without faults, where the simulator said 2.4, and with slow sites nobody finished.
+The sites' logs showed healthy keepers being replaced, at the cost of a whole contribution each.
+
+- A substitute keeper's full downlink delayed its acknowledgements, so it called its own link slow. It now does so only
+  if little moves in either direction.
+- A rule added for full disks replaced any keeper that got no piece for a grace period. But while the sum is pulled, one
+  batch gets a thirty-fifth of the link and takes longer than that. Waiting a store's time more brought 2.91 T to 2.60 T on
+  the same seed.
+
 ## What promise 2 makes unavoidable
 
 Let C be one contribution, 0.35 T here. When a keeper dies late in storing, its three group mates must each send one
