@@ -65,6 +65,8 @@ All on one 32-core machine that others kept at a load of 60 to 2,700.
 | `random-faults`, seeds 1 to 8 | Finding 3 on two. Three showed tracebacks, because the checkpoint's format was edited while they ran. Later runs pinned a commit |
 | All 23 at `55daee8`, 6 at a time: 9 min 56 s, 3.6 cores | 18 passed. `siege` and `drained` gave findings 2, 4 and 5. Three lost their timing when set-up took 40 s under load |
 | Those five, and `random-faults` with seeds 1 and 5, at `5ee4515` | All 7 passed. The other 18 were not run again at that commit |
+| All 24, with `knocking` restored, seed 0 at `4b22648` | All passed |
+| All 24, seed 1 at `544f36b`, the last change to the protocols | All passed |
 
 ## The audit's own mistakes
 

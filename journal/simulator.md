@@ -111,3 +111,16 @@ stopped with no violation found. What was searched to the end:
 | --- | --- | --- |
 | 0 to 999, up to 24 sites | Midway through the fixes | 979 finished, 5 ran dry past the limits, 2 were broken (734, 870; since fixed), 1 was stopped for its cost |
 | 0 to 299, up to 40 sites (`make test`) | After the last fix | None broken |
+| 10,000 to 11,499 | `4781982` | 1,460 finished, 19 waited for a lost contribution, 19 ran dry past the limits, 2 were broken |
+| 20,000 to 29,999 | `0a2c808` up to 25,999, then `add7074` | In [testing](../docs/testing.md): 27 were broken |
+
+Seed 27999 may be the simulator's own fault. A chunk from a very slow sender seems to reserve its receiver's whole downlink
+until it has left, which stalls that sender's group. The audit's `trickle` runs the same case on real links, and passes.
+Replacing a lagging keeper sooner did not change the seed's ending, so that change was dropped.
+
+## Checks that were loosened
+
+An independent reading of the history found these, and they stand. The excuse for running dry was widened three times,
+from three restarts to the limits in the testing page. The bytes that a restart may forget now scale with the lives that no
+peer saw; that went in with `641bfc1`, whose subject mentions only a rename. That check is skipped while two copies run.
+Nine seeds in ten use 200,000 parameters, not a million, to save time. The checks of the model and of the cap are unchanged.
