@@ -13,8 +13,7 @@ Either may end early with the caller's CANCEL. Frames of a call that has ended a
 
 import asyncio
 import time
-from collections.abc import Coroutine, Iterable
-from contextlib import suppress
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -24,6 +23,7 @@ from skerry.net.downlink import Downlink, Inflow
 from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, Malformed, pack_sizes, unpack_sizes
 from skerry.net.meeting import Met
 from skerry.net.stream import Stream
+from skerry.net.tasks import Tasks
 from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
 from skerry.waiting import Signal, until
 
@@ -80,7 +80,7 @@ class Connection:
         self._call_ended = Signal()
         self._calls: dict[int, _Call] = {}
         self._answers: dict[int, _Answer] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = Tasks(ConnectionError)  # a failed stream is reported by `run`
         self._last_call = 0
         self._unfinished_bytes = 0  # of requests
         self._most_request_bytes = _MOST_OBSERVER_BYTES if peer == OBSERVER else terms.most_payload_bytes
@@ -114,14 +114,16 @@ class Connection:
     def retire(self) -> None:
         """Once our calls here have ended, tell the peer. It closes the connection when its own have too."""
         self.retired = True
-        self._spawn(self._send_retirement())
+        self._tasks.spawn(self._send_retirement())
 
     async def call(self, request: Parcel, patience_s: float, expect_bytes: int) -> bytes:
         number = self._last_call = (self._last_call + 1) % _CALL_NUMBERS
         call = self._calls[number] = _Call(request.purpose, patience_s, asyncio.get_running_loop().create_future())
         try:
             with self._terms.downlink.expecting(expect_bytes) as must_offer:
-                call.sending = self._spawn(self._request(Kind.PULL if must_offer else Kind.REQUEST, number, request))
+                call.sending = self._tasks.spawn(
+                    self._request(Kind.PULL if must_offer else Kind.REQUEST, number, request)
+                )
                 self._watch(call)
                 return await call.outcome
         finally:
@@ -188,7 +190,7 @@ class Connection:
             case Kind.RETIRE:
                 if not self.retired:
                     self.retired = True
-                    self._spawn(self._close_when_idle())
+                    self._tasks.spawn(self._close_when_idle())
             case Kind.GREETING:
                 raise Malformed("a second greeting")
 
@@ -228,7 +230,7 @@ class Connection:
                 call.fail(error)
 
         call.since_s = time.monotonic()
-        self._spawn(send())
+        self._tasks.spawn(send())
 
     def _receive_request(self, frame: Frame) -> None:
         answer = self._answers.setdefault(frame.call, _Answer())
@@ -241,7 +243,7 @@ class Connection:
         if not frame.more:
             request, answer.request = bytes(answer.request), bytearray()
             self._unfinished_bytes -= len(request)
-            answer.task = self._spawn(self._answer(frame, request, answer))
+            answer.task = self._tasks.spawn(self._answer(frame, request, answer))
 
     async def _answer(self, last: Frame, request: bytes, answer: _Answer) -> None:
         try:
@@ -298,16 +300,4 @@ class Connection:
             except OverBudget:
                 self.stream.close("this site's budget is spent")
 
-        self._spawn(send())
-
-    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._reap)
-        return task
-
-    def _reap(self, task: asyncio.Task[None]) -> None:
-        """A failed stream is reported by `run`."""
-        self._tasks.discard(task)
-        with suppress(asyncio.CancelledError, ConnectionError):
-            task.result()
+        self._tasks.spawn(send())

@@ -12,7 +12,7 @@ is how we find out, and it has one of four causes:
 import asyncio
 import socket
 from collections import defaultdict
-from collections.abc import Coroutine, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from skerry.net.link import EmulatedLink
 from skerry.net.meeting import Meetings, Met
 from skerry.net.sockets import Address, new_socket, require_counters
 from skerry.net.stream import Stream
+from skerry.net.tasks import Tasks
 from skerry.net.transport import Handler, Parcel, Unreachable
 from skerry.net.wire import Wire
 from skerry.waiting import Signal, until
@@ -84,7 +85,7 @@ class TcpTransport:
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._unproven: dict[Stream, None] = {}  # that others have dialled, oldest first
         self._met = Signal()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = Tasks(OSError, Mismatch, Malformed, OverBudget)
         self._refused: dict[str, set[str]] = defaultdict(set)
 
     async def start(self, meter: Meter, handler: Handler) -> None:
@@ -133,7 +134,7 @@ class TcpTransport:
         if self._wire is None:
             raise Unreachable(f"{name}: this site is stopping")
         if (dial := self._dials.get(peer)) is None or dial.done():
-            dial = self._dials[peer] = self._spawn(self._dial(peer, self._wire))
+            dial = self._dials[peer] = self._tasks.spawn(self._dial(peer, self._wire))
             dial.add_done_callback(lambda _: self._met.fire())
         timeout_s = patience_s + _MEETING_ROUND_TRIPS * self._plan.link.round_trip_s
         await until(lambda: dial.done() or self._current(peer), self._met, timeout_s=timeout_s)
@@ -160,7 +161,7 @@ class TcpTransport:
         assert self._wire
         stream = Stream(sock, self._wire)
         self._unproven[stream] = None
-        self._spawn(self._welcome(stream, host))
+        self._tasks.spawn(self._welcome(stream, host))
         if len(self._unproven) > _MOST_UNPROVEN:
             del self._unproven[oldest := next(iter(self._unproven))]
             oldest.close("too many others were waiting")
@@ -209,7 +210,7 @@ class TcpTransport:
         if len(everyone) >= _MOST_CONNECTIONS and (idle := [c for c in everyone if c.is_idle]):
             min(idle, key=lambda c: (c.process is not None, c.stream.heard_s)).close("too many connections")
         self._connections[peer].append(fresh)
-        self._spawn(self._serve(fresh, met))
+        self._tasks.spawn(self._serve(fresh, met))
         self._met.fire()
 
     async def _serve(self, connection: Connection, met: Met) -> None:
@@ -242,17 +243,6 @@ class TcpTransport:
             connection.close(reason)
         for stream in self._unproven:
             stream.close(reason)
-
-    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._reap)
-        return task
-
-    def _reap(self, task: asyncio.Task[None]) -> None:
-        self._tasks.discard(task)
-        with suppress(asyncio.CancelledError, OSError, Mismatch, Malformed, OverBudget):
-            task.result()
 
 
 async def _resolve(address: Address, wire: Wire) -> tuple[int, Address]:
