@@ -10,12 +10,13 @@ from blake3 import blake3
 
 from skerry.formats.manifest import Decision
 
+COPY_PREFIX, TOTALS_PREFIX = "copy/", "total/"
 DECISIONS = "decisions"  # piece c is cell c's list of decisions in MessagePack, in the order of the cell's members
 
 
 def copy_series(site: int, digest: bytes) -> str:
     """One contribution."""
-    return f"copy/{site}/{digest[:8].hex()}"
+    return f"{COPY_PREFIX}{site}/{digest[:8].hex()}"
 
 
 def cell_sum_series(cell: int, decisions: Sequence[Decision]) -> str:
@@ -25,7 +26,7 @@ def cell_sum_series(cell: int, decisions: Sequence[Decision]) -> str:
 
 def totals_series(decisions: Sequence[Decision]) -> str:
     """The whole fleet's sum, given all decisions, cell after cell."""
-    return f"total/{_fingerprint(decisions)}"
+    return f"{TOTALS_PREFIX}{_fingerprint(decisions)}"
 
 
 def piece_key(series: str, piece: int) -> str:

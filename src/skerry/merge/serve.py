@@ -7,7 +7,7 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.formats.messages import Pieces, Pull
 from skerry.formats.plan import OBSERVER
-from skerry.formats.shelf import DECISIONS
+from skerry.formats.shelf import COPY_PREFIX, DECISIONS, TOTALS_PREFIX
 from skerry.merge.copies import Copies
 from skerry.merge.shelf import Shelf
 from skerry.merge.supply import Supply
@@ -21,7 +21,7 @@ def purpose_of(peer: int, request: Pull) -> Purpose:
         return Purpose.OBSERVER
     if request.series == DECISIONS:
         return Purpose.DECIDE
-    if request.series.startswith("total/"):
+    if request.series.startswith(TOTALS_PREFIX):
         return Purpose.SPREAD
     return Purpose.STORE if request.keeping else Purpose.SUM
 
@@ -65,7 +65,7 @@ class Server:
 
         if held() == len(request.pieces) or context.peers.standing.finished or self._shelf.failure:
             return False
-        find = self._arriving_copy if series.startswith("copy/") else self._named_supply
+        find = self._arriving_copy if series.startswith(COPY_PREFIX) else self._named_supply
         supply, coming = await find(request)
         if not supply:
             return coming
