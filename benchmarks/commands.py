@@ -25,6 +25,9 @@ import uvloop
 from benchmarks.links.fleet import FORKS, fork
 from benchmarks.rehearsals import REAL_SIZE_FLEET
 from skerry.budget.meter import Purpose
+from skerry.daemon.doctor_usage import Allowance
+from skerry.daemon.inspection import answer_inspection
+from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes
 from skerry.formats.messages import Inspect
@@ -32,9 +35,6 @@ from skerry.formats.status import SiteStatus
 from skerry.net.identity import Identity
 from skerry.net.tcp import TcpTransport
 from skerry.net.transport import Parcel
-from skerry.node.inspection import answer_inspection
-from skerry.node.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
-from skerry.node.tab import Allowance
 from skerry.ops.provision import site_folder
 
 HOSTS = 8  # processes that share the stand-ins

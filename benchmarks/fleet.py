@@ -33,15 +33,15 @@ from skerry.cli.verify import print_verdict
 from skerry.fleet import units
 from skerry.fleet.config import MergeTable, load_fleet
 from skerry.fleet.units import Budget
-from skerry.lab.baseline import Baseline
-from skerry.lab.forks import Job
-from skerry.lab.outlook import fitting_duration_s
-from skerry.lab.rehearsal import Options, run_plan, sped_up, with_budget
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import least_bits
-from skerry.report.record import BASELINE_FILE, SUMMARY_FILE, RunRecord, read_json
-from skerry.report.summary import Summary, merge_window_s
-from skerry.report.verify import verify
+from skerry.rehearsal.baseline import Baseline
+from skerry.rehearsal.capacity_check import fitting_duration_s
+from skerry.rehearsal.forks import Job
+from skerry.rehearsal.rehearsal import Options, run_plan, sped_up, with_budget
+from skerry.verify.record import BASELINE_FILE, SUMMARY_FILE, RunRecord, read_json
+from skerry.verify.summary import Summary, merge_window_s
+from skerry.verify.verify import verify
 
 out_option = click.option("--out", type=click.Path(path_type=Path), help="Keep the run's folder here.")
 budget_option = click.option("--budget", type=amount(units.parse_budget), default="5 models", show_default=True)

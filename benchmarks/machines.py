@@ -25,14 +25,14 @@ from skerry.cli.output import console
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet, with_budget
 from skerry.fleet.units import Budget, parse_duration
-from skerry.lab.conductor import Cast, Conductor
-from skerry.lab.faults import Faults
-from skerry.lab.forks import Job, in_fork
-from skerry.lab.links import Links
-from skerry.lab.progress import Display
-from skerry.lab.rehearsal import conclude
 from skerry.ops.provision import observer_folder, write_bundles
-from skerry.report import record
+from skerry.rehearsal.conductor import Cast, Conductor
+from skerry.rehearsal.faults import Faults
+from skerry.rehearsal.forks import Job, in_fork
+from skerry.rehearsal.links import Links
+from skerry.rehearsal.progress import Display
+from skerry.rehearsal.rehearsal import conclude
+from skerry.verify import record
 
 OUTER_SHARE = 1 / 4
 

@@ -4,7 +4,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from skerry.node.snapshot import read_snapshot
+from skerry.daemon.snapshot import read_snapshot
 
 LOOK_EVERY_S = 0.5
 

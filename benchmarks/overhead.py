@@ -25,17 +25,17 @@ import skerry
 from benchmarks.memory import peak_memory_bytes
 from benchmarks.rehearsals import REAL_SIZE_FLEET
 from skerry.cli.output import print_json
+from skerry.daemon.event_log import read_events
+from skerry.daemon.snapshot import read_snapshot
+from skerry.data.batches import label_counts, row_count, shuffled
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet
-from skerry.node.event_log import read_events
-from skerry.node.snapshot import read_snapshot
+from skerry.learning.recipe import Recipe
 from skerry.ops.provision import site_folder, write_bundles
 from skerry.planning.planner import make_plan
-from skerry.tasks.data import label_counts, row_count, shuffled
 from skerry.tasks.loading import load_task
 from skerry.tasks.model import describe
-from skerry.training.recipe import Recipe
-from skerry.training.scoring import site_info
+from skerry.trainer.scoring import site_info
 
 SITES = 4
 STARTUP_S = 60

@@ -17,7 +17,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from skerry import read_rows
-from skerry.tasks.data import shuffled
+from skerry.data.batches import shuffled
 
 FEATURES, BLOCK_ROWS, BATCHES = 96, 100_000, 2000
 

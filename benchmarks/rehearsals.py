@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from skerry.fleet.config import Fleet
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.plan import Plan
-from skerry.gossip.schedule import gossip_bytes
-from skerry.lab.faults import Fault, Faults
-from skerry.lab.survey import Survey, survey
+from skerry.planning.gossip import gossip_bytes
 from skerry.planning.planner import make_plan
-from skerry.report.verdict import Verdict
+from skerry.rehearsal.faults import Fault, Faults
+from skerry.rehearsal.survey import Survey, survey
+from skerry.verify.verdict import Verdict
 
 FLEET = Path(__file__).with_name("fleet.toml")
 REAL_SIZE_FLEET = Path(__file__).with_name("real-size.toml")

@@ -14,11 +14,11 @@ from simulator.disk import Platter
 from simulator.fleet import Event, Fleet, Machine
 from simulator.stand_ins import weight_of, weights_after
 from skerry.budget.meter import Purpose
+from skerry.daemon.site import Site
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Manifest, Record, contribution_digest
 from skerry.formats.messages import Memory
-from skerry.formats.shelf import copy_series, piece_key
-from skerry.node.site import Site
+from skerry.formats.series import copy_series, piece_key
 
 MOST_RESTARTS = 3  # of one site; with more, a budget may be spent before the merge is done
 OUT_OF_BUDGET = "out of budget after too many restarts"

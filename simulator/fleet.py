@@ -17,14 +17,14 @@ from simulator.loop import Process, Timeline
 from simulator.network import Link, Network
 from simulator.stand_ins import SizeOnlyCodec, StandInLearner, StandInTrainer, TinyCodec, true_length
 from simulator.transport import SimulatedTransport
+from skerry.daemon.gossip_relay import GossipRelay
+from skerry.daemon.host import Host
+from skerry.daemon.site import Site
 from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import Manifest
 from skerry.formats.messages import Gossip
 from skerry.formats.plan import Plan
-from skerry.gossip.courier import Courier
-from skerry.node.host import Host
-from skerry.node.site import Site
 from skerry.tensors.state import State
 
 T = TypeVar("T")
@@ -84,7 +84,7 @@ class Life:
         host = Host(self.transport, self.books, self.shelf, learner, self._wall_clock, random, _offload, self._emit)
         self.site = site = Site(fleet.plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
-        self._courier = Courier(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
+        self._courier = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
         site.route(Gossip, self._courier.follow)
         process.create_task(self._run())
 
@@ -207,7 +207,7 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
     with (
         mock.patch("skerry.merge.merge.Codec", lambda *_: fleet.codec),
         mock.patch(
-            "skerry.merge.keeping.thrift.len", true_length, create=True
+            "skerry.merge.keeping.send_policy.len", true_length, create=True
         ),  # it prices an answer before sending it
     ):
         thresholds = gc.get_threshold()

@@ -14,8 +14,8 @@ import numpy as np
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.gossip.schedule import MESSAGES
 from skerry.merge.learner import NothingToContribute, Trained
+from skerry.planning.gossip import MESSAGES
 from skerry.tensors.codec import Codec
 from skerry.tensors.sizes import Sizes
 from skerry.tensors.state import State

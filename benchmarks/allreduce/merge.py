@@ -7,17 +7,17 @@ import numpy as np
 from benchmarks.allreduce.outcome import Outcome, error_of
 from benchmarks.rehearsals import FLEET, faults_of, is_verified, merge_only, run_folder, surveyed_plan
 from skerry.cli.output import console
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.folder import StateFolder
 from skerry.errors import RunFailed
 from skerry.fleet.config import Fleet, MergeTable, load_fleet, with_budget
-from skerry.fleet.occupant import STATE_DIR
+from skerry.fleet.state_owner import STATE_DIR
 from skerry.fleet.units import parse_budget
-from skerry.lab.rehearsal import Options, run_plan
-from skerry.node.checkpoints import Checkpoints
-from skerry.node.folder import StateFolder
 from skerry.planning.forecast import forecast
-from skerry.report.record import RunRecord
-from skerry.report.verify import verify
+from skerry.rehearsal.rehearsal import Options, run_plan
 from skerry.tensors.files import read_manifest, read_state
+from skerry.verify.record import RunRecord
+from skerry.verify.verify import verify
 
 STEPS = 4
 AMPLE_BUDGET = parse_budget("12 models")  # for a precision that is given; the default has the reference budget

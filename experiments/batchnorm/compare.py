@@ -14,13 +14,13 @@ import torch
 from torch import nn
 from torch.nn.functional import batch_norm
 
-from skerry.gossip.mixer import Mixer
-from skerry.gossip.schedule import partner_in, plan_gossip
-from skerry.tasks.data import label_counts, shuffled
+from skerry.data.batches import label_counts, shuffled
+from skerry.learning.gossip.mixer import Mixer
+from skerry.learning.recipe import Recipe, optimizer
+from skerry.planning.gossip import partner_in, plan_gossip
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import layout_of, unconverted_model
 from skerry.tasks.scoring import score
-from skerry.training.recipe import Recipe, optimizer
 
 GOSSIP_MODELS = 2
 

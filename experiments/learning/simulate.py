@@ -14,14 +14,14 @@ import numpy as np
 import torch
 from sweep import OPTIMIZERS, main, set_constants
 
+from skerry.data import batches as data
 from skerry.fleet.cells import deal
-from skerry.gossip import schedule
-from skerry.gossip.mixer import BadTurn, Mixer
-from skerry.tasks import data
+from skerry.learning.gossip.mixer import BadTurn, Mixer
+from skerry.learning.recipe import Recipe
+from skerry.planning import gossip as schedule
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import initial_model, layout_of
 from skerry.tasks.scoring import score
-from skerry.training.recipe import Recipe
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """Ideas tried on the turbine workload, with a whole fleet's MLPs stacked in one tensor so that a trial is quick.
 
-Lock step, no network, and arithmetic of its own: what won here was then built in `skerry.gossip` and measured again
+Lock step, no network, and arithmetic of its own: what won here was built in `skerry.learning` and measured again
 by `simulate.py`. Usage: python stacked.py --processes 4 "sites=96 rank=4/4/4,8/8/3 lr=0.3,0.6"   (commas make a grid)
 """
 

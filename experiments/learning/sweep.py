@@ -30,7 +30,7 @@ def grid(line):
 def set_constants(constants):
     for name, value in constants:
         module, constant = name.split(".")
-        for package in ("", "skerry.training.", "skerry.gossip.", "skerry.tasks."):
+        for package in ("", "skerry.trainer.", "skerry.learning.gossip.", "skerry.tasks."):
             if importlib.util.find_spec(package + module):
                 module = importlib.import_module(package + module)
                 break

@@ -9,15 +9,15 @@ from pathlib import Path
 
 import numpy as np
 
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.folder import StateFolder
 from skerry.fleet.cells import KEEPERS
-from skerry.node.checkpoints import Checkpoints
-from skerry.node.folder import StateFolder
-from skerry.report.record import INITIAL_FILE, RunRecord
 from skerry.tasks.loading import FleetInfo, load_task
 from skerry.tasks.model import initial_model, load_state
 from skerry.tasks.scoring import score
 from skerry.tensors.codec import Codec
 from skerry.tensors.files import read_state
+from skerry.verify.record import INITIAL_FILE, RunRecord
 
 BLOCK = 256
 HEADERS = 1.07

@@ -15,9 +15,9 @@ from benchmarks import fleet
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Decision, Record
-from skerry.formats.shelf import cell_sum_series
+from skerry.formats.series import cell_sum_series
 from skerry.merge.merge import Merge
-from skerry.merge.pieces.supply import Supply
+from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.sum import Sum
 
 GROUP_SUM_OVER_CONTRIBUTION = 1.25
@@ -29,7 +29,7 @@ class GroupSum(Sum):
         super().__init__(*arguments)
         self._decided: dict[int, Record] = {}
         self.on_open = lambda: None
-        self.by_group: dict[tuple[int, ...], Supply] = {}
+        self.by_group: dict[tuple[int, ...], PieceFetcher] = {}
 
     def prefetch(self, record: Record, pieces: Sequence[int]) -> None:
         """A group's sum has a name only once all four are decided, so nothing of it can be pulled ahead."""
@@ -50,7 +50,7 @@ class GroupSum(Sum):
         group = holders(site)
         return group if all(holders(mate) == group for mate in group) else None
 
-    def _open_group(self, group: tuple[int, ...], records: list[Record]) -> Supply:
+    def _open_group(self, group: tuple[int, ...], records: list[Record]) -> PieceFetcher:
         context, merge = self._context, self._context.plan.merge
         series, weights = f"group/{cell_sum_series(self._cell, records)}", [record.weight for record in records]
         copies = [self._copies.of(record).supply for record in records]
@@ -63,7 +63,7 @@ class GroupSum(Sum):
             return self._codec.add_parts(piece, parts, weights)
 
         if group not in self.by_group:
-            self.by_group[group] = Supply(
+            self.by_group[group] = PieceFetcher(
                 context,
                 self._shelf,
                 series,
@@ -93,7 +93,7 @@ class GroupSum(Sum):
         await self._add(self.by_cell[self._cell].series, addends, pieces, add)
 
 
-def look_up(merge: Merge, series: str) -> Supply | None:
+def look_up(merge: Merge, series: str) -> PieceFetcher | None:
     merge.sum.on_open = merge.server.opened.fire  # a peer may ask for a group's sum before we know its name
     groups = (supply for supply in merge.sum.by_group.values() if supply.series == series)
     return next(groups, None) or SHIPPED_LOOK_UP(merge, series)

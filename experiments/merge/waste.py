@@ -12,15 +12,15 @@ from simulator.scenario import run_once
 from simulator.stand_ins import true_size
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS
-from skerry.merge.keeping.thrift import Thrift
-from skerry.merge.pieces.shelf import Shelf
+from skerry.merge.keeping.send_policy import SendPolicy
+from skerry.merge.pieces.piece_store import PieceStore
 
 PLANNED_RECEIVERS = {Purpose.STORE: KEEPERS, Purpose.SUM: 1}  # of one piece
 
 
 def contributions_a_site(seed: int, small: bool) -> tuple[str, dict[str, float]]:
     sent, shelved, receivers, causes = set(), set(), defaultdict(set), Counter()
-    take, put = Thrift.take, Shelf.put
+    take, put = SendPolicy.take, PieceStore.put
 
     def cause(peer, series, piece, purpose):
         if (peer, series, piece) in shelved:
@@ -42,7 +42,7 @@ def contributions_a_site(seed: int, small: bool) -> tuple[str, dict[str, float]]
         await put(shelf, series, pieces)
         shelved.update((shelf._context.me, series, piece) for piece in pieces)
 
-    with mock.patch.object(Thrift, "take", counting_take), mock.patch.object(Shelf, "put", noting_put):
+    with mock.patch.object(SendPolicy, "take", counting_take), mock.patch.object(PieceStore, "put", noting_put):
         outcome, _ = run_once(seed, small)
     unit_bytes = outcome.setting.sites * outcome.setting.plan().merge.contribution_bytes
     return outcome.ending, {name: round(amount / unit_bytes, 2) for name, amount in sorted(causes.items())}

@@ -11,9 +11,9 @@ from pathlib import Path
 import torch
 
 from benchmarks.large_task import build_model
-from skerry.node.checkpoints import Checkpoint, Checkpoints, Label
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.tasks.model import state_of
-from skerry.training.tree import flatten
+from skerry.trainer.tree import flatten
 
 
 def timed(work):

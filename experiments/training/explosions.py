@@ -7,11 +7,11 @@ from functools import partial
 
 import torch
 
-from skerry.tasks.data import label_counts, shuffled
+from skerry.data.batches import label_counts, shuffled
+from skerry.learning.recipe import Recipe
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import initial_model, layout_of
-from skerry.training import soundness
-from skerry.training.recipe import Recipe
+from skerry.trainer import soundness
 
 STEPS = 300
 OPTIMIZERS = {

@@ -7,8 +7,8 @@ from unittest.mock import patch
 
 import torch
 
-from skerry.gossip import blocks
-from tests.gossip.fleet import Site, mlp, plan_for, play_round
+from skerry.learning.gossip import blocks
+from tests.learning.fleet import Site, mlp, plan_for, play_round
 
 
 def to_tf32(values):

@@ -8,9 +8,9 @@ import itertools
 import numpy as np
 import torch
 
+from skerry.learning.recipe import Recipe
 from skerry.tasks import tiny
 from skerry.tasks.turbine import CLASSES, Turbine
-from skerry.training.recipe import Recipe
 
 STRETCH_ROWS, STRETCHES, BATCH = 4096, 2 * CLASSES, 32
 ROWS = STRETCH_ROWS * STRETCHES

@@ -5,8 +5,8 @@ from itertools import pairwise
 import torch
 from torch import nn
 
+from skerry.data.batches import Rows
 from skerry.tasks import alarms, places, turbine
-from skerry.tasks.data import Rows
 
 
 def bearing():

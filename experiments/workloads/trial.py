@@ -15,16 +15,18 @@ import torch
 import variants
 from models import STAND_INS, deal_again
 
+from skerry.data import batches as data
 from skerry.fleet.cells import deal
 from skerry.formats.gossip import GossipPlan
-from skerry.gossip import mixer, schedule
-from skerry.gossip.mixer import Mixer
-from skerry.tasks import data, turbine, vibration
+from skerry.learning import recipe
+from skerry.learning.gossip import mixer
+from skerry.learning.gossip.mixer import Mixer
+from skerry.learning.recipe import Recipe, norms
+from skerry.planning import gossip as schedule
+from skerry.tasks import turbine, vibration
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import initial_model, layout_of
 from skerry.tasks.scoring import score
-from skerry.training import recipe
-from skerry.training.recipe import Recipe, norms
 
 sys.path.append(str(Path(__file__).parents[1] / "learning"))
 from sweep import OPTIMIZERS, main, set_constants

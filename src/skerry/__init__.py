@@ -4,13 +4,13 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from skerry.tasks.reading.rows import read_rows
-    from skerry.training.joining import join
-    from skerry.training.run import Run
+    from skerry.data.rows import read_rows
+    from skerry.trainer.joining import join
+    from skerry.trainer.run import Run
 
 __all__ = ["Run", "join", "read_rows"]
 
-_HOMES = {"Run": "skerry.training.run", "join": "skerry.training.joining", "read_rows": "skerry.tasks.reading.rows"}
+_HOMES = {"Run": "skerry.trainer.run", "join": "skerry.trainer.joining", "read_rows": "skerry.data.rows"}
 
 
 def __getattr__(name: str) -> object:

@@ -10,7 +10,8 @@ from skerry.budget.meter import OverBudget, Purpose
 from skerry.errors import RunFailed
 from skerry.formats.messages import Urgency
 from skerry.formats.plan import OBSERVER
-from skerry.net import door, pacing, tcp
+from skerry.net import listener as door
+from skerry.net import pacing, tcp
 from skerry.net.transport import Parcel, Unreachable
 from tests.net.harness import fleet_of, on_loop, until
 

@@ -144,7 +144,7 @@ async def test_strangers_use_up_only_their_allowance_and_keep_no_peer_out(tmp_pa
 
 @on_loop
 async def test_without_a_filter_strangers_still_use_up_only_their_allowance(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.net.door.can_filter", lambda: False)
+    monkeypatch.setattr("skerry.net.listener.can_filter", lambda: False)
     async with fleet_of(tmp_path, sites=3) as fleet:
         a, b, _ = await fleet.start_all()
         await b.ask(0)

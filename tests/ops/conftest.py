@@ -3,7 +3,7 @@ import signal
 
 import pytest
 
-from skerry.node.snapshot import read_snapshot
+from skerry.daemon.snapshot import read_snapshot
 from tests.ops.projects import Project
 
 

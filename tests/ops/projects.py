@@ -9,9 +9,9 @@ import sys
 from click.testing import CliRunner
 
 from skerry.cli.main import main
+from skerry.daemon.event_log import read_events
 from skerry.fleet.bundle import Bundle
-from skerry.node.event_log import read_events
-from tests.training.sites import PATIENCE_S, free_ports, wait_until
+from tests.trainer.sites import PATIENCE_S, free_ports, wait_until
 
 SITES = ("north", "east", "south", "west")
 

@@ -9,12 +9,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from skerry.daemon.doctor_usage import DoctorUsage
+from skerry.daemon.port import kept_for_node
 from skerry.fleet.bundle import Bundle
-from skerry.node.port import kept_for_node
-from skerry.node.tab import Tab
 from skerry.ops.probe import probing
 from tests.ops.projects import SITES, skerry, skerry_json
-from tests.training.sites import wait_until
+from tests.trainer.sites import wait_until
 
 ROW_1500_IS_NAN = (
     "return torch.utils.data.StackDataset([torch.ones(32) / (row - 1500) for row in range(2000)], [0] * 2000)"
@@ -97,7 +97,7 @@ def test_a_clock_that_is_wrong_by_years_needs_no_peers(project, monkeypatch):
 def test_doctors_answer_each_other_and_run_a_tab(project):
     project.provision()
     assert probe(*map(project.bundle, SITES)) == ""
-    assert all(2000 < Tab(project.site(name)).owed_bytes() < 48_000 for name in SITES)
+    assert all(2000 < DoctorUsage(project.site(name)).owed_bytes() < 48_000 for name in SITES)
 
 
 def test_an_unreachable_peer_is_named(project):
@@ -108,8 +108,8 @@ def test_an_unreachable_peer_is_named(project):
 
 def test_a_wrong_clock_and_a_peers_version(project, monkeypatch):
     project.provision()
-    monkeypatch.setattr("skerry.node.inspection.time", SimpleNamespace(time=lambda: time.time() + 3 * 3600))
-    monkeypatch.setattr("skerry.node.inspection.version", lambda _: "9.9")
+    monkeypatch.setattr("skerry.daemon.inspection.time", SimpleNamespace(time=lambda: time.time() + 3 * 3600))
+    monkeypatch.setattr("skerry.daemon.inspection.version", lambda _: "9.9")
     found = probe(*map(project.bundle, SITES))
     assert "clock: 3 h behind" in found and "east has 9.9" in found
 
@@ -133,13 +133,13 @@ def test_a_replaced_machines_key_stops_working(project):
 
 def test_doctor_never_takes_the_merges_bytes(project):
     project.provision()
-    with Tab(project.site("north")).running_up(0) as allowance:
+    with DoctorUsage(project.site("north")).running_up(0) as allowance:
         allowance.sent_bytes = 9_900_000
     assert "bytes that the merge needs" in skerry("doctor", project.site("north"))
-    assert Tab(project.site("north")).owed_bytes() == 9_900_000
+    assert DoctorUsage(project.site("north")).owed_bytes() == 9_900_000
 
 
-@pytest.mark.parametrize("command", ["-m skerry node", "-m skerry.node"], ids=["node", "join"])
+@pytest.mark.parametrize("command", ["-m skerry node", "-m skerry.daemon"], ids=["node", "join"])
 def test_a_node_waits_for_the_doctor_that_has_its_port(project, command):
     project.provision()
     log = project.folder / "north.log"

@@ -74,7 +74,7 @@ def test_provisioning_again_gives_the_same_plan_and_keys(project, monkeypatch):
 def test_a_run_of_the_first_release_keeps_its_plan_without_a_core(project, monkeypatch):
     project.set(budget="5 models")
     with monkeypatch.context() as first_release:
-        first_release.setattr("skerry.gossip.schedule.CORE_BYTES_A_VALUE", 1e-9)  # no model is too wide
+        first_release.setattr("skerry.planning.gossip.CORE_BYTES_A_VALUE", 1e-9)  # no model is too wide
         project.provision()
     forget_request(project)
     plan = begin(project).plan
@@ -89,7 +89,7 @@ def test_a_run_of_the_first_release_keeps_its_plan_without_a_core(project, monke
 def test_a_run_keeps_its_plan_under_another_planner(project, monkeypatch, has_request):
     move_off_this_machine(project)
     with monkeypatch.context() as earlier_release:
-        earlier_release.setattr("skerry.gossip.schedule.MOST_ROUNDS", 7)
+        earlier_release.setattr("skerry.planning.gossip.MOST_ROUNDS", 7)
         if not has_request:
             earlier_release.setattr("skerry.fleet.config.VPN_OVERHEAD_BYTES", 0)
         project.provision()

@@ -1,9 +1,9 @@
 import subprocess
 import sys
 
+from skerry.daemon.inspection import STATUS, answer_inspection, read_answer
+from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
 from skerry.formats.status import SiteStatus, Waiting
-from skerry.node.inspection import STATUS, answer_inspection, read_answer
-from skerry.node.snapshot import Progress, Snapshot, TrainerStatus, write_snapshot
 from tests.ops.projects import skerry
 
 STALLED = Waiting("the contribution of [red]west", ("[red]west", "south"))

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.training.sites import wait_until
+from tests.trainer.sites import wait_until
 
 NET_ADMIN = 1 << 12
 # As under the unit: not root, with this one capability.

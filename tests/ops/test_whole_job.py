@@ -12,10 +12,10 @@ import torch
 from prometheus_client.parser import text_string_to_metric_families
 from safetensors.torch import load_file
 
-from skerry.node.tab import Tab
+from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.tensors.files import read_manifest
 from tests.ops.projects import SITES, skerry, skerry_json
-from tests.training.sites import wait_until
+from tests.trainer.sites import wait_until
 
 OWN_LOOP = Path(__file__).with_name("own_loop.py")
 
@@ -75,7 +75,7 @@ def fetch_and_verify(project, out):
 
 def test_two_runs_from_init_to_report(project):
     startup_s = check_all_sites(project)
-    owed_bytes = Tab(project.site("north")).owed_bytes()
+    owed_bytes = DoctorUsage(project.site("north")).owed_bytes()
     assert owed_bytes > 0
     schedule(project, "january", startup_s)
     assert project.status("north")["phase"] == "not_started"
@@ -90,7 +90,7 @@ def test_two_runs_from_init_to_report(project):
     january = fetch_and_verify(project, result)
     mine, final = torch.load(project.site("west") / "mine.pt"), load_file(result / "final.safetensors")
     assert mine.keys() == final.keys() and all(torch.equal(mine[name], final[name]) for name in final)
-    assert Tab(project.site("north")).owed_bytes() == 0
+    assert DoctorUsage(project.site("north")).owed_bytes() == 0
     fleet = skerry_json("status", project.observer)
     assert fleet["phases"] == {"finished": 4} and fleet["trend"][-1]["median_loss"] > 0
     sent = fleet["sites"]["north"]["site"]["bytes_by_purpose"]

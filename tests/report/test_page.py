@@ -9,11 +9,11 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli.main import main
+from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Exclusion, Record, build_manifest
 from skerry.formats.plan import SitePlan
 from skerry.formats.status import SiteStatus
-from skerry.node.snapshot import Progress, Snapshot, TrainerStatus
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
 from skerry.tensors.files import write_state

@@ -6,7 +6,7 @@ from simulator.checks import Checks
 from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
-from skerry.node.site import Site
+from skerry.daemon.site import Site
 
 DAY_S = 24 * HOUR_S
 

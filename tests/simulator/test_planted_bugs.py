@@ -17,7 +17,7 @@ from skerry.formats.manifest import Exclusion
 from skerry.merge import decide, merge
 from skerry.merge.keeping import placement
 from skerry.merge.pieces import routes
-from skerry.merge.pieces.shelf import Shelf
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.sum import Sum
 from tests.simulator import test_stories as stories
 
@@ -46,8 +46,8 @@ def acknowledge_before_fsync(patch):
             return {piece: cached[piece] for piece in pieces if piece in cached}
         return await original(shelf, series, pieces)
 
-    wrap(patch, Shelf, "put", put)
-    wrap(patch, Shelf, "get", get)
+    wrap(patch, PieceStore, "put", put)
+    wrap(patch, PieceStore, "get", get)
 
 
 def acknowledge_without_the_decision(patch):

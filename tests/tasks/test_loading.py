@@ -4,8 +4,8 @@ import textwrap
 import pytest
 import torch
 
+from skerry.data.batches import Rows, label_counts, shuffled
 from skerry.errors import BadInput
-from skerry.tasks.data import Rows, label_counts, shuffled
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.scoring import check_fit, score
 

@@ -1,7 +1,7 @@
 import pytest
 import torch
 
-from skerry.tasks.data import label_counts
+from skerry.data.batches import label_counts
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import layout_of
 from skerry.tasks.scoring import check_fit

@@ -10,8 +10,8 @@ from contextlib import suppress
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
+from skerry.cell.first_contact import FirstContact
 from skerry.cell.poll import Poll
-from skerry.cell.sounding import Sounding
 from skerry.cell.voter import Motion, Voter
 from skerry.errors import RunFailed
 from skerry.fleet.cells import majority
@@ -28,7 +28,7 @@ class Member:
         self._context, self._voter, self._clock = context, voter, clock
         self._round = 0
         self._counted_life = 0  # the meter has been charged for every life up to this one
-        self.sounding = Sounding(context)
+        self.sounding = FirstContact(context)
         self.caught_up = asyncio.Event()
 
     async def stay_caught_up(self) -> None:

@@ -11,8 +11,8 @@ from skerry.cli.options import json_option, seed_option
 from skerry.cli.output import console, print_json
 from skerry.cli.verify import print_verdict
 from skerry.fleet.config import load_fleet
-from skerry.lab import faults
-from skerry.report.verify import verify
+from skerry.rehearsal import faults
+from skerry.verify.verify import verify
 
 DEMO = Path(faults.__file__).with_name("demo")
 
@@ -23,8 +23,8 @@ DEMO = Path(faults.__file__).with_name("demo")
 @json_option
 def command(out: Path | None, seed: int | None, as_json: bool) -> None:
     """Run a small fleet on this machine, kill a site in the merge, and check each promise."""
-    from skerry.lab.outlook import fitting_duration_s  # these import torch
-    from skerry.lab.rehearsal import Options, rehearse
+    from skerry.rehearsal.capacity_check import fitting_duration_s  # these import torch
+    from skerry.rehearsal.rehearsal import Options, rehearse
 
     fleet = load_fleet(DEMO, seed=seed)
     duration_s = max(fleet.run.duration_s, fitting_duration_s(fleet))

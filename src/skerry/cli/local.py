@@ -20,9 +20,9 @@ from skerry.errors import BadInput
 from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes, format_duration
-from skerry.lab.faults import Faults
-from skerry.report.summary import Summary
-from skerry.report.verdict import listed
+from skerry.rehearsal.faults import Faults
+from skerry.verify.summary import Summary
+from skerry.verify.verdict import listed
 
 
 @click.command()
@@ -73,7 +73,7 @@ def command(
         raise BadInput("--loss: only the kernel can drop packets. Add --links kernel.")
     fleet = load_fleet(fleet_path, sites, seed)
     faults = Faults.read(faults_path) if faults_path else Faults()
-    from skerry.lab.rehearsal import Options, rehearse  # imports torch
+    from skerry.rehearsal.rehearsal import Options, rehearse  # imports torch
 
     options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline, budget)
     summary = rehearse(fleet, out, options, console(stderr=True))

@@ -6,9 +6,9 @@ import click
 
 from skerry.cli.options import bundle_argument, json_option
 from skerry.cli.output import print_json
+from skerry.daemon.snapshot import Snapshot, read_snapshot
 from skerry.fleet.bundle import Bundle
-from skerry.node.snapshot import Snapshot, read_snapshot
-from skerry.training.runner import run_site
+from skerry.trainer.runner import run_site
 
 
 @click.command()

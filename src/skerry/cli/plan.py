@@ -113,7 +113,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     ]
     if price:
         likely, most = (f"{amount:,.2f} {price.currency}".strip() for amount in _bill(plan, expected, price))
-        facts.append(("Bill", f"about {likely} for the bytes that the fleet sends, and at most {most}"))
+        facts.append(("SocketMeter", f"about {likely} for the bytes that the fleet sends, and at most {most}"))
     return facts
 
 

@@ -11,8 +11,8 @@ from skerry.cli.output import print_json
 from skerry.fleet.config import Fleet, load_fleet
 from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan
-from skerry.ops.ashore import authority_folder, recorded_plan
 from skerry.ops.provision import observer_folder, plan_run, provision, site_folder
+from skerry.ops.run_records import authority_folder, recorded_plan
 
 
 @click.command("provision")

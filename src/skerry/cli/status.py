@@ -10,11 +10,11 @@ import msgspec
 
 from skerry.cli.options import bundle_argument, json_option
 from skerry.cli.output import print_json, print_table
+from skerry.daemon.inspection import STATUS
+from skerry.daemon.snapshot import Snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER, Plan
-from skerry.node.inspection import STATUS
-from skerry.node.snapshot import Snapshot
 from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
 
 MOST_ROWS = 20

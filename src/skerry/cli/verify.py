@@ -10,8 +10,8 @@ from rich.text import Text
 from skerry.cli.options import json_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.formats.manifest import Manifest
-from skerry.report.verdict import Verdict
-from skerry.report.verify import verify
+from skerry.verify.verdict import Verdict
+from skerry.verify.verify import verify
 
 _STYLES = {"passed": "bold green", "failed": "bold red", "not checked": "yellow"}
 

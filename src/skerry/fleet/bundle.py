@@ -17,7 +17,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.occupant import EARLIER_DIR, STATE_DIR, Occupant, check_occupant, record_occupant
+from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, Occupant, check_occupant, record_occupant
 from skerry.formats.documents import Versioned, read_json
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.linux import try_lock

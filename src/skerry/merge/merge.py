@@ -15,8 +15,8 @@ from skerry.formats.status import Phase, Waiting
 from skerry.merge.decide import Decide
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.learner import Learner, NothingToContribute, Offload
-from skerry.merge.pieces.shelf import Shelf
-from skerry.merge.pieces.supply import Supply
+from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.serve import Server
 from skerry.merge.spread import Spread, publish
 from skerry.merge.store import Store
@@ -41,7 +41,7 @@ class Merge:
         self._voter, self._member, self._clock, self._learner, self._offload = voter, member, clock, learner, offload
         plan = context.plan
         self._codec = Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
-        self._shelf = shelf = Shelf(context, disk)
+        self._shelf = shelf = PieceStore(context, disk)
         self._checking_clock = False
         self._untold: list[int] = []
         self.copies = Copies(context, shelf, voter, offload)
@@ -129,7 +129,7 @@ class Merge:
         blocked = [(what, supply.blockers()) for what, supply in supplies]
         return [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
 
-    def _supply(self, series: str) -> Supply | None:
+    def _supply(self, series: str) -> PieceFetcher | None:
         supplies = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
         return next((supply for supply in supplies if supply and supply.series == series), None)
 

@@ -7,12 +7,12 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.formats.plan import OBSERVER
-from skerry.formats.shelf import COPY_PREFIX, DECISIONS, TOTALS_PREFIX
+from skerry.formats.series import COPY_PREFIX, DECISIONS, TOTALS_PREFIX
 from skerry.merge.keeping.copies import Copies
-from skerry.merge.keeping.thrift import Thrift
+from skerry.merge.keeping.send_policy import SendPolicy
+from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.pieces.resume import shorten
-from skerry.merge.pieces.shelf import Shelf
-from skerry.merge.pieces.supply import Supply
 from skerry.net.transport import Refusal
 from skerry.waiting import Signal, now, until
 
@@ -29,11 +29,16 @@ def purpose_of(peer: int, request: Pull) -> Purpose:
 
 class Server:
     def __init__(
-        self, context: Context, shelf: Shelf, voter: Voter, copies: Copies, supply: Callable[[str], Supply | None]
+        self,
+        context: Context,
+        shelf: PieceStore,
+        voter: Voter,
+        copies: Copies,
+        supply: Callable[[str], PieceFetcher | None],
     ) -> None:
         """`supply` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
         self._context, self._shelf, self._voter, self._copies, self._supply = context, shelf, voter, copies, supply
-        self._thrift = Thrift(context, copies.by_series)
+        self._thrift = SendPolicy(context, copies.by_series)
         self.opened = Signal()  # fire it when `supply` knows a new name, or when the site has finished
         self.last_served_at = float("-inf")
 

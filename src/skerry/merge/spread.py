@@ -17,12 +17,12 @@ from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
 from skerry.formats.manifest import Decision, Manifest, build_manifest, total_weight
 from skerry.formats.messages import Urgency
-from skerry.formats.shelf import DECISION_BYTES, DECISIONS, decode_decisions, totals_series
+from skerry.formats.series import DECISION_BYTES, DECISIONS, decode_decisions, totals_series
 from skerry.merge.decide import Decide
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces import routes
-from skerry.merge.pieces.shelf import Shelf
-from skerry.merge.pieces.supply import Supply
+from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.sum import Sum
 from skerry.tensors.codec import Codec
 from skerry.tensors.state import state_digest
@@ -31,14 +31,14 @@ SPARE_PASSERS = 4
 
 
 class Spread:
-    def __init__(self, context: Context, shelf: Shelf, decide: Decide, sums: Sum) -> None:
+    def __init__(self, context: Context, shelf: PieceStore, decide: Decide, sums: Sum) -> None:
         self._context, self._shelf, self._decide, self._sums = context, shelf, decide, sums
         self._cell = context.topology.cell_of(context.me)
         passed_on = range(context.plan.merge.pieces) if len(context.topology.cells) > 1 else ()
         self._ranked = [self._rank_passers(piece) for piece in passed_on]
         self._busy: list[int] = []
-        self.totals: Supply | None = None
-        self.decisions = Supply(
+        self.totals: PieceFetcher | None = None
+        self.decisions = PieceFetcher(
             context,
             shelf,
             DECISIONS,
@@ -52,9 +52,9 @@ class Spread:
         (piece,) = await self.decisions.obtain([cell])
         return decode_decisions(piece)
 
-    def open_totals(self, decisions: list[Decision]) -> Supply:
+    def open_totals(self, decisions: list[Decision]) -> PieceFetcher:
         context, merge, series = self._context, self._context.plan.merge, totals_series(decisions)
-        self.totals = Supply(
+        self.totals = PieceFetcher(
             context,
             self._shelf,
             series,
@@ -67,7 +67,7 @@ class Spread:
         context.tasks.spawn(self._relieve_stragglers(self.totals))
         return self.totals
 
-    async def _relieve_stragglers(self, totals: Supply) -> None:
+    async def _relieve_stragglers(self, totals: PieceFetcher) -> None:
         self._busy = await self._sums.stragglers()
         totals.turn_from(self._busy)
 

@@ -14,11 +14,11 @@ from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.formats.manifest import Record, contribution_digest
-from skerry.formats.shelf import copy_series
+from skerry.formats.series import copy_series
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.placement import Placement
 from skerry.merge.learner import Learner, NothingToContribute, Offload
-from skerry.merge.pieces.shelf import Shelf
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.tensors.codec import Codec
 from skerry.waiting import race, until
 
@@ -27,7 +27,7 @@ FROZEN = "frozen"  # a series whose one piece is the record of this site's contr
 
 class Store:
     def __init__(
-        self, context: Context, shelf: Shelf, voter: Voter, member: Member, copies: Copies, offload: Offload
+        self, context: Context, shelf: PieceStore, voter: Voter, member: Member, copies: Copies, offload: Offload
     ) -> None:
         self._context, self._shelf, self._voter, self._member = context, shelf, voter, member
         self._copies, self._offload = copies, offload

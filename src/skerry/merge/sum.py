@@ -12,25 +12,25 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.manifest import Decision, Record
 from skerry.formats.messages import Urgency
-from skerry.formats.shelf import cell_sum_series
+from skerry.formats.series import cell_sum_series
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.copy import Copy
-from skerry.merge.keeping.thrift import is_frugal
+from skerry.merge.keeping.send_policy import is_frugal
 from skerry.merge.learner import Offload
 from skerry.merge.pieces import routes
-from skerry.merge.pieces.shelf import Shelf
-from skerry.merge.pieces.supply import Supply
+from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.tensors.codec import Codec
 from skerry.waiting import change, now, until
 
 
 class Sum:
-    def __init__(self, context: Context, shelf: Shelf, copies: Copies, codec: Codec, offload: Offload) -> None:
+    def __init__(self, context: Context, shelf: PieceStore, copies: Copies, codec: Codec, offload: Offload) -> None:
         self._context, self._shelf, self._copies, self._codec, self._offload = context, shelf, copies, codec, offload
         self._cell = context.topology.cell_of(context.me)
         self._prefetched: dict[Copy, None] = {}  # a set that keeps its order
         self._awaited: list[set[int]] = []
-        self.by_cell: dict[int, Supply] = {}
+        self.by_cell: dict[int, PieceFetcher] = {}
 
     def own_pieces(self) -> list[int]:
         """Those that this site is the first to be asked for. A slow site leaves them to its substitutes."""
@@ -58,7 +58,7 @@ class Sum:
         """Given a cell's decisions, its sums have a name and can be asked for."""
         context, merge = self._context, self._context.plan.merge
         records = [decision for decision in decisions if isinstance(decision, Record)]
-        self.by_cell[cell] = Supply(
+        self.by_cell[cell] = PieceFetcher(
             context,
             self._shelf,
             cell_sum_series(cell, decisions),
@@ -142,7 +142,12 @@ class Sum:
             self._awaited.remove(absent)
 
     async def _add(
-        self, series: str, addends: list[Supply], pieces: list[int], size: int, add: Callable[[int, list[bytes]], bytes]
+        self,
+        series: str,
+        addends: list[PieceFetcher],
+        pieces: list[int],
+        size: int,
+        add: Callable[[int, list[bytes]], bytes],
     ) -> None:
         for supply in addends:
             supply.want(pieces)

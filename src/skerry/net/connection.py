@@ -19,7 +19,7 @@ from skerry.net.answers import Answers
 from skerry.net.calls import Calls
 from skerry.net.channel import Channel, Terms
 from skerry.net.frames import Frame, Kind, Malformed
-from skerry.net.meeting import Met
+from skerry.net.handshake import Met
 from skerry.net.stream import Stream
 from skerry.waiting import until
 

@@ -14,16 +14,16 @@ from contextlib import suppress
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
 from skerry.net.frames import HEADER_BYTES, MOST_BODY_BYTES, Decoder, Frame
+from skerry.net.metered_socket import MeteredSocket
 from skerry.net.pacing import Place
-from skerry.net.pipe import Pipe
-from skerry.net.wire import Reading, Wire
+from skerry.net.uplink_state import Reading, UplinkState
 
 _RECORD_BYTES = 22  # what TLS 1.3 adds to each record
 _MOST_RECORD_BYTES = 2**14
 
 
-class Stream(Pipe):
-    def __init__(self, sock: socket.socket, wire: Wire) -> None:
+class Stream(MeteredSocket):
+    def __init__(self, sock: socket.socket, wire: UplinkState) -> None:
         super().__init__(sock, wire)
         self._tls: ssl.SSLObject
         self._from_peer, self._to_peer = ssl.MemoryBIO(), ssl.MemoryBIO()

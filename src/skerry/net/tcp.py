@@ -21,20 +21,20 @@ from skerry.formats.events import Emit
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.channel import Terms
 from skerry.net.connection import Connection
-from skerry.net.door import Door
 from skerry.net.downlink import Downlink
 from skerry.net.frames import Malformed
 from skerry.net.greeting import Mismatch, OwnKeyRetired
+from skerry.net.handshake import Handshakes, Met
 from skerry.net.identity import Generations, Identity
-from skerry.net.link import EmulatedLink
-from skerry.net.meeting import Meetings, Met
+from skerry.net.link_emulator import EmulatedLink
+from skerry.net.listener import Listener
 from skerry.net.pacing import is_long
 from skerry.net.shares import Shares
 from skerry.net.sockets import Address, new_socket, require_counters
 from skerry.net.stream import Stream
 from skerry.net.tasks import Tasks
 from skerry.net.transport import Handler, Parcel, Replaced, Unreachable
-from skerry.net.wire import Wire
+from skerry.net.uplink_state import UplinkState
 from skerry.waiting import Signal, until
 
 _MOST_CONNECTIONS = 112  # beyond this, idle ones are closed
@@ -79,11 +79,11 @@ class TcpTransport:
         self._plan, self._index, self._addresses, self._emit, self._link = plan, index, addresses, emit, link
         self._listens = listen and index != OBSERVER
         generations = Generations(identity.generations, generations_path, emit)
-        self._meetings = Meetings(plan, index, identity, generations, self._listens)
+        self._meetings = Handshakes(plan, index, identity, generations, self._listens)
         self._meeting_s = max(_LEAST_MEETING_S, 2 * plan.link.patience_s)
-        self._wire: Wire | None = None
+        self._wire: UplinkState | None = None
         self._terms: Terms
-        self._door: Door | None = None
+        self._door: Listener | None = None
         self._connections: dict[int, list[Connection]] = {}  # by peer, oldest first
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._unproven: dict[Stream, None] = {}  # that others have dialled, oldest first
@@ -99,9 +99,9 @@ class TcpTransport:
         link = down_bytes_s, plan.link.round_trip_s
         downlink = Shares(*link) if is_long(*link) else Downlink(*link, self._index)
         self._terms = Terms(handler, downlink, 2 * largest_bytes + _SPARE_PAYLOAD_BYTES, plan.link.patience_s)
-        self._wire = Wire(plan.link, up_bytes_s, downlink, meter, self._link, self._review)
+        self._wire = UplinkState(plan.link, up_bytes_s, downlink, meter, self._link, self._review)
         if self._listens:
-            self._door = Door(self._addresses[self._index], plan.link, self._meetings.token, meter, self._admit)
+            self._door = Listener(self._addresses[self._index], plan.link, self._meetings.token, meter, self._admit)
 
     async def call(
         self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0, arrived: bytearray | None = None
@@ -154,7 +154,7 @@ class TcpTransport:
         failure = Replaced if isinstance(error, OwnKeyRetired) else Unreachable
         raise failure(f"{name}: {_describe(error or TimeoutError())}")
 
-    async def _dial(self, peer: int, wire: Wire) -> None:
+    async def _dial(self, peer: int, wire: UplinkState) -> None:
         async with asyncio.timeout(self._meeting_s):
             family, address = await _resolve(self._addresses[peer], wire)
             stream = Stream(new_socket(family, self._plan.link), wire)
@@ -254,7 +254,7 @@ class TcpTransport:
             stream.close(reason)
 
 
-async def _resolve(address: Address, wire: Wire) -> tuple[int, Address]:
+async def _resolve(address: Address, wire: UplinkState) -> tuple[int, Address]:
     """Prefers IPv4, whose headers are shorter. An address in digits needs no thread, and costs no bytes."""
     try:
         found = socket.getaddrinfo(*address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from skerry.formats.messages import Pieces, Pull
-from skerry.formats.shelf import piece_key
+from skerry.formats.series import piece_key
 from skerry.net.transport import Unreachable
 from skerry.ops.observer import Caller
 from skerry.storage.disk import Disk

@@ -15,23 +15,23 @@ from pathlib import Path
 
 import msgspec
 
+from skerry.daemon.inspection import SUMMARY
+from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest, build_manifest, total_weight
 from skerry.formats.messages import Hello, Standing
 from skerry.formats.plan import Plan
-from skerry.formats.shelf import DECISION_BYTES, DECISIONS, copy_series, decode_decisions, totals_series
+from skerry.formats.series import DECISION_BYTES, DECISIONS, copy_series, decode_decisions, totals_series
 from skerry.net.transport import Unreachable
-from skerry.node.inspection import SUMMARY
-from skerry.node.snapshot import Snapshot
 from skerry.ops.download import Downloader
 from skerry.ops.observer import Answers, Caller, observing
-from skerry.report.fetched import FetchedFolder
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tensors.codec import Codec
 from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.state import State, state_digest
+from skerry.verify.fetched import FetchedFolder
 
 Progress = Callable[[str, int], Callable[[], None]]  # takes what is pulled and how many pieces; gives a counter
 
@@ -159,7 +159,7 @@ def _initial_weights(bundle: Bundle, path: Path) -> State:
         return read_state(path)
     from skerry.tasks.loading import load_task  # imports torch
     from skerry.tasks.model import state_of
-    from skerry.training.initial import planned_model
+    from skerry.trainer.initial import planned_model
 
     state = state_of(planned_model(bundle, load_task(bundle.task)))
     write_state(path, bundle.plan.layout, state)

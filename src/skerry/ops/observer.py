@@ -16,6 +16,8 @@ import uvloop
 
 from skerry import linux
 from skerry.budget.meter import Meter, Purpose
+from skerry.daemon.inspection import read_answer
+from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import Inspect, Request
@@ -23,8 +25,6 @@ from skerry.formats.plan import OBSERVER
 from skerry.net.identity import Identity
 from skerry.net.tcp import TcpTransport, Unmetered
 from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachable
-from skerry.node.inspection import read_answer
-from skerry.node.snapshot import Snapshot
 
 SITES_A_SHARE = 128
 

@@ -7,9 +7,9 @@ from dataclasses import dataclass
 
 import msgspec
 
+from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import Plan
-from skerry.node.snapshot import Progress, Snapshot, read_snapshot
 
 TREND_POINTS = 8
 WRONG_CLOCK_S = 30.0

@@ -17,15 +17,15 @@ from importlib.metadata import version
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.daemon.doctor_usage import DoctorUsage
+from skerry.daemon.inspection import PULSE, Pulse, pulse
+from skerry.daemon.port import borrowed
 from skerry.errors import RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.cells import Topology
 from skerry.fleet.units import format_address, format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER
 from skerry.net.transport import Parcel, Refusal, Unreachable
-from skerry.node.inspection import PULSE, Pulse, pulse
-from skerry.node.port import borrowed
-from skerry.node.tab import Tab
 from skerry.ops.finding import Finding
 from skerry.ops.observer import Caller, calling, observing
 from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
@@ -48,7 +48,7 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
         async with observing(bundle) as observer:
             yield await probe.ask_all(observer, list(range(len(bundle.plan.sites))))
         return
-    peers, tab = Topology(bundle.plan.cells).neighbours(bundle.index), Tab(bundle.path)
+    peers, tab = Topology(bundle.plan.cells).neighbours(bundle.index), DoctorUsage(bundle.path)
     limit_bytes = min(PEER_BYTES * len(peers), _spare_bytes(bundle) - tab.owed_bytes())
     if limit_bytes < PEER_BYTES * len(peers) / 3:
         detail = "asking them again would use up bytes that the merge needs; see `skerry status`"

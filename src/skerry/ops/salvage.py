@@ -15,7 +15,7 @@ from skerry.fleet.config import Fleet, GossipTable, Start
 from skerry.fleet.schema import suggest
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
-from skerry.ops.ashore import authority_folder, pinned_plan, recorded_plan
+from skerry.ops.run_records import authority_folder, pinned_plan, recorded_plan
 from skerry.planning.options import LEAST_TRAINING_SHARE
 
 

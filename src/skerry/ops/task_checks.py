@@ -5,12 +5,12 @@ from collections.abc import Mapping
 from torch import Tensor
 from torch.utils.data import IterableDataset, Subset
 
+from skerry.data.batches import Data, Table, in_order, row_count
 from skerry.fleet.bundle import Bundle
-from skerry.tasks.data import Data, Table, in_order, row_count
 from skerry.tasks.loading import load_task
 from skerry.tasks.scoring import BATCH_ROWS, check_fit
-from skerry.training.initial import planned_model
-from skerry.training.scoring import site_info
+from skerry.trainer.initial import planned_model
+from skerry.trainer.scoring import site_info
 
 
 def check_model(bundle: Bundle) -> str:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, Cells, majority
 from skerry.formats.plan import SitePlan
-from skerry.formats.shelf import DECISION_BYTES
+from skerry.formats.series import DECISION_BYTES
 from skerry.net.packets import HEADER_BYTES, SEGMENT_BYTES, header_share
 from skerry.tensors.sizes import Sizes
 

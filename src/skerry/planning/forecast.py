@@ -7,8 +7,8 @@ import numpy as np
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, lost_disks_survived, majority
 from skerry.formats.plan import Plan
-from skerry.gossip.schedule import gossip_bytes
 from skerry.planning.costs import Costs
+from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.sizes import Sizes
 
 SPARE_COPIES = 2  # that a keeper may take on for failed peers

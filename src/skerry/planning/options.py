@@ -13,8 +13,8 @@ from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.plan import BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
-from skerry.gossip.schedule import gossip_bytes, plan_gossip
 from skerry.planning.costs import Costs
+from skerry.planning.gossip import gossip_bytes, plan_gossip
 from skerry.planning.request import PlanRequest
 from skerry.tensors.sizes import Sizes
 

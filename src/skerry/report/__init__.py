@@ -1,1 +1,1 @@
-"""Checking a finished run, and showing it."""
+"""The HTML report of a run."""

@@ -5,16 +5,16 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan, SitePlan
-from skerry.node.snapshot import Snapshot
-from skerry.report import record
-from skerry.report.fetched import FetchedFolder
-from skerry.report.record import RunRecord, is_rehearsal
-from skerry.report.summary import Summary, traffic_of
-from skerry.report.verdict import Verdict
-from skerry.report.verify import verify
+from skerry.verify import record
+from skerry.verify.fetched import FetchedFolder
+from skerry.verify.record import RunRecord, is_rehearsal
+from skerry.verify.summary import Summary, traffic_of
+from skerry.verify.verdict import Verdict
+from skerry.verify.verify import verify
 
 
 @dataclass(frozen=True)

@@ -16,8 +16,8 @@ from blake3 import blake3
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from skerry.data.batches import Data, as_data
 from skerry.errors import BadInput
-from skerry.tasks.data import Data, as_data
 
 
 @dataclass(frozen=True)

@@ -8,8 +8,8 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from skerry.data.batches import IGNORED, Data, Rows, add_counts, for_model, in_order, label_counts, labels_of, row_count
 from skerry.errors import BadInput
-from skerry.tasks.data import IGNORED, Data, Rows, add_counts, for_model, in_order, label_counts, labels_of, row_count
 from skerry.tasks.loading import Task
 
 BATCH_ROWS = 256

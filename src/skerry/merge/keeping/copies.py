@@ -13,10 +13,10 @@ from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.messages import Keep, Kept
 from skerry.formats.plan import Plan
-from skerry.formats.shelf import copy_series
+from skerry.formats.series import copy_series
 from skerry.merge.keeping.copy import Copy
 from skerry.merge.learner import Offload
-from skerry.merge.pieces.shelf import Shelf
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, until
 
 
@@ -26,7 +26,7 @@ def nearly_whole(plan: Plan) -> int:
 
 
 class Copies:
-    def __init__(self, context: Context, shelf: Shelf, voter: Voter, offload: Offload) -> None:
+    def __init__(self, context: Context, shelf: PieceStore, voter: Voter, offload: Offload) -> None:
         self._context, self._shelf, self._voter, self._offload = context, shelf, voter, offload
         self.by_series: dict[str, Copy] = {}
         self.changed = Signal()

@@ -18,14 +18,14 @@ from skerry.cell.context import Context
 from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Urgency
-from skerry.formats.shelf import copy_series
+from skerry.formats.series import copy_series
+from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.pieces.routes import eligible_keepers, first_worker, slice_batch
-from skerry.merge.pieces.shelf import Shelf
-from skerry.merge.pieces.supply import Supply
 
 
 class Copy:
-    def __init__(self, context: Context, shelf: Shelf, record: Record) -> None:
+    def __init__(self, context: Context, shelf: PieceStore, record: Record) -> None:
         self._context = context
         self.record = record
         self.relays = tuple(context.topology.keepers(record.site)[:KEEPERS])  # a substitute is too far behind to be one
@@ -37,7 +37,7 @@ class Copy:
         self.lost_by: set[int] = set()
         self._routed_for: object = None  # a keeper is asked again and again, and routing every piece is costly
         series, merge = copy_series(record.site, record.digest), context.plan.merge
-        supply = partial(Supply, context, shelf, series, piece_bytes=merge.contribution_bytes / merge.pieces)
+        supply = partial(PieceFetcher, context, shelf, series, piece_bytes=merge.contribution_bytes / merge.pieces)
         # Two, because a holder that is short of bytes turns down a keeper in order to serve the sum.
         self.supply = supply(purpose=Purpose.SUM, route=self._adding_route, batch=slice_batch(context))
         self.intake = supply(purpose=Purpose.STORE, route=self._keeping_route, rank=self._keeping_rank)

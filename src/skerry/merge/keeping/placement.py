@@ -19,7 +19,7 @@ from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Announce, Keep, Kept
 from skerry.merge.keeping.copies import Copies, nearly_whole
-from skerry.merge.keeping.thrift import RESTORING_RESERVE, billed_bytes, spare_bytes
+from skerry.merge.keeping.send_policy import RESTORING_RESERVE, billed_bytes, spare_bytes
 from skerry.merge.pieces.routes import eligible_keepers
 from skerry.waiting import Backoff, Signal, now, race, until
 

@@ -1,0 +1,176 @@
+"""The daemon: a `Site` on a real clock, network and disk, with a desk for its trainer. It never imports torch."""
+
+import asyncio
+import signal
+import socket
+import sys
+import time
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from functools import partial
+from random import Random
+from typing import Any
+
+import uvloop
+
+from skerry import linux
+from skerry.daemon import trainer_messages as messages
+from skerry.daemon.doctor_usage import DoctorUsage
+from skerry.daemon.event_log import EventLog
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.gossip_relay import GossipRelay
+from skerry.daemon.host import Host
+from skerry.daemon.inspection import answer_inspection
+from skerry.daemon.learner import FolderLearner
+from skerry.daemon.metrics import serve_metrics
+from skerry.daemon.port import kept_for_node
+from skerry.daemon.site import Site
+from skerry.daemon.snapshot import Snapshot
+from skerry.daemon.status_writer import StatusWriter
+from skerry.daemon.trainer_server import TrainerServer
+from skerry.errors import EXCLUDED_STATUS, BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.formats.messages import Gossip, Inspect
+from skerry.formats.plan import OBSERVER
+from skerry.net.identity import Identity
+from skerry.net.link_emulator import EmulatedLink
+from skerry.net.packets import SEGMENT_BYTES
+from skerry.net.tcp import TcpTransport
+from skerry.storage.sqlite import SqliteDisk
+from skerry.waiting import Background, race
+
+WORKER_THREADS = 3
+MOST_TIMER_SLACK_S = 0.02
+PARTING_S = 60.0  # how long the companion may hold up a site that has lingered long enough
+
+Companion = Callable[["Daemon"], Coroutine[Any, Any, None]]
+
+
+def run_daemon(
+    bundle: Bundle,
+    companion: Companion,
+    wall_clock: Callable[[], float] = time.time,
+    link: EmulatedLink | None = None,
+) -> int:
+    """Run a site until it has finished and lingered, or is told to stop, and return its exit status.
+
+    The companion runs alongside, to look after the trainer. If it raises, the daemon ends with that error.
+    """
+    if bundle.index == OBSERVER:
+        raise BadInput(f"{bundle.path} is the observer's bundle, which is for `status` and `fetch`. Give a site's.")
+
+    async def main(stack: ExitStack) -> int:
+        # Waking up is most of what a busy link costs the processor, so timers wait for the next packet.
+        packet_s = SEGMENT_BYTES / bundle.plan.sites[bundle.index].up_bytes_s
+        linux.let_timers_slip(min(packet_s, bundle.plan.link.round_trip_s / 5, MOST_TIMER_SLACK_S))
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(WORKER_THREADS, "skerry-work"))
+        daemon = Daemon(bundle, stack, wall_clock, link)
+        await daemon.run(companion)
+        return EXCLUDED_STATUS if daemon.site.manifest and daemon.site.status().outcome == "excluded" else 0
+
+    say_waiting = partial(print, f"Waiting for `skerry doctor` to give up the port of {bundle.name}.", file=sys.stderr)
+    with kept_for_node(bundle.path, say_waiting), bundle.occupy(), ExitStack() as stack:
+        return uvloop.run(main(stack))
+
+
+class Daemon:
+    def __init__(
+        self, bundle: Bundle, stack: ExitStack, wall_clock: Callable[[], float], link: EmulatedLink | None
+    ) -> None:
+        """What must outlast the event loop and its worker threads is left to `stack` to close."""
+        self.bundle, self.folder = bundle, StateFolder(bundle.state_dir)
+        plan, index, folder = bundle.plan, bundle.index, self.folder
+        log = stack.enter_context(closing(EventLog(bundle.events_path, bundle.name)))
+        self._bulletin = StatusWriter(bundle, log, lambda: self.site.clock.elapsed_s())
+        self.emit = self._bulletin.emit
+        self.desk = TrainerServer(plan, self.emit, self._bulletin.earlier_trainer, self._on_report)
+        books, shelf = (stack.enter_context(closing(SqliteDisk(path))) for path in (folder.books, folder.shelf))
+        self._disks = books, shelf
+        for damaged in filter(None, (books.set_aside, shelf.set_aside)):
+            self.emit("disk_damaged", set_aside=damaged.name)
+        identity = Identity.load(bundle.identity_dir)
+        host = Host(
+            transport=TcpTransport(
+                plan, index, bundle.addresses, identity, self.emit, generations_path=folder.generations, link=link
+            ),
+            books=books,
+            shelf=shelf,
+            learner=FolderLearner(bundle, self.desk, log.emit),
+            wall_clock=wall_clock,
+            random=Random(),
+            offload=asyncio.to_thread,
+            emit=self.emit,
+        )
+        site = Site(plan, index, host)
+        self.site: Site = site
+        self._courier = GossipRelay(plan, index, self.desk, site.peers, site.clock, site.account, host.random)
+        site.route(Gossip, self._courier.follow)
+        site.route(Inspect, self._answer_inspection)
+        self.snapshot()
+        stack.callback(self._bulletin.post)
+
+    def snapshot(self, *, running: bool = True) -> Snapshot:
+        self._bulletin.look_for_score()
+        return self._bulletin.renew(self.site.status(), self.desk.status, running=running)
+
+    async def run(self, companion: Companion) -> None:
+        told_to_stop = asyncio.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, told_to_stop.set)
+        server = await asyncio.start_unix_server(self.desk.serve, sock=self._trainer_socket())
+        tasks = Background()
+        site, beside = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
+        for chore in (self._bulletin.keep_current(self.snapshot), self._train_and_gossip(), self._announce_end()):
+            tasks.spawn(chore)
+        for disk in self._disks:
+            tasks.spawn(disk.failure())
+        tasks.spawn(DoctorUsage(self.bundle.path).keep_settling(self.site.account, self.site.caught_up))
+        if self.bundle.settings.metrics:
+            tasks.spawn(serve_metrics(self.bundle, lambda: self._bulletin.latest, self.emit))
+        try:
+            await race(self._outlast(site, beside), self._obey(told_to_stop), tasks.failure())
+        except Exception as error:
+            self.emit("failed", problem=str(error))
+            self.desk.announce(messages.Failed(str(error)))
+            raise
+        finally:
+            tasks.stop()
+            await asyncio.wait([site, beside])
+            server.close()
+            self.desk.hang_up()
+            self.snapshot(running=False)
+
+    async def _outlast(self, site: asyncio.Task[object], companion: asyncio.Task[object]) -> None:
+        await asyncio.shield(site)
+        await asyncio.wait([companion], timeout=PARTING_S)
+
+    async def _obey(self, told_to_stop: asyncio.Event) -> None:
+        await told_to_stop.wait()
+        await self.desk.dismiss()
+        self.emit("stopped")
+
+    async def _train_and_gossip(self) -> None:
+        await self.site.caught_up.wait()
+        self.desk.set_clock(self.site.clock.elapsed_s())
+        await self._courier.run()
+
+    async def _announce_end(self) -> None:
+        await self.site.finished.wait()
+        self.desk.announce(messages.Finished())
+
+    def _on_report(self) -> None:
+        if self.site.caught_up.is_set():
+            self.desk.set_clock(self.site.clock.elapsed_s())
+            self._bulletin.note_progress(self.desk.status)
+
+    async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
+        return answer_inspection(question, self.snapshot)
+
+    def _trainer_socket(self) -> socket.socket:
+        listener = socket.socket(socket.AF_UNIX)
+        self.folder.trainer_socket.unlink(missing_ok=True)
+        with self.folder.socket_address() as address:
+            listener.bind(address)
+        self.folder.trainer_socket.chmod(0o600)
+        return listener

@@ -1,0 +1,98 @@
+"""The bytes that `doctor` sends for a site. It has no ledger, so it runs a tab, which the site's daemon settles.
+
+Each run of `doctor` has a file, locked while it runs. The file holds the whole allowance before anything is sent, and
+the true amount afterwards. The daemon deletes a file only once its cell has witnessed the charge. A crash at any point
+can only count bytes twice.
+"""
+
+import asyncio
+import fcntl
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.storage.files import make_folder, sync
+
+SETTLE_EVERY_S = 10.0
+_AMOUNT_BYTES = 8
+
+
+class Allowance:
+    """A meter that counts in memory, up to a limit."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self.limit_bytes = limit_bytes
+        self.sent_bytes = 0
+
+    async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
+        if not self.affords(amount, purpose, bulk=bulk):
+            raise OverBudget("doctor has sent all that it may")
+        self.record(amount, purpose)
+
+    def record(self, amount: int, purpose: Purpose) -> None:
+        self.sent_bytes += amount
+
+    def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
+        return self.sent_bytes + amount <= self.limit_bytes
+
+
+class DoctorUsage:
+    def __init__(self, bundle_path: Path) -> None:
+        self._folder = bundle_path / "doctor"
+
+    def owed_bytes(self) -> int:
+        return sum(int.from_bytes(path.read_bytes()) for path in self._files())
+
+    @contextmanager
+    def running_up(self, limit_bytes: int) -> Iterator[Allowance]:
+        make_folder(self._folder)
+        allowance = Allowance(limit_bytes)
+        draft = self._folder / secrets.token_hex(4)
+        with draft.open("xb", buffering=0) as file:
+
+            def note(amount: int) -> None:
+                os.pwrite(file.fileno(), max(0, amount).to_bytes(_AMOUNT_BYTES), 0)
+                os.fsync(file.fileno())
+
+            self._hand_over(file.fileno())
+            fcntl.flock(file, fcntl.LOCK_EX)
+            note(limit_bytes)
+            draft.rename(draft.with_suffix(".owed"))
+            sync(self._folder)
+            try:
+                yield allowance
+            finally:
+                note(allowance.sent_bytes)
+
+    async def keep_settling(self, meter: Meter, caught_up: asyncio.Event) -> None:
+        await caught_up.wait()
+        charged: set[Path] = set()  # a file that cannot be deleted must not drain the budget
+        while True:
+            for path in self._files():
+                with suppress(OSError), path.open("rb") as file:  # locked, if that doctor is still at work
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    if path not in charged:
+                        await _charge(meter, int.from_bytes(file.read()))
+                        charged.add(path)
+                    path.unlink()
+            await asyncio.sleep(SETTLE_EVERY_S)
+
+    def _hand_over(self, descriptor: int) -> None:
+        """To the bundle's owner, whose daemon could not otherwise settle a tab that root ran up."""
+        owner = self._folder.parent.stat()
+        with suppress(OSError):
+            os.chown(self._folder, owner.st_uid, owner.st_gid, follow_symlinks=False)
+            os.chown(descriptor, owner.st_uid, owner.st_gid)
+
+    def _files(self) -> list[Path]:
+        return list(self._folder.glob("*.owed"))
+
+
+async def _charge(meter: Meter, amount: int) -> None:
+    try:
+        await meter.spend(amount, Purpose.UPKEEP, bulk=True)  # bulk bytes wait until the cell has witnessed them
+    except OverBudget:
+        meter.record(amount, Purpose.UPKEEP)

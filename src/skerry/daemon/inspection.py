@@ -1,0 +1,42 @@
+"""What a site answers to the observer and to a peer's `doctor`, and how they read the answers."""
+
+import time
+import zlib
+from collections.abc import Callable
+from importlib.metadata import version
+
+import msgspec
+from msgspec import Struct
+
+from skerry.daemon.snapshot import Snapshot
+from skerry.formats.messages import Inspect
+
+STATUS = Inspect("status")  # asked again and again, so kept small
+SUMMARY = Inspect("summary")  # asked once, at the end
+PULSE = Inspect("pulse")
+
+_HISTORY_POINTS = {STATUS: 12, SUMMARY: 120}
+
+
+class Pulse(Struct, frozen=True, array_like=True):
+    unix_s: float
+    version: str
+
+
+def pulse() -> bytes:
+    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry")))
+
+
+def answer_inspection(question: Inspect, snapshot: Callable[[], Snapshot]) -> bytes | None:
+    if question == PULSE:
+        return pulse()
+    if question not in _HISTORY_POINTS:
+        return None
+    whole = snapshot()
+    stride = max(1, -(-len(whole.history) // _HISTORY_POINTS[question]))
+    thinned = msgspec.structs.replace(whole, history=whole.history[::-stride][::-1])
+    return zlib.compress(msgspec.msgpack.encode(thinned))
+
+
+def read_answer(answer: bytes) -> Snapshot:
+    return msgspec.msgpack.decode(zlib.decompress(answer), type=Snapshot)

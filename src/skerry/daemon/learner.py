@@ -1,0 +1,53 @@
+"""The merge's view of a real site: it contributes a checkpoint, and the final model goes into the bundle."""
+
+import asyncio
+
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.snapshot import TrainerStatus
+from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
+from skerry.fleet.bundle import Bundle
+from skerry.formats.events import Emit
+from skerry.formats.manifest import Manifest
+from skerry.merge.learner import NothingToContribute, Trained
+from skerry.tensors.files import write_state
+from skerry.tensors.state import State
+
+INITIAL_POLL_S = 0.5
+
+
+class FolderLearner:
+    def __init__(self, bundle: Bundle, desk: TrainerServer, emit: Emit) -> None:
+        self._bundle, self._desk = bundle, desk
+        self._folder = StateFolder(bundle.state_dir)
+        self._checkpoints = Checkpoints(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).checkpoints, emit)
+
+    async def freeze(self) -> Trained:
+        """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
+        desk, merge = self._desk, self._bundle.plan.merge
+        stepping = (*ACTIVE, "stalled")  # it also looks stalled when the whole machine has just woken up
+        await desk.wait_for(lambda: desk.status.state not in stepping, min(desk.patience_s, merge.grace_s / 2))
+        await desk.wait_for(lambda: desk.status.state not in WRITING, merge.store_deadline_s / 2)
+        checkpoint = await asyncio.to_thread(self._checkpoints.last, weights_only=True)
+        if checkpoint is None or checkpoint.label.steps == 0:
+            raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(desk.status)}")
+        label = checkpoint.label
+        if label.behind:
+            raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
+        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight)
+
+    async def initial(self) -> State:
+        """Only a trainer can derive them, so a site with an empty disk waits for its trainer to start."""
+        while (state := await asyncio.to_thread(self._folder.initial_weights, self._bundle.plan)) is None:
+            await asyncio.sleep(INITIAL_POLL_S)
+        return state
+
+    async def publish(self, state: State, manifest: Manifest) -> None:
+        await asyncio.to_thread(write_state, self._bundle.final_path, self._bundle.plan.layout, state, manifest)
+
+
+def _why_untrained(trainer: TrainerStatus) -> str:
+    """In our own words, because the manifest goes to every site and an exception's text may quote a row."""
+    if trainer.state in ("failed", "stalled"):
+        return f"its trainer had {trainer.state}"
+    return "its weights were never sound" if trainer.rollbacks else "it started late or lost its disk"

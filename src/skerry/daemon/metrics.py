@@ -1,0 +1,96 @@
+"""Prometheus metrics: a site's latest snapshot, which the server reads from a thread of its own."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import get_args
+from wsgiref.simple_server import WSGIServer
+
+import msgspec
+from prometheus_client import CollectorRegistry, start_http_server
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from skerry.daemon.snapshot import Snapshot, TrainerState
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.units import format_address
+from skerry.formats.events import Emit
+from skerry.formats.status import Phase
+
+
+async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: Emit) -> None:
+    """Serves until cancelled. If the port is taken, as by another site on this machine, any free one will do.
+
+    The address goes into the bundle, in the form that Prometheus reads for `file_sd_configs`.
+    """
+    assert bundle.settings.metrics
+    registry = CollectorRegistry()
+    registry.register(_SiteCollector(bundle.plan.name, snapshot))
+    host, port = bundle.settings.metrics
+    try:
+        server = _listen(host, port, registry)
+    except OSError as error:
+        return emit("metrics_failed", problem=f"cannot listen on {host}: {error.strerror}")
+    try:
+        address = format_address((host, server.server_port))
+        emit("metrics", address=address)
+        with suppress(OSError):
+            bundle.metrics_path.write_bytes(msgspec.json.encode([{"targets": [address]}]))
+        await asyncio.Future()
+    finally:
+        server.shutdown()
+        server.server_close()
+
+
+def _listen(host: str, port: int, registry: CollectorRegistry) -> WSGIServer:
+    try:
+        return start_http_server(port, host, registry)[0]
+    except OSError:
+        return start_http_server(0, host, registry)[0]
+
+
+class _SiteCollector(Collector):
+    def __init__(self, run: str, snapshot: Callable[[], Snapshot]) -> None:
+        self._run = run
+        self._snapshot = snapshot
+
+    def collect(self) -> Iterator[Metric]:
+        snapshot = self._snapshot()
+        site, trainer = snapshot.site, snapshot.trainer
+        labels = {"run": self._run, "site": site.site}
+        for name, meaning, value in (
+            ("elapsed_seconds", "Time since the start, on the run's clock", site.elapsed_s),
+            ("clock_error_seconds", "How far this machine's clock is ahead of its cell's", site.clock_error_s),
+            ("budget_bytes", "The most that this site may send", site.budget_bytes),
+            ("spent_bytes", "Charged to the budget, over all of the site's lives", site.bytes_spent),
+            ("saved", "1 once three peers have acknowledged the contribution", site.saved),
+            ("final_share", "Share of the finished sum that this site holds", site.pieces_held / site.pieces),
+            ("unreachable_peers", "Peers that did not answer when last asked", len(site.unreachable)),
+            ("steps", "Training steps taken", trainer.steps),
+            ("loss", "Recent training loss", trainer.loss),
+            ("accuracy_percent", "Of this site's own model, on some held-out rows", trainer.accuracy),
+            ("drift", "Distance to peers' models, as measured by exchanges", trainer.drift),
+            ("exchanges", "Completed gossip exchanges", trainer.exchanges),
+            ("rollbacks", "Returns to a checkpoint after unsound weights", trainer.rollbacks),
+        ):
+            if value is not None:
+                gauge = GaugeMetricFamily(f"skerry_{name}", meaning)
+                gauge.add_sample(gauge.name, labels, float(value))
+                yield gauge
+        for name, current, states in (
+            ("phase", site.phase, get_args(Phase)),
+            ("trainer", trainer.state, get_args(TrainerState)),
+            ("outcome", site.outcome, ("unknown", "contributed", "excluded")),
+        ):
+            flags = GaugeMetricFamily(f"skerry_{name}", "1 for the current state", labels=[*labels, "state"])
+            for state in states:
+                flags.add_metric([*labels.values(), state], state == current)
+            yield flags
+        sent = CounterMetricFamily("skerry_sent_bytes", "Bytes sent, by purpose", labels=[*labels, "purpose"])
+        for purpose, amount in site.bytes_by_purpose.items():
+            sent.add_metric([*labels.values(), purpose], amount)
+        yield sent
+        needed = GaugeMetricFamily("skerry_waiting_for", "Peers that this site needs", labels=[*labels, "peer"])
+        for peer in sorted({peer for waiting in site.waiting for peer in waiting.sites}):
+            needed.add_metric([*labels.values(), peer], 1)
+        yield needed

@@ -1,0 +1,103 @@
+"""Every request to a site comes in here: who may ask it, which protocol answers, and what the answer is charged to."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+import msgspec
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.member import Member
+from skerry.cell.voter import Voter
+from skerry.errors import RunFailed
+from skerry.formats import messages as m
+from skerry.formats.plan import OBSERVER
+from skerry.merge.merge import Merge
+from skerry.merge.serve import purpose_of
+from skerry.net.transport import Parcel, Refusal
+
+Routed = TypeVar("Routed", m.Gossip, m.Inspect)
+REQUESTS: msgspec.msgpack.Decoder[m.Request] = msgspec.msgpack.Decoder(m.Request)
+
+
+class Router:
+    def __init__(self, context: Context, voter: Voter, member: Member, merge: Merge) -> None:
+        self._context, self._voter, self._member, self._merge = context, voter, member, merge
+        self._peers = context.peers
+        self._routes: dict[type, Callable[[int, Any], Awaitable[bytes | None]]] = {}
+
+    def route(self, kind: type[Routed], handler: Callable[[int, Routed], Awaitable[bytes | None]]) -> None:
+        self._routes[kind] = handler
+
+    async def receive(self, peer: int, payload: bytes) -> Parcel:
+        try:
+            request = REQUESTS.decode(payload)
+        except msgspec.DecodeError as error:
+            raise Refusal(f"malformed request: {error}") from error
+        self._check_allowed(peer, request)
+        self._peers.heard_from(peer)
+        self._member.sounding.heard_from(peer)
+        try:
+            answer = await self.answer(peer, request)
+        except RunFailed as error:  # a transport would only tell the caller
+            self._context.tasks.fail(error)
+            raise Refusal(str(error)) from error
+        purpose = _purpose(peer, request)
+        has_pieces = isinstance(answer, m.Pieces) and bool(answer.pieces) and purpose is not Purpose.DECIDE
+        bulk = has_pieces or (isinstance(request, m.Gossip) and answer is not None)
+        return Parcel(msgspec.msgpack.encode(answer), purpose, bulk, m.urgency_of(request))
+
+    def _check_allowed(self, peer: int, request: m.Request) -> None:
+        match request:
+            case m.Hello() | m.Inspect() | m.Pull():
+                return
+            case m.Gossip() if peer != OBSERVER:
+                return
+            case m.Prepare(site=site) | m.Canvass(site=site):
+                concerned = [site]
+            case m.Accept(value=value) | m.Learn(value=value):
+                concerned = [value.site]
+            case m.Keep(record=record, keepers=keepers) | m.Announce(record=record, keepers=keepers):
+                concerned = [record.site, *record.keepers, *keepers]
+            case _:
+                concerned = []
+        if not {peer, *concerned} <= set(self._context.members):
+            raise Refusal("only members of this cell may ask that, and only about each other")
+
+    async def answer(self, peer: int, request: m.Request) -> object:
+        match request:
+            case m.Hello():
+                if peer != OBSERVER:
+                    self._peers.note(peer, request.standing)
+                return self._peers.standing
+            case m.Join() | m.Witness() | m.Prepare() | m.Accept():
+                return await self._voter.vote(peer, request)
+            case m.Learn():
+                self._voter.learn(request.value)
+            case m.Announce():
+                self._merge.hear(request)
+            case m.Canvass():
+                return self._merge.decide.opinion(request.site)
+            case m.Keep():
+                return await self._merge.copies.answer(request)
+            case m.Pull():
+                return await self._merge.server.answer(peer, request)
+            case m.Gossip() | m.Inspect() if type(request) in self._routes:
+                return await self._routes[type(request)](peer, request)
+        return None
+
+
+def _purpose(peer: int, request: m.Request) -> Purpose:
+    match request:
+        case m.Pull():
+            return purpose_of(peer, request)
+        case _ if peer == OBSERVER:
+            return Purpose.OBSERVER
+        case m.Gossip():
+            return Purpose.GOSSIP
+        case m.Keep() | m.Announce():
+            return Purpose.STORE
+        case m.Prepare() | m.Accept() | m.Learn() | m.Canvass():
+            return Purpose.DECIDE
+        case _:
+            return Purpose.UPKEEP

@@ -1,0 +1,165 @@
+"""One site: its protocols put together, its life from the start to the end of its lingering, and where it stands."""
+
+import asyncio
+
+import msgspec
+
+from skerry.budget.account import Account
+from skerry.budget.ledger import Ledger
+from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
+from skerry.cell.context import Context
+from skerry.cell.member import Member
+from skerry.cell.voter import Voter
+from skerry.daemon.host import Host
+from skerry.daemon.router import Router
+from skerry.fleet.cells import Topology
+from skerry.formats.manifest import Exclusion, Manifest
+from skerry.formats.messages import Request
+from skerry.formats.plan import Plan
+from skerry.formats.status import Phase, SiteStatus, Waiting
+from skerry.merge.merge import Merge
+from skerry.net.peers import Peers
+from skerry.waiting import Background, change, now, race
+
+
+class Site:
+    def __init__(self, plan: Plan, index: int, host: Host) -> None:
+        self.plan, self.index, self._host = plan, index, host
+        topology, self._tasks = Topology(plan.cells), Background()
+        self.account = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.books, host.emit)
+        self.peers = Peers(
+            plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
+        )
+        self.clock = RunClock(plan, host.wall_clock)
+        self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
+        self._voter = Voter(self._context, host.books, self.clock)
+        self._member = Member(self._context, self._voter, self.clock)
+        self._merge = Merge(
+            self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload
+        )
+        self._reception = Router(self._context, self._voter, self._member, self._merge)
+        self.route = self._reception.route
+        self.caught_up = self._member.caught_up
+        self.finished = asyncio.Event()
+        self.manifest: Manifest | None = None
+
+    async def run(self) -> Manifest:
+        """Take part in the run, and then linger for latecomers."""
+        await asyncio.gather(self.account.open(), self._voter.open(), self._merge.open())
+        self._host.emit("started")
+        try:
+            self._tasks.spawn(self.account.keep_reserving(self._context.backoff(0.25, growth=1.5)))
+            await self._host.transport.start(self.account, self._reception.receive)
+            await race(self._live(), self._tasks.failure())
+        finally:
+            self._tasks.stop()
+            await self._host.transport.close()
+            self.account.report(final=True)
+        assert self.manifest
+        return self.manifest
+
+    def status(self) -> SiteStatus:
+        ledger, decision = self.account.ledger, self._voter.decided(self.index)
+        excluded = isinstance(decision, Exclusion)
+        return SiteStatus(
+            site=self._context.name(self.index),
+            phase=self._phase(),
+            elapsed_s=self.clock.elapsed_s(),
+            clock_error_s=self.clock.error_s(),
+            budget_bytes=self.plan.sites[self.index].budget_bytes,
+            bytes_spent=ledger.spent,
+            bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in ledger.by_purpose().items()},
+            saved=self._merge.store.saved,
+            outcome="excluded" if excluded else "contributed" if decision else "unknown",
+            reason=decision.reason if isinstance(decision, Exclusion) else None,
+            pieces_held=self._merge.pieces_held(),
+            pieces=self.plan.merge.pieces,
+            waiting=self._waiting(),
+            unreachable=self._context.names(self.peers.down_since),
+            model_digest=self.manifest.model_digest if self.manifest else None,
+        )
+
+    async def _answer_itself(self, peer: int, request: Request) -> object:
+        return await self._reception.answer(peer, request)
+
+    async def _live(self) -> None:
+        self.peers.greet(self.peers.standing, Purpose.UPKEEP)
+        self._tasks.spawn(self._member.stay_caught_up())
+        self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
+        self._tasks.spawn(self._log_waits())
+        self._tasks.spawn(self._watch_own_link())
+        self.manifest = await self._merge.run()
+        self.account.ledger.finish()
+        self._tasks.spawn(self._provide_for_latecomers())
+        self.finished.set()
+        self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
+        self.account.report()
+        self.peers.greet(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
+        await self._linger()
+
+    async def _provide_for_latecomers(self) -> None:
+        """A restart forfeits what this opens, so a site that has just restarted first waits to see that it lasts."""
+        if self.peers.standing.slow or not self._merge.past_cutoff.is_set():
+            await asyncio.sleep(self.plan.merge.store_deadline_s)
+        self.account.ledger.open_half()
+        self.account.review()
+
+    async def _linger(self) -> None:
+        patience_s = self._context.patience_s
+        await asyncio.sleep(patience_s)  # the last acknowledgements may still be on their way
+        self._merge.stop()
+        await asyncio.sleep(self.plan.merge.linger_s - patience_s)
+        while now() - self._merge.server.last_served_at < 4 * patience_s:
+            await asyncio.sleep(patience_s)
+
+    async def _watch_own_link(self) -> None:
+        """A slow site says so, and its peers then hand its share of the merge's work to others.
+
+        So does one that has long been unable to reach what its share needs, since the others may be able to.
+        """
+        await self._merge.past_cutoff.wait()
+        checks, able_at = self._context.backoff(0.125, growth=1.05), now()
+        while not self.finished.is_set() and (self.peers.standing.late or not self.peers.standing.slow):
+            await checks.sleep()
+            if self._context.reaches_quorum() and not any(item.sites for item in self._merge.out_of_reach()):
+                able_at = now()
+            if self._host.transport.is_slow() or now() - able_at > self.plan.merge.grace_s:
+                self._host.emit("slow")
+                self.peers.step_back()
+
+    async def _log_waits(self) -> None:
+        """Log whatever the site has been waiting for since the last look."""
+        looks = self._context.backoff(1, growth=1.2)
+        previous: tuple[Waiting, ...] = ()
+        logged: tuple[Waiting, ...] = ()
+        while not self.finished.is_set():
+            await asyncio.sleep(self._context.patience_s / 2)
+            waiting = self._waiting()
+            lasting = tuple(item for item in waiting if item in previous)
+            for item in lasting:
+                if item not in logged:
+                    self._host.emit("waiting", what=item.what, sites=item.sites)
+            if waiting == previous:
+                signals = self.peers.changed, self._voter.changed
+                if await change(*signals, deadline=now() + looks.delay_s()):
+                    looks.reset()
+            previous, logged = waiting, lasting
+
+    def _phase(self) -> Phase:
+        if self.finished.is_set():
+            return "finished"
+        if self._merge.past_cutoff.is_set() or self._merge.pieces_held():
+            return self._merge.phase()
+        if not self.caught_up.is_set():
+            return "catching_up"
+        return "training" if self.clock.elapsed_s() >= 0 else "waiting_for_start"
+
+    def _waiting(self) -> tuple[Waiting, ...]:
+        if self.finished.is_set():
+            return ()
+        if not self._voter.life or not self._context.reaches_quorum():
+            if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
+                return (Waiting("a new run, as its budget is spent", ()),)
+            return (Waiting("a quorum of its cell", self._context.names_down(self._context.members)),)
+        return tuple(self._merge.waiting()) if self._merge.past_cutoff.is_set() else ()

@@ -1,0 +1,87 @@
+"""Keeps a site's status and history current, at little cost: a thousand sites may share one machine."""
+
+import asyncio
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from skerry.daemon.event_log import EventLog
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, read_snapshot, write_snapshot
+from skerry.fleet.bundle import Bundle
+from skerry.formats.status import SiteStatus
+
+REFRESH_S = 4.0
+SOONEST_REFRESH_S = 0.5  # after an event
+HISTORY_POINTS = 48
+MILESTONES = ("frozen", "saved", "excluded", "manifest", "finished")
+
+
+class StatusWriter:
+    latest: Snapshot  # a few seconds old at most, and safe to read from any thread
+
+    def __init__(self, bundle: Bundle, log: EventLog, elapsed_s: Callable[[], float]) -> None:
+        self._bundle, self._log, self._elapsed_s = bundle, log, elapsed_s
+        self._score_path = StateFolder(bundle.state_dir).score
+        earlier = read_snapshot(bundle.status_path)
+        self.earlier_trainer = earlier.trainer if earlier else TrainerStatus()
+        self._history = list(earlier.history) if earlier else []
+        self._milestones = dict(earlier.milestones) if earlier else {}
+        self._score: dict[str, Any] | None = None
+        self._scored = False
+        self._news = asyncio.Event()
+
+    def emit(self, event: str, /, **fields: object) -> None:
+        """Call it on the event loop."""
+        self._log.emit(event, **fields)
+        if event in MILESTONES:
+            self._milestones.setdefault(event, self._elapsed_s())
+        self._news.set()
+
+    def note_progress(self, trainer: TrainerStatus) -> None:
+        elapsed_s, point_s = self._elapsed_s(), self._bundle.plan.cutoff_s / HISTORY_POINTS
+        last_s = self._history[-1].elapsed_s if self._history else 0.0
+        if trainer.state == "training" and elapsed_s // point_s > last_s // point_s:
+            self._history.append(Progress(elapsed_s, trainer.steps, trainer.loss, trainer.drift, trainer.accuracy))
+            self._log.emit("progress", **msgspec.structs.asdict(self._history[-1]), exchanges=trainer.exchanges)
+
+    def look_for_score(self) -> None:
+        if self._scored or not self._score_path.exists():
+            return
+        try:
+            self._score = msgspec.json.decode(self._score_path.read_bytes(), type=dict[str, Any] | None)
+        except (OSError, msgspec.DecodeError):
+            self._score_path.unlink()  # it has gone bad on the disk, and the trainer scores the model again
+        else:
+            self._scored = True
+            self.emit("scored", score=self._score)
+
+    def renew(self, site: SiteStatus, trainer: TrainerStatus, *, running: bool) -> Snapshot:
+        self.latest = Snapshot(
+            time=time.time(),
+            pid=os.getpid(),
+            running=running,
+            site=site,
+            trainer=trainer,
+            history=tuple(self._history),
+            milestones=dict(self._milestones),
+            score=self._score,
+        )
+        return self.latest
+
+    async def keep_current(self, renew: Callable[[], Snapshot]) -> None:
+        while True:
+            renew()
+            self._news.clear()
+            await asyncio.to_thread(self.post)
+            await asyncio.sleep(SOONEST_REFRESH_S)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._news.wait(), REFRESH_S)
+
+    def post(self) -> None:
+        with suppress(OSError):  # a full disk must not stop a site from serving what it holds
+            write_snapshot(self._bundle.status_path, self.latest)

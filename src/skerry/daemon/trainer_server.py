@@ -1,0 +1,175 @@
+"""The daemon's end of the link to its trainer.
+
+A trainer runs the user's code, so it may fail, hang or vanish at any moment. Every wait on it here has a bound, and the
+desk keeps the last that it heard, so that a site's status can say what happened.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from skerry.daemon import trainer_messages as messages
+from skerry.daemon.snapshot import TrainerState, TrainerStatus
+from skerry.formats.events import Emit
+from skerry.formats.plan import Plan
+from skerry.waiting import Signal, until
+
+ACTIVE: tuple[TrainerState, ...] = ("waiting", "catching_up", "training")
+WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
+LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
+CLOCK_TOLERANCE_S = 0.05
+DISMISSAL_S = 60.0  # for writing a checkpoint
+
+_decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
+
+
+class TrainerServer:
+    def __init__(self, plan: Plan, emit: Emit, last_status: TrainerStatus, on_report: Callable[[], None]) -> None:
+        self.visits = 0  # how many trainers have attached
+        self.dismissed = False
+        self._plan, self._emit, self._on_report = plan, emit, on_report
+        self._start_monotonic_s = math.inf
+        self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
+        self._trainer: asyncio.StreamWriter | None = None
+        self._heard_at_s = 0.0
+        self._standing: dict[type, messages.FromDaemon] = {}
+        self._turns: dict[int, asyncio.Future[bytes | None]] = {}
+        self._changed = Signal()
+
+    @property
+    def status(self) -> TrainerStatus:
+        silent_s = time.monotonic() - self._heard_at_s
+        if self._status.state in ACTIVE and silent_s > self.patience_s:
+            return replace(self._status, state="stalled", problem=f"the trainer has been silent for {silent_s:.0f} s")
+        return self._status
+
+    @property
+    def attached(self) -> bool:
+        return self._trainer is not None
+
+    @property
+    def patience_s(self) -> float:
+        """A trainer listens only between steps."""
+        return max(LEAST_PATIENCE_S, self._plan.link.patience_s) + 3 * self._status.step_s
+
+    @property
+    def gossips(self) -> bool:
+        return self.status.state in ("training", "catching_up")
+
+    @property
+    def behind(self) -> bool:
+        return self.status.state == "catching_up"
+
+    def announce(self, message: messages.Clock | messages.Stop | messages.Finished | messages.Failed) -> None:
+        """Tell the trainer, and any that attaches later."""
+        self._standing[type(message)] = message
+        self._send(message)
+
+    def set_clock(self, elapsed_s: float) -> None:
+        start_monotonic_s = time.monotonic() - elapsed_s
+        if abs(start_monotonic_s - self._start_monotonic_s) > CLOCK_TOLERANCE_S:
+            self._start_monotonic_s = start_monotonic_s
+            self.announce(messages.Clock(start_monotonic_s))
+
+    async def dismiss(self) -> None:
+        """Have the trainer checkpoint and leave, and wait for that while it shows signs of life."""
+        self.dismissed = True
+        self.announce(messages.Stop())
+        await self.wait_for(lambda: not self.attached or self.status.state == "stalled", self.patience_s)
+        await self.wait_for(lambda: not self.attached or self.status.state not in WRITING, DISMISSAL_S)
+
+    def record_failure(self, problem: str) -> None:
+        if (self._status.state, self._status.problem) != ("failed", problem):
+            self._update(replace(self._status, state="failed", problem=problem))
+
+    async def wait_for(self, condition: Callable[[], bool], timeout_s: float | None) -> None:
+        """Until the condition holds, which is tested whenever the trainer reports, attaches or leaves."""
+        await until(condition, self._changed, timeout_s=timeout_s)
+
+    async def say(self, exchange: int, round: int, heard: bytes | None, *, opening: bool) -> bytes | None:
+        if not self.gossips or exchange in self._turns:
+            return None
+        self._turns[exchange] = asyncio.get_running_loop().create_future()
+        self._send(messages.Turn(exchange, round, opening, heard))
+        try:
+            return await asyncio.wait_for(self._turns[exchange], self.patience_s)
+        except TimeoutError:
+            return None
+        finally:
+            del self._turns[exchange]
+
+    def drop(self, exchange: int) -> None:
+        if self.gossips:
+            self._send(messages.Drop(exchange))
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """One connection. The newest trainer wins: it holds the folder's lock, so any older one is dead."""
+        try:
+            if await _receive(reader) != messages.Attach(self._plan.digest):
+                writer.write(messages.frame(messages.Failed("it belongs to another run or version. Stop it first")))
+                return
+            self._attach(writer)
+            while self._trainer is writer:
+                self._handle(await _receive(reader))
+        except (asyncio.IncompleteReadError, ConnectionError):
+            if self._trainer is writer:
+                self._detach()
+        finally:
+            writer.close()
+
+    def hang_up(self) -> None:
+        if (trainer := self._trainer) is not None:
+            self._trainer = None
+            trainer.close()
+
+    def _attach(self, writer: asyncio.StreamWriter) -> None:
+        self.hang_up()
+        self._trainer, self._heard_at_s = writer, time.monotonic()
+        self.visits += 1
+        self._changed.fire()
+        for message in (messages.Welcome(), *self._standing.values()):
+            self._send(message)
+
+    def _detach(self) -> None:
+        self._trainer = None
+        for exchange in self._turns:
+            self._answer(exchange, None)
+        if self._status.state in ACTIVE + WRITING:
+            self.record_failure("the trainer was killed")
+        self._changed.fire()
+
+    def _handle(self, message: messages.FromTrainer) -> None:
+        self._heard_at_s = time.monotonic()
+        match message:
+            case messages.Report(status):
+                self._update(replace(status, problem=status.problem or self._status.problem))
+                self._on_report()
+            case messages.Event(name, fields):
+                self._emit(name, **fields)
+            case messages.Said(exchange, payload):
+                self._answer(exchange, payload)
+
+    def _update(self, status: TrainerStatus) -> None:
+        before, self._status = self._status, status
+        if status.state == "failed":
+            self._emit("trainer_failed", problem=status.problem, steps=status.steps)
+        elif status.state != before.state:
+            self._emit("trainer", state=status.state, steps=status.steps)
+        self._changed.fire()
+
+    def _answer(self, exchange: int, payload: bytes | None) -> None:
+        if (said := self._turns.get(exchange)) is not None and not said.done():
+            said.set_result(payload)
+
+    def _send(self, message: messages.FromDaemon) -> None:
+        if self._trainer is not None and not self._trainer.is_closing():
+            self._trainer.write(messages.frame(message))
+
+
+async def _receive(reader: asyncio.StreamReader) -> messages.FromTrainer:
+    (length,) = messages.LENGTH.unpack(await reader.readexactly(messages.LENGTH.size))
+    return _decoder.decode(await reader.readexactly(length))

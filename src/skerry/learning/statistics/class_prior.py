@@ -1,0 +1,89 @@
+"""Keeps a site's own mix of classes out of the model, by adding it to the outputs in the loss (Menon et al. 2021).
+
+That alone would leave a model that thinks all classes equally likely, which is wrong where most rows everywhere are
+"healthy". So sites average their mixes by gossip, and take out only how their own differs from the fleet's. A fleet of
+few sites has an uneven mix by chance, and as much of the unevenness as chance explains is taken out as well.
+
+It would also leave nobody to tell apart two classes that never meet at one site. So sites average how often each pair
+meets, and a row competes with the strangers of its class even where the site has none of them. It competes with no
+others, because classes at different sites can be told apart by whatever marks the site.
+"""
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from skerry.learning import coding
+
+BLEND = 0.005  # of the fleet's mix into the site's
+STRANGERS_BLEND = 0.5  # the same for a row's strangers, against the site's rows of its class
+ACQUAINTED = 0.02  # two classes are half strangers if they meet this often, against a fleet without skew
+MOST_PAIRED_CLASSES = 64  # among more, all count as strangers
+MEETINGS_SHARE = 0.2  # of the room for news
+CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
+
+
+class ClassPrior:
+    """`means` estimates the fleet's means of: rows of each class, their squares added up, and the square of rows.
+
+    `meetings` does so for each pair of classes, a class with itself included: their rows multiplied, over all rows.
+    """
+
+    def __init__(self, label_counts: Tensor, classes: int, sites: int) -> None:
+        self._counts = counts = np.zeros(classes, np.float32)
+        counts[: len(label_counts)] = label_counts.cpu().numpy()
+        self._sites = sites
+        self._pairs = first, second = np.triu_indices(classes if classes <= MOST_PAIRED_CLASSES else 0)
+        self.means: coding.Values = np.append(counts, [counts @ counts, counts.sum() ** 2]).astype(np.float32)
+        self.meetings: coding.Values = counts[first] * counts[second] / max(counts.sum(), 1)
+
+    def tell(self, room_bytes: float, random: np.random.Generator) -> bytes:
+        luck = random.random()
+        if luck * self.means.nbytes >= room_bytes:
+            return b""
+        has_room = luck * self.meetings.nbytes < MEETINGS_SHARE * room_bytes
+        return self.means.tobytes() + (self.meetings.tobytes() if has_room else b"")
+
+    def hear(self, told: bytes) -> None:
+        means, meetings = told[: self.means.nbytes], told[self.means.nbytes :]
+        self.means, self.meetings = _average(self.means, means), _average(self.meetings, meetings)
+
+    def shift(self, labels: Tensor) -> Tensor:
+        """What to add to the outputs of rows with these labels."""
+        classes, places = torch.unique(labels.clamp_min(0), return_inverse=True)
+        present = classes.cpu().numpy()
+        counts = self.means[:-2].astype(np.float64)
+        fleet = (counts + 1 / self._sites) / (counts.sum() + len(counts) / self._sites)
+        own = self._counts + (BLEND * self._counts.sum() + 1) * fleet
+        strangers = STRANGERS_BLEND * self._counts[present, None] * self._strangeness(present, fleet)
+        target = self._target(fleet)
+        parts = (own / target, strangers, fleet / target)
+        return torch.addcmul(*(torch.from_numpy(part).float().to(labels.device) for part in parts)).log()[places]
+
+    def _target(self, fleet: coding.Values) -> coding.Values:
+        """The mix that the model is to expect."""
+        squared_counts, squared_rows = self.means[-2:].tolist()
+        alike = float(fleet @ fleet)
+        uneven = alike - 1 / len(fleet)
+        by_chance = max(0, squared_counts - squared_rows * alike) / self._mean_rows() ** 2 / self._sites
+        kept = max(0, 1 - CHANCE * by_chance / uneven) if uneven > 0 else 0
+        target: coding.Values = fleet**kept / (fleet**kept).sum()
+        return target
+
+    def _strangeness(self, present: NDArray[np.int64], fleet: coding.Values) -> coding.Values:
+        """From 0 to 1, for each of the classes `present` against every class."""
+        if not self.meetings.size:
+            return np.ones(1)
+        met = np.empty((len(fleet), len(fleet)))
+        met[self._pairs] = met.T[self._pairs] = self.meetings
+        often = met[present] / (self._mean_rows() * np.outer(fleet[present], fleet))
+        strangeness: coding.Values = 1 / (1 + np.square(often / ACQUAINTED))
+        return strangeness
+
+    def _mean_rows(self) -> float:
+        return max(float(self.means[:-2].sum()), 1)
+
+
+def _average(ours: coding.Values, told: bytes) -> coding.Values:
+    return (ours + np.abs(coding.floats(told, len(ours), most=1e37))) / 2 if told else ours

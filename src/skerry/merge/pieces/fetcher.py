@@ -1,0 +1,275 @@
+"""Getting the pieces of one series onto the shelf, from whoever has them. Every transfer of the merge is one of these.
+
+Each piece has a route: the sites to try, in order. The first that is up and has not lately turned us down is asked,
+and may hold the request while it gets the piece itself. Where the route reaches this site, it makes the piece. Pieces
+are pure functions of their names, so sites need not agree on who is dead, and making one twice is harmless. It does
+cost bytes, so a site gives up making a piece as soon as somebody earlier on the route is back.
+
+A piece is *owed* once a peer waits for it here. The route of an owed piece leads only to sites that rank before this
+one in a fixed order, so sites never wait for each other in a circle.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.formats.messages import Pieces, Pull, Urgency
+from skerry.merge.pieces import resume
+from skerry.merge.pieces.piece_store import PieceStore
+from skerry.net.transport import Interrupted, Unreachable
+from skerry.waiting import Background, Backoff, Signal, change, now, until
+
+Route = Callable[[int, bool], Iterable[int]]  # takes a piece, and whether it is owed
+Rank = Callable[[int, bool], Urgency]  # takes the same
+Make = Callable[[list[int]], Coroutine[None, None, None]]  # puts the pieces on the shelf
+
+PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip
+LONG_HOLD_PATIENCES = 4
+TROUBLED_BATCH_SHARE = 0.125
+
+
+@dataclass
+class _Flight:
+    source: int  # this site itself, for pieces that it is making
+    urgency: Urgency
+    pieces: list[int]
+    task: asyncio.Task[object]
+    hold_s: float
+
+
+class PieceFetcher:
+    def __init__(
+        self,
+        context: Context,
+        shelf: PieceStore,
+        series: str,
+        *,
+        purpose: Purpose,
+        piece_bytes: float,
+        route: Route,
+        rank: Rank = lambda *_: Urgency.ADDING,
+        make: Make | None = None,
+        batch: int | None = None,
+    ) -> None:
+        self._context, self._shelf, self._route, self._rank, self._make = context, shelf, route, rank, make
+        self._piece_bytes, self._batch = piece_bytes, batch or context.plan.merge.batch_bytes / piece_bytes
+        self._held = shelf.held[series]
+        self._wanted: dict[int, bool] = {}  # whether each is owed
+        self._routed: dict[int, tuple[int | None, Urgency]] = {}  # each piece's source, until something changes
+        self._flights: list[_Flight] = []
+        self._stuck: list[int] = []  # pieces that had no source at the last look
+        self._refused_until: dict[int, float] = {}
+        stalled_s = context.plan.merge.store_s + context.plan.merge.grace_s
+        self._refusals: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, stalled_s=stalled_s))
+        self._recovered_at = context.peers.recovered_at
+        self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, 1.3, stalled_s))
+        self._idle: set[int] = set()  # sources that have turned us down, or had nothing yet: one pull is enough
+        self._pumping = False
+        self._changed = Signal()
+        self._tasks = Background(context.tasks)
+        self.series, self.purpose = series, purpose
+
+    def want(self, pieces: Iterable[int], *, owed: bool = False) -> None:
+        for piece in pieces:
+            if piece not in self._held and self._wanted.get(piece) not in (True, owed):
+                self._wanted[piece] = owed
+                self._routed.pop(piece, None)
+                self._changed.fire()
+        if self._wanted and not self._pumping:
+            self._pumping = True
+            self._tasks.spawn(self._pump())
+
+    async def obtain(self, pieces: Sequence[int]) -> list[bytes]:
+        def has_or_was_withdrawn() -> bool:
+            missing = set(pieces) - self._held
+            return not missing or not missing <= self._wanted.keys()
+
+        while len(found := await self._shelf.get(self.series, pieces if self.has(pieces) else ())) < len(pieces):
+            self.want(pieces)
+            await until(has_or_was_withdrawn, self._shelf.changed[self.series], self._changed)
+        return [found[piece] for piece in pieces]
+
+    def has(self, pieces: Iterable[int]) -> bool:
+        return self._held.issuperset(pieces)
+
+    def withdraw(self, pieces: Iterable[int]) -> None:
+        """Ask for these no more, unless a peer waits for them."""
+        for piece in pieces:
+            if not self._wanted.get(piece, True):
+                del self._wanted[piece]
+        self.reroute()
+
+    def abandon(self) -> None:
+        self._wanted.clear()
+        for flight in self._flights:
+            flight.task.cancel()
+        self.reroute()
+
+    def reroute(self) -> None:
+        self._routed.clear()
+        self._changed.fire()
+
+    def close(self) -> None:
+        self._wanted.clear()
+        self._tasks.stop()
+
+    def is_open(self) -> bool:
+        return not self._tasks.stopped
+
+    def can_use(self, source: int) -> bool:
+        return self._context.peers.is_up(source) and self._refused_until.get(source, 0) <= now()
+
+    def awaited_from(self) -> list[int | None]:
+        """The source of each piece that is still missing."""
+        return [self._placed(piece)[0] for piece in self._wanted if piece not in self._held]
+
+    def turn_from(self, sources: Container[int]) -> None:
+        """Call it when routes have changed so as to spare these sites."""
+        for flight in self._flights:
+            if flight.source in sources and self._source(flight.pieces[0]) != flight.source:
+                flight.task.cancel()
+        self.reroute()
+
+    def expects(self, piece: int) -> bool:
+        return piece in self._held or (piece in self._wanted and self._source(piece) is not None)
+
+    def blockers(self) -> list[int] | None:
+        """The unreachable sites on the routes of pieces that nobody else can supply. None if there is no such piece."""
+        stuck = [piece for piece in self._stuck if piece in self._wanted and not self.expects(piece)]
+        routes = (site for piece in stuck for site in self._route(piece, self._wanted[piece]))
+        return [site for site in dict.fromkeys(routes) if not self._context.peers.is_up(site)] if stuck else None
+
+    def _source(self, piece: int) -> int | None:
+        return next(filter(self.can_use, self._route(piece, self._wanted.get(piece, False))), None)
+
+    def _placed(self, piece: int) -> tuple[int | None, Urgency]:
+        if piece not in self._routed:
+            self._routed[piece] = self._source(piece), self._rank(piece, self._wanted[piece])
+        return self._routed[piece]
+
+    async def _pump(self) -> None:
+        needs_quorum = self.purpose in (Purpose.STORE, Purpose.SUM)  # the result may be fetched after the cell has gone
+        await self._context.account.first_tranche(None if needs_quorum else self._context.patience_s)
+        peers, grounds = self._context.peers, None
+        while True:
+            for piece in self._held.intersection(self._wanted):
+                del self._wanted[piece]
+            expiry = min((moment for moment in self._refused_until.values() if moment > now()), default=None)
+            if grounds != (grounds := (peers.changed.times_fired, expiry)):
+                self._routed.clear()
+            self._dispatch()
+            if not self._wanted:
+                break
+            await change(self._changed, peers.changed, deadline=expiry)
+        self._pumping = False
+
+    def _dispatch(self) -> None:
+        context = self._context
+        if self._recovered_at != context.peers.recovered_at:
+            self._recovered_at = context.peers.recovered_at
+            self._start_afresh()
+        for flight in filter(self._is_misplaced, self._flights):
+            flight.task.cancel()
+        flying = {piece for flight in self._flights for piece in flight.pieces}
+        queues: dict[tuple[int | None, Urgency], list[int]] = defaultdict(list)
+        for piece in self._wanted:
+            if piece not in flying:
+                queues[self._routed.get(piece) or self._placed(piece)].append(piece)
+        self._stuck = []
+        for (source, urgency), queue in queues.items():
+            if source is None:
+                self._stuck += queue
+            elif source == context.me:
+                assert self._make
+                self._launch(source, urgency, queue, self._make(queue))
+            else:
+                busy = sum(flight.source == source and flight.urgency <= urgency for flight in self._flights)
+                free = (1 if source in self._idle else PULLS_PER_SOURCE) - busy
+                for _, batch in zip(range(free), self._batches(queue), strict=False):
+                    hold_s = round(self._holds[source].delay_s(), 3)
+                    self._launch(source, urgency, batch, self._pull(source, urgency, batch, hold_s), hold_s)
+
+    def _start_afresh(self) -> None:
+        """Refusals and holds that grew long during an outage must not outlast it."""
+        self._refused_until.clear()
+        self._refusals.clear()
+        self._holds.clear()
+        for flight in self._flights:
+            if flight.hold_s > LONG_HOLD_PATIENCES * self._context.patience_s:
+                flight.task.cancel()
+
+    def _is_misplaced(self, flight: _Flight) -> bool:
+        """Whether the pieces are better had from elsewhere by now."""
+        if flight.source == self._context.me:
+            missing = (piece for piece in flight.pieces if piece not in self._held)
+            return any(piece not in self._wanted or self._source(piece) != flight.source for piece in missing)
+        has_failed = not self._context.peers.is_working(flight.source)
+        return has_failed and self._source(flight.pieces[0]) not in (flight.source, None)
+
+    def _batches(self, pieces: list[int]) -> Iterator[list[int]]:
+        """Smaller after a restart and in troubled times, since a crash loses what has arrived of every batch."""
+        context = self._context
+        share = 1 if context.is_settled() and not context.peers.standing.late else TROUBLED_BATCH_SHARE
+        size = max(1, int(share * self._batch))
+        return (pieces[first : first + size] for first in range(0, len(pieces), size))
+
+    def _launch(
+        self, source: int, urgency: Urgency, pieces: list[int], work: Coroutine[None, None, None], hold_s: float = 0
+    ) -> None:
+        def land(_: object) -> None:
+            self._flights.remove(flight)
+            self._changed.fire()
+
+        flight = _Flight(source, urgency, pieces, self._tasks.spawn(work), hold_s)
+        flight.task.add_done_callback(land)
+        self._flights.append(flight)
+
+    async def _pull(self, source: int, urgency: Urgency, pieces: list[int], hold_s: float) -> None:
+        peers = self._context.peers
+        try:
+            answer = await self._ask(source, urgency, pieces, hold_s)
+        except Interrupted:
+            return
+        except Unreachable:
+            self._holds[source].reset()
+            self._pass_over(source)  # even once it answers probes again: it may be only large answers that fail
+            return
+        peers.note(source, answer.standing)
+        if answer.pieces:
+            self._idle.discard(source)
+            self._holds[source].reset()
+            self._refusals[source].reset()
+            await self._shelf.put(self.series, answer.pieces)
+        elif not answer.coming or any(map(self.can_use, peers.finished)):  # why wait, if a peer has everything?
+            self._pass_over(source)
+        else:
+            self._idle.add(source)
+
+    async def _ask(self, source: int, urgency: Urgency, pieces: list[int], hold_s: float) -> Pieces:
+        """Keeps what has arrived if the call fails or is cancelled, and leaves it out of the next."""
+        begun, arrived = self._shelf.begun[self.series], bytearray()
+        known = {piece: begun[piece] for piece in pieces if piece in begun}
+        described = {piece: resume.describe(data) for piece, data in known.items()}
+        request = Pull(self.series, pieces, hold_s, self.purpose is Purpose.STORE, urgency, described)
+        expect_bytes = max(0, int(len(pieces) * self._piece_bytes) - sum(map(len, known.values())))
+        try:
+            answer = await self._context.peers.ask(
+                source, request, Pieces, self.purpose, hold_s=hold_s, expect_bytes=expect_bytes, arrived=arrived
+            )
+        except (Unreachable, asyncio.CancelledError):
+            if cut := resume.read_cut(bytes(arrived)):
+                begun.update(resume.complete(cut, known))
+                self._refusals[source].reset()
+            raise
+        return replace(answer, pieces=resume.complete(answer.pieces, known))
+
+    def _pass_over(self, source: int) -> None:
+        self._idle.add(source)
+        self._routed.clear()
+        if self._refused_until.get(source, 0) <= now():
+            self._refused_until[source] = now() + self._refusals[source].delay_s()

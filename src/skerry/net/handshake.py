@@ -1,0 +1,102 @@
+"""From a bare socket to a peer that has proved who it is and agrees on the run.
+
+    dialler                                  listener
+    knock, TLS hello        ------------>    checks the token (see `skerry.net.listener`)
+    checks the certificate  <------------    TLS hello and certificate
+    certificate, GREETING   ------------>    checks both
+    checks it               <------------    GREETING
+
+The listener greets back even when it will refuse, so that both ends can name the cause.
+"""
+
+import asyncio
+import hmac
+import ssl
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from skerry.budget.meter import Purpose
+from skerry.formats.plan import OBSERVER, Plan
+from skerry.net.frames import Frame, Kind, Malformed
+from skerry.net.greeting import Greeting, Mismatch
+from skerry.net.identity import OBSERVER_NAME, Generations, Identity, holder
+from skerry.net.listener import KNOCK, knock_token
+from skerry.net.sockets import Address
+from skerry.net.stream import Stream
+
+_UNKNOWN_AUTHORITY_ALERT = bytes([21, 3, 3, 0, 2, 2, 48])  # RFC 8446, section 6
+_OTHER_FLEET = "it belongs to another fleet; provision both with the same authority"
+_RETIRED = "its key was retired when the site's machine was replaced; stop the old machine"
+
+
+class Met(NamedTuple):
+    process: int | None
+    generation: int
+    frames: list[Frame]  # that came right behind the greeting
+
+
+class Handshakes:
+    """The methods raise `Mismatch`, `Malformed`, `OverBudget` or `OSError`."""
+
+    def __init__(self, plan: Plan, index: int, identity: Identity, generations: Generations, listening: bool) -> None:
+        self._plan, self._index, self._identity, self._generations = plan, index, identity, generations
+        self._greeting = Greeting.of(plan, listening=listening)
+        self.token = knock_token(identity.knock_key)
+
+    def name_of(self, peer: int) -> str:
+        if peer == OBSERVER:
+            return OBSERVER_NAME
+        return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
+
+    async def dial(self, stream: Stream, peer: int, address: Address) -> Met:
+        async with asyncio.timeout(self._plan.link.patience_s + self._plan.link.round_trip_s):
+            await stream.connect(address, KNOCK.pack(self.token, self._index), Purpose.UPKEEP)
+        name, generation = await _handshake(stream, self._identity.dialling, Purpose.UPKEEP, listening=False)
+        if name != self.name_of(peer):
+            raise Mismatch(f"{name} answers at its address; correct the roster, or give that machine its own bundle")
+        if generation < self._generations.least(name):
+            raise Mismatch(_RETIRED)
+        self._generations.meet(name, generation)
+        await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=self._greeting.encode()))
+        greeting, frames = await _greeting(stream)
+        return Met(self._greeting.check(greeting).process, generation, frames)
+
+    async def hear_knock(self, stream: Stream) -> int:
+        """Returns the index that the dialler claims."""
+        token, peer = KNOCK.unpack(await stream.accept(KNOCK.size))
+        if not hmac.compare_digest(token, self.token):
+            await stream.send_raw(_UNKNOWN_AUTHORITY_ALERT, Purpose.STRANGERS)
+            raise Mismatch(_OTHER_FLEET)
+        return int(peer)
+
+    async def welcome(self, stream: Stream, peer: int, purpose: Purpose) -> Met:
+        name, generation = await _handshake(stream, self._identity.listening, purpose, listening=True)
+        greeting, frames = await _greeting(stream)
+        retired = generation < self._generations.least(name)
+        await stream.send(Frame(Kind.GREETING, purpose, body=replace(self._greeting, retired=retired).encode()))
+        stream.flush()
+        if retired:
+            raise Mismatch(_RETIRED)
+        self._generations.meet(name, generation)
+        process = self._greeting.check(greeting).process
+        if name != self.name_of(peer):
+            raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
+        return Met(None if peer in (OBSERVER, self._index) else process, generation, frames)
+
+
+async def _handshake(stream: Stream, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> tuple[str, int]:
+    try:
+        return holder(await stream.handshake(context, purpose, listening=listening))
+    except ssl.SSLError as error:
+        if isinstance(error, ssl.SSLCertVerificationError) or error.reason == "TLSV1_ALERT_UNKNOWN_CA":
+            raise Mismatch(_OTHER_FLEET) from None
+        raise Malformed(f"no TLS handshake of skerry's ({error.reason})") from None
+
+
+async def _greeting(stream: Stream) -> tuple[bytes, list[Frame]]:
+    while not (frames := list(await stream.receive())):
+        pass
+    if frames[0].kind != Kind.GREETING:
+        raise Malformed(f"{frames[0].kind.name} before its greeting")
+    return frames[0].body, frames[1:]

@@ -1,0 +1,250 @@
+"""The bytes of one socket, each paid for and paced before the kernel gets it."""
+
+import asyncio
+import math
+import operator
+import os
+import socket
+import time
+from collections import deque
+from functools import partial
+
+from skerry.budget.meter import Purpose
+from skerry.net.frames import Malformed
+from skerry.net.link_emulator import Lane
+from skerry.net.pacing import Line, Place
+from skerry.net.socket_meter import SocketMeter
+from skerry.net.sockets import Address, acknowledge_lazily, counters, dial, space_packets
+from skerry.net.uplink_state import Reading, UplinkState
+
+_READ_BYTES = 2**14
+_MOST_UNREAD_BYTES = 2**22  # beyond this, TCP's window holds the peer back
+_MOST_UNPROVEN_BYTES = 2**13  # a handshake and a greeting take under 2 kB
+_CATCH_UP = 1.15  # times its pace, for the kernel
+_LEAST_KERNEL_SHARE = 0.125  # of the uplink, since control messages wait behind what the kernel holds back
+
+
+class MeteredSocket:
+    """Every method but `close` raises `OSError` once the pipe has failed."""
+
+    def __init__(self, sock: socket.socket, wire: UplinkState) -> None:
+        self._sock, self._descriptor, self._wire = sock, sock.fileno(), wire
+        self._loop = asyncio.get_running_loop()
+        self._spaced_bytes_s = 0.0
+        self._space_packets()
+        self.bill = SocketMeter(sock, wire.plan.packet_overhead_bytes, wire.record)
+        self.proven = False
+        self.heard_s = self.spoke_s = time.monotonic()
+        self._failure: str | None = None
+        self._up = Lane(wire.link.up) if wire.link else None
+        self._down = Lane(wire.link.down) if wire.link else None
+
+        self._arrived: deque[bytes | str] = deque()  # ends with the reason why nothing more will
+        self._unread_bytes = self._received_bytes = 0
+        self._reading = False
+        self._readable = asyncio.Event()
+
+        self._unwritten = b""
+        self._waiting_bytes = 0  # encrypted, and not yet taken by the kernel
+        self._written_bytes = 0
+        self._flowing = asyncio.Event()
+        self._flowing.set()
+        self._pace: Line | None = None
+        self._counted = (0, 0, 0, 0, 0)  # at the last reading
+        self._delivered_s = 0.0
+
+    async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
+        await self._pay(len(first_bytes), purpose)
+        if self._wire.link:
+            await self._wire.link.dial()
+        self._check()
+        self._written_bytes = dial(self._sock, address, first_bytes)
+        self._flowing.clear()
+        self._loop.add_writer(self._descriptor, self._flowing.set)
+        await self._flowing.wait()
+        self._check()
+        self._loop.remove_writer(self._descriptor)
+        if outcome := self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(outcome, os.strerror(outcome))
+        self.bill.connected(purpose, accepted=False)
+        self._start_reading()
+        self._transmit(first_bytes[self._written_bytes :])
+
+    async def send_raw(self, data: bytes, purpose: Purpose) -> None:
+        if data:
+            await self._pay(len(data), purpose)
+            self._transmit(data)
+
+    @property
+    def is_blocked(self) -> bool:
+        return not self._flowing.is_set()
+
+    def set_pace(self, rate_bytes_s: int) -> None:
+        """The most that the peer wants of the answers that it grants."""
+        self._pace = self._pace or self._wire.uplink.paced_line(rate_bytes_s)
+        self._pace.set_rate(rate_bytes_s)
+
+    def reassure_waiters(self) -> None:
+        for place in self._pace.places() if self._pace else ():
+            place.reassure()
+
+    def read_counters(self) -> Reading:
+        if self._failure is not None:
+            return Reading()
+        kernel = self.bill.settle(self._waiting_bytes)
+        counts = (
+            self._written_bytes,
+            kernel.bytes_acked,
+            kernel.bytes_resent,
+            self._received_bytes,
+            kernel.packets_out_of_order,
+        )
+        written, delivered, resent, received, out_of_order = map(operator.sub, counts, self._counted)
+        self._counted = counts
+        now_s, unacked = time.monotonic(), self._written_bytes - kernel.bytes_acked
+        if delivered:
+            self._delivered_s = now_s
+        is_alive = now_s - self._delivered_s < self._wire.plan.patience_s / 2
+        is_flooded = self._down is not None and self._down.is_overrun
+        strained = is_flooded or (is_alive and (self.is_blocked or unacked > written))
+        busy = is_flooded or unacked > 0 or received + out_of_order > 0 or bool(self._pace and self._pace.places())
+        return Reading(delivered, resent, received, out_of_order, strained, busy)
+
+    async def delivered(self) -> None:
+        """Wait until the peer's kernel has all that was sent, or the pipe has failed. Closing would drop the rest."""
+        while self._failure is None and counters(self._sock).bytes_acked < self._written_bytes:
+            await asyncio.sleep(0.02 + self._wire.plan.round_trip_s / 2)
+
+    def close(self, reason: str) -> None:
+        if self._failure is not None:
+            return
+        self._failure = reason
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        if not self.proven:
+            self.bill.refused()
+        self.bill.settle(0, closing=True)
+        self._sock.close()
+        self._arrived.clear()
+        for lane in filter(None, (self._up, self._down)):
+            lane.clear()
+        if self._pace:
+            self._pace.release()
+        self._unwritten = b""
+        self._readable.set()
+        self._flowing.set()
+
+    def _check(self) -> None:
+        if self._failure is not None:
+            raise ConnectionError(self._failure)
+
+    async def _make_way(self, size_bytes: int, place: Place) -> None:
+        """Keep to the pace. Then wait while TCP holds back earlier bytes, or they would leave as one burst."""
+        self._check()
+        if self._pace and place.granted:
+            self._wire.watch(self)
+            await self._pace.take(size_bytes, place)
+            self._check()
+            if counters(self._sock).bytes_unsent > size_bytes:
+                self._flowing.clear()
+                self._loop.add_writer(self._descriptor, self._write)
+            self._space_packets(_CATCH_UP * self._pace.rate_bytes_s)
+        else:
+            self._space_packets()
+        await self._flowing.wait()
+
+    def _space_packets(self, rate_bytes_s: float = math.inf) -> None:
+        """The kernel is held to a pace too, since it is the one that sends again what was lost."""
+        link_bytes_s = self._wire.uplink.shared.planned_bytes_s
+        rate_bytes_s = min(max(rate_bytes_s, _LEAST_KERNEL_SHARE * link_bytes_s), link_bytes_s)
+        if rate_bytes_s != self._spaced_bytes_s:
+            self._spaced_bytes_s = rate_bytes_s
+            space_packets(self._sock, rate_bytes_s)
+
+    async def _pay(self, size_bytes: int, purpose: Purpose, place: Place | None = None) -> None:
+        self._check()
+        amount = self.bill.cost(size_bytes)
+        await self._wire.spend(amount, purpose, place)
+        if self._failure is not None:
+            self._wire.record(-amount, purpose)
+        self._check()
+        self.bill.paid(amount, purpose)
+        self._wire.watch(self)
+
+    def _transmit(self, data: bytes) -> None:
+        self.spoke_s = time.monotonic()
+        self._written_bytes += len(data)
+        self._waiting_bytes += len(data)
+        if self._up:
+            self._up.carry(self.bill.cost(len(data)), partial(self._write, data))
+        else:
+            self._write(data)
+        if self._waiting_bytes:
+            self._flowing.clear()
+
+    def _write(self, data: bytes = b"") -> None:
+        if self._failure is not None:
+            return
+        was_stuck = bool(self._unwritten) or not data
+        data = self._unwritten + data
+        try:
+            taken = self._sock.send(data)
+        except BlockingIOError:
+            taken = 0
+        except OSError:
+            taken = len(data)  # the connection is gone, and reading reports it
+        self._unwritten = data[taken:]
+        self._waiting_bytes -= taken
+        if self._unwritten:
+            self._loop.add_writer(self._descriptor, self._write)
+        elif was_stuck:
+            self._loop.remove_writer(self._descriptor)
+        if not self._waiting_bytes:
+            self._flowing.set()
+
+    def _start_reading(self) -> None:
+        self._reading = True
+        self._loop.add_reader(self._descriptor, self._read)
+
+    def _read(self) -> None:
+        """Reads until the socket is empty, because uvloop reports a reset only once, even with data before it."""
+        self._wire.watch(self)
+        while self._reading:
+            try:
+                data: bytes | str = self._sock.recv(_READ_BYTES) or "it closed the connection"
+            except BlockingIOError:
+                acknowledge_lazily(self._sock)
+                return
+            except OSError as error:
+                data = error.strerror or str(error)
+            self._received_bytes += len(data)
+            self._unread_bytes += len(data)
+            most_bytes = _MOST_UNREAD_BYTES if self.proven else _MOST_UNPROVEN_BYTES
+            if isinstance(data, str) or self._unread_bytes > most_bytes:
+                self._reading = False
+                self._loop.remove_reader(self._descriptor)
+            if self._down:
+                self._down.carry(self.bill.cost(len(data)), partial(self._arrive, data))
+            else:
+                self._arrive(data)
+
+    def _arrive(self, data: bytes | str) -> None:
+        self._arrived.append(data)
+        self.heard_s = time.monotonic()
+        self._readable.set()
+
+    async def _take(self) -> bytes:
+        while not self._arrived:
+            self._check()
+            self._readable.clear()
+            await self._readable.wait()
+        self._check()
+        data = self._arrived.popleft()
+        if isinstance(data, str):
+            raise ConnectionError(data)
+        if not self.proven and self._received_bytes - self._unread_bytes > _MOST_UNPROVEN_BYTES:
+            raise Malformed("too many bytes before its greeting")
+        self._unread_bytes -= len(data)
+        if not self._reading and not self._unread_bytes:
+            self._start_reading()
+        return data

@@ -1,0 +1,191 @@
+"""One site as the launcher sees it: its process, its events, and the faults that act on it now.
+
+Faults may overlap, so nothing is done or undone for a single one. After each change the site's process, link and
+clock are set to what all of its active faults together call for.
+"""
+
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import torch._dynamo  # noqa: F401 (optimizers import it, and the forks should share it)
+
+from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
+from skerry.fleet.state_owner import STATE_DIR
+from skerry.rehearsal.faults import Fault, Strike
+from skerry.rehearsal.links import Links
+from skerry.rehearsal.process import SiteProcess
+from skerry.trainer import jobs  # noqa: F401 (so that the forks share it)
+from skerry.trainer.runner import run_site
+from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
+
+LOG_FILE = "output.log"
+_DISK = (STATE_DIR, STATUS_FILE, FINAL_FILE)  # events.jsonl is the record of the experiment, and outlives the disk
+_DOZE_S = 0.5
+_OLD_STATE = "old-state"
+_DISABLING = ("kill", "pause", "cut_off")
+
+
+class Actor:
+    def __init__(self, index: int, folder: Path, links: Links, own_trainer_process: bool) -> None:
+        self.index, self.folder, self.name = index, folder, folder.name
+        self.launch = Launch()
+        self.seen: set[str] = set()  # the kinds of event so far
+        self.memory_bytes = 0
+        self._links, self._own_trainer_process = links, own_trainer_process
+        self._strikes: list[Strike] = []
+        self._process: SiteProcess | None = None
+        self._holds_model = False
+        self._events_read_bytes = 0
+
+    @property
+    def running(self) -> bool:
+        return self._process is not None and not self._under("kill")
+
+    @property
+    def lost(self) -> bool:
+        return any(strike.fault.kind in _DISABLING and strike.lasts_s is None for strike in self._strikes)
+
+    @property
+    def gone(self) -> bool:
+        """Lost, or ended by itself."""
+        return self.lost or (self._process is None and not self._under("kill"))
+
+    @property
+    def stage(self) -> str:
+        if self._holds_model:
+            return "finished"
+        ended = self._process is None and self.launch.exit_statuses
+        if ended or any(strike.fault.kind in _DISABLING for strike in self._strikes):
+            return "down"
+        if self.seen & {"frozen", "saved", "excluded"}:
+            return "summing" if self.seen & {"saved", "excluded"} else "storing"
+        return "training" if "caught_up" in self.seen else "starting"
+
+    def start(self) -> None:
+        """Start a life, unless a fault keeps the site down. It sleeps until its conditions say to wake."""
+        if self._process is None and not self._under("kill"):
+            self.folder.mkdir(parents=True, exist_ok=True)
+            self._process = SiteProcess(partial(self._links.enter, self.index), self._run, self.folder / LOG_FILE)
+            self._apply_faults()
+
+    def begin(self, strike: Strike) -> None:
+        self._strikes.append(strike)
+        self._apply_faults()
+        # A silent death is a freeze until the site comes back, because a dead process's kernel would send resets.
+        if strike.fault.kind == "kill" and not strike.fault.silent:
+            self._reap()
+
+    def end(self, strike: Strike) -> None:
+        self._strikes.remove(strike)
+        if strike.fault.kind == "kill":
+            self._reap()
+            self._swap_disk(strike.fault.disk)
+            self.start()
+        self._apply_faults()
+
+    def keep_old_disk(self) -> None:
+        """Copy the disk as a crash would leave it, for a later fault to put back."""
+        if self._process:
+            self._process.stop()
+        if (self.folder / STATE_DIR).exists():
+            shutil.rmtree(self.folder / _OLD_STATE, ignore_errors=True)
+            shutil.copytree(self.folder / STATE_DIR, self.folder / _OLD_STATE, ignore=shutil.ignore_patterns("*.sock"))
+        self._apply_faults()
+
+    def new_events(self) -> Iterator[Event]:
+        path = self.folder / EVENTS_FILE
+        if not path.exists() or path.stat().st_size <= self._events_read_bytes:
+            return
+        with path.open("rb") as file:
+            file.seek(self._events_read_bytes)
+            lines = [line for line in file if line.endswith(b"\n")]
+        self._events_read_bytes += sum(map(len, lines))
+        for line in lines:
+            with suppress(msgspec.DecodeError):
+                event: Event = msgspec.json.decode(line)
+                self.seen.add(event["event"])
+                self._holds_model |= event["event"] == "finished"
+                yield event
+
+    def poll(self) -> int | None:
+        """The exit status, once, if the site has just ended by itself."""
+        if self._process is None or not self._process.has_ended():
+            return None
+        self._reap()
+        return self.launch.exit_statuses[-1]
+
+    def measure(self) -> None:
+        self.memory_bytes, sockets = self._process.footprint() if self._process else (0, 0)
+        self.launch.peak_memory_bytes = max(self.launch.peak_memory_bytes, self.memory_bytes)
+        self.launch.peak_sockets = max(self.launch.peak_sockets, sockets)
+
+    def ask_to_stop(self) -> None:
+        if self._under("kill") or self._under("pause"):
+            self._reap()
+        elif self._process:
+            self._process.terminate()
+
+    def doom(self) -> None:
+        """Kill it without waiting. On a crowded machine, waiting for each site in turn would take minutes."""
+        if self._process:
+            self._process.send(signal.SIGKILL)
+
+    def close(self) -> None:
+        self._reap()
+        self.launch.lost = self.lost
+
+    def record(self, kernel_bytes: int | None) -> None:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.launch.kernel_bytes = kernel_bytes
+        write_json(self.folder / LAUNCH_FILE, self.launch)
+
+    def last_words(self) -> str:
+        return (self.folder / LOG_FILE).read_text(errors="replace").strip().rpartition("\n")[2]
+
+    def _run(self) -> int:
+        conditions = self._links.conditions[self.index]
+        while (sleep_s := conditions.wake_at_s - time.monotonic()) > 0:
+            time.sleep(min(sleep_s, _DOZE_S))
+        return run_site(
+            Bundle.open(self.folder),
+            trainer="process" if self._own_trainer_process else "thread",
+            wall_clock=lambda: time.time() + conditions.clock_offset_s,
+            link=self._links.emulated(self.index),
+        )
+
+    def _under(self, kind: str) -> list[Fault]:
+        return [strike.fault for strike in self._strikes if strike.fault.kind == kind]
+
+    def _apply_faults(self) -> None:
+        silent = any(fault.silent for fault in self._under("kill"))
+        self._links.set(
+            self.index,
+            speed=min((fault.speed for fault in self._under("slow")), default=1.0),
+            cut_off=silent or bool(self._under("cut_off")),
+        )
+        self._links.conditions[self.index].clock_offset_s = sum(fault.offset for fault in self._under("clock_offset"))
+        if self._process:
+            self._process.send(signal.SIGSTOP if silent or self._under("pause") else signal.SIGCONT)
+
+    def _reap(self) -> None:
+        if self._process:
+            self.launch.exit_statuses.append(self._process.kill())
+            self._process = None
+
+    def _swap_disk(self, disk: str) -> None:
+        if disk == "intact":
+            return
+        for path in (self.folder / name for name in _DISK):
+            if path.is_dir():
+                shutil.rmtree(path)
+            path.unlink(missing_ok=True)
+        if disk == "old" and (self.folder / _OLD_STATE).exists():
+            shutil.copytree(self.folder / _OLD_STATE, self.folder / STATE_DIR)
+        self._holds_model = False
+        self.seen -= {"frozen", "saved", "excluded", "finished", "scored"}

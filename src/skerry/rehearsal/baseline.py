@@ -1,0 +1,159 @@
+"""The centralized baseline that a fleet's accuracy is held against: the one that a sceptic would train.
+
+The user's model, unconverted, learns from all rows pooled. Several optimizer settings race, with and without the sites'
+logit adjustment, and the slower ones drop out. The best of each kind trains until a run half as long again gains
+nothing, and is then annealed. Every choice is made on the held-out rows themselves, and each figure is the best that
+any model reached, so whatever bias there is favours the baseline.
+
+Trainers run in threads: torch releases the interpreter's lock while it computes, and they share one copy of the rows.
+"""
+
+import math
+import os
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+
+import torch
+from msgspec import Struct
+from torch import nn
+
+from skerry.data.batches import Data
+from skerry.errors import BadInput
+from skerry.fleet.config import Fleet
+from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
+from skerry.tasks.model import unconverted_model
+from skerry.tasks.scoring import check_fit, score
+
+LARGEST_BATCH = 256
+LEAST_HEAT_STEPS = 256
+SURVIVORS = {1: 2, 4: 1}  # after this many times the first heat's steps, this many settings of each kind go on
+LEAST_GAIN = 0.1  # points
+
+
+class Attempt(Struct):
+    setting: Setting
+    steps: int = 0
+    accuracy: float = 0.0
+    balanced_accuracy: float = 0.0
+
+    @property
+    def merit(self) -> float:
+        return (self.accuracy + self.balanced_accuracy) / 2
+
+
+class Baseline(Struct, frozen=True):
+    accuracy: float
+    balanced_accuracy: float
+    sites: int
+    seed: int
+    rows: int
+    batch_size: int
+    attempts: tuple[Attempt, ...]  # best first
+
+
+def train_baseline(
+    fleet: Fleet, threads: int | None = None, on_score: Callable[[Attempt], None] = lambda _: None
+) -> Baseline:
+    """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
+    torch.set_num_threads(1)  # a core for each trainer is quicker than many cores for each operation
+    task, count, seed = load_task(fleet.run.task), len(fleet.sites), fleet.run.seed
+    if (heldout := task.heldout(FleetInfo(count, seed))) is None:
+        raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")
+    model = unconverted_model(task, seed, fleet.training.init_from)
+    if "accuracy" not in score(task, model, heldout):
+        raise BadInput(f'{task.name} is no classifier. Have metrics(model, data) return an "accuracy" from 0 to 100.')
+    sites = [
+        task.site_data(SiteInfo(index, count, site.name, site.data, seed)) for index, site in enumerate(fleet.sites)
+    ]
+    for site, data in zip(fleet.sites, sites, strict=True):
+        check_fit(task, model, data, f"the data of {site.name}")
+
+    pool = Pool(sites)
+    rows = len(pool.places)
+    batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
+    model.to("cuda" if torch.cuda.is_available() else "cpu")
+    entrants = [
+        _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
+        for setting in _settings(task, pool)
+    ]
+    race = _Race(task, heldout, rows // batch_size, threads or len(os.sched_getaffinity(0)), on_score)
+    race.run(entrants)
+    attempts = sorted((entrant.best for entrant in entrants), key=lambda attempt: -attempt.merit)
+    accuracy, balanced = max(a.accuracy for a in attempts), max(a.balanced_accuracy for a in attempts)
+    return Baseline(accuracy, balanced, count, seed, rows, batch_size, tuple(attempts))
+
+
+def _settings(task: Task, pool: Pool) -> list[Setting]:
+    settings = []
+    for adjusted in (True, False) if task.loss is None and pool.label_counts is not None else (False,):
+        settings += [Setting("adamw", rate, 1e-4, adjusted) for rate in (0.0005, 0.002, 0.005)]
+        settings += [Setting("adamw", 0.002, 1e-3, adjusted), Setting("sgd", 0.2, 2e-4, adjusted)]
+        if task.build_optimizer is not None:
+            settings.append(Setting("own", 1.0, 0.0, adjusted))
+    return settings
+
+
+@dataclass
+class _Entrant:
+    trainer: PooledTrainer
+    best: Attempt
+
+
+@dataclass
+class _Race:
+    task: Task
+    heldout: Data
+    steps_a_pass: int
+    threads: int
+    on_score: Callable[[Attempt], None]
+    _abandoned: threading.Event = field(default_factory=threading.Event)
+
+    def run(self, entrants: Sequence[_Entrant]) -> None:
+        heat_steps = max(LEAST_HEAT_STEPS, self.steps_a_pass // 8)
+        for multiple, survivors in SURVIVORS.items():
+            self._each(entrants, partial(self._train_until, steps=multiple * heat_steps))
+            ranked = sorted(entrants, key=lambda entrant: -entrant.best.merit)
+            kinds = ([each for each in ranked if each.best.setting.adjusted == adjusted] for adjusted in (True, False))
+            entrants = [entrant for kind in kinds for entrant in kind[:survivors]]
+        self._each(entrants, self._finish)
+
+    def _each(self, entrants: Sequence[_Entrant], job: Callable[[_Entrant], None]) -> None:
+        def work(entrant: _Entrant) -> None:
+            torch.set_flush_denormal(True)
+            with self.task.blamed("training the baseline"):
+                job(entrant)
+
+        with ThreadPoolExecutor(self.threads, initializer=torch.set_num_threads, initargs=(1,)) as workers:
+            try:
+                list(workers.map(work, entrants))
+            except BaseException:
+                self._abandoned.set()
+                raise
+
+    def _finish(self, entrant: _Entrant) -> None:
+        trainer, before = entrant.trainer, -math.inf
+        while entrant.best.merit >= before + LEAST_GAIN or trainer.steps < self.steps_a_pass:
+            before = entrant.best.merit
+            self._train_until(entrant, trainer.steps * 3 // 2)
+        self._train_until(entrant, trainer.steps * 5 // 4, anneal=True)
+        self._score(entrant, trainer.model)
+
+    def _train_until(self, entrant: _Entrant, steps: int, anneal: bool = False) -> None:
+        trainer = entrant.trainer
+        span = steps - trainer.steps
+        while trainer.steps < steps:
+            if self._abandoned.is_set():
+                raise CancelledError
+            trainer.step((steps - trainer.steps) / span if anneal else 1.0)
+        self._score(entrant, trainer.average)
+
+    def _score(self, entrant: _Entrant, model: nn.Module) -> None:
+        scores, best = score(self.task, model, self.heldout), entrant.best
+        best.steps = entrant.trainer.steps
+        best.accuracy = max(best.accuracy, scores["accuracy"])
+        best.balanced_accuracy = max(best.balanced_accuracy, scores.get("balanced_accuracy", scores["accuracy"]))
+        self.on_score(best)

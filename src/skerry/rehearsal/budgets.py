@@ -1,0 +1,102 @@
+"""The same sample of a fleet rehearsed at several budgets, and a plot of what each one buys."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+from matplotlib.figure import Figure
+from msgspec import Struct
+from rich.console import Console
+
+from skerry.errors import BadInput, RunFailed
+from skerry.fleet.config import Fleet, with_budget
+from skerry.fleet.units import Budget
+from skerry.planning.planner import make_plan
+from skerry.rehearsal.capacity_check import fitting_duration_s
+from skerry.rehearsal.rehearsal import Options, own_folder, rehearse
+from skerry.rehearsal.survey import survey
+from skerry.verify.promises import MOST_GAP
+from skerry.verify.record import BASELINE_FILE, RECORD_VERSION, write_json
+
+RESULT_FILE, PLOT_FILE, RUNS_FOLDER = "budgets.json", "budgets.png", "runs"
+
+
+class Trial(Struct, frozen=True):
+    budget_bytes: int
+    problem: str | None = None  # why it has no result
+    max_bytes_sent: int | None = None
+    bill: float | None = None  # for the whole fleet, if every site sent as much, and the fleet file names a price
+    accuracy: float | None = None
+    balanced_accuracy: float | None = None
+
+
+class Centralized(Struct, frozen=True):
+    accuracy: float | None = None
+    balanced_accuracy: float | None = None
+
+
+class Comparison(Struct, frozen=True):
+    sites: int  # in the sample
+    fleet_sites: int
+    model_bytes: int
+    currency: str | None
+    baseline: Centralized
+    trials: list[Trial]
+    version: int = RECORD_VERSION
+
+
+def compare_budgets(
+    sample: Fleet, fleet_sites: int, budgets: Sequence[Budget], out: Path, duration_s: float | None, screen: Console
+) -> Comparison:
+    """Without a duration, each rehearsal is as short as this machine allows."""
+    task, price = survey(sample), sample.link.price
+    trials: list[Trial] = []
+    baseline: bytes | None = None
+    with own_folder(out, (RESULT_FILE, PLOT_FILE, RUNS_FOLDER)):
+        for budget_bytes in sorted({budget.to_bytes(task.layout.model_bytes) for budget in budgets}):
+            fleet, folder = with_budget(sample, Budget(budget_bytes)), out / RUNS_FOLDER / str(budget_bytes)
+            try:
+                make_plan(fleet, task.layout, task.initial_digest, task.parent)
+            except BadInput as refusal:
+                trials.append(Trial(budget_bytes, str(refusal).removeprefix(f"{fleet.path}: ")))
+                continue
+            duration_s = duration_s or min(fleet.run.duration_s, fitting_duration_s(fleet))
+            summary = rehearse(fleet, folder, Options(duration_s=duration_s, baseline=baseline is None), screen)
+            if not summary.finished:
+                raise RunFailed(f"No site finished; see `skerry verify {folder}`.")
+            baseline = baseline or (folder / BASELINE_FILE).read_bytes()
+            (folder / BASELINE_FILE).write_bytes(baseline)
+            problem = None if summary.succeeded else f"the rehearsal failed; see `skerry verify {folder}`"
+            bill = price.per_byte * summary.max_bytes_sent * fleet_sites if price else None
+            trials.append(
+                Trial(budget_bytes, problem, summary.max_bytes_sent, bill, summary.accuracy, summary.balanced_accuracy)
+            )
+        if baseline is None:
+            raise BadInput(f"No budget fits. With the largest: {trials[-1].problem}")
+        centralized = msgspec.json.decode(baseline, type=Centralized)
+        currency = price.currency if price else None
+        comparison = Comparison(len(sample.sites), fleet_sites, task.layout.model_bytes, currency, centralized, trials)
+        write_json(out / RESULT_FILE, comparison)
+        _plot(comparison, price.per_byte if price else 0.0).savefig(out / PLOT_FILE, dpi=150)
+    return comparison
+
+
+def _plot(comparison: Comparison, price_per_byte: float) -> Figure:
+    figure = Figure(figsize=(7, 4.5), layout="constrained")
+    axes = figure.subplots()
+    scored = [trial for trial in comparison.trials if trial.accuracy is not None]
+    sent_mb = [(trial.max_bytes_sent or 0) / 1e6 for trial in scored]
+    for name, colour in (("accuracy", "C0"), ("balanced_accuracy", "C1")):
+        label = name.replace("_", " ")
+        axes.plot(sent_mb, [getattr(trial, name) for trial in scored], "o-", color=colour, label=label)
+        if (best := getattr(comparison.baseline, name)) is not None:
+            axes.axhline(best, color=colour, linestyle="--", linewidth=1, label=f"centralized {label}")
+            axes.axhspan(best - MOST_GAP, best, color=colour, alpha=0.08)
+    axes.set(xlabel="MB sent by the busiest site", ylabel="Held-out score, %")
+    axes.set_title(f"{comparison.sites:,} of {comparison.fleet_sites:,} sites; shaded is within {MOST_GAP:g} points")
+    axes.legend()
+    if bill_per_mb := price_per_byte * 1e6 * comparison.fleet_sites:
+        top = axes.twiny()
+        top.set_xlim(*(mb * bill_per_mb for mb in axes.get_xlim()))
+        top.set_xlabel(f"The whole fleet's bill, {comparison.currency}", parse_math=False)
+    return figure

@@ -1,0 +1,85 @@
+"""Whether this machine can carry a rehearsal, said before it begins, and what a plan must allow for that."""
+
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from skerry.fleet.config import Fleet
+from skerry.fleet.units import format_bytes, format_duration
+from skerry.formats.plan import Plan
+from skerry.planning.forecast import forecast
+from skerry.planning.gossip import DEFAULT_STEPS
+from skerry.planning.planner import make_plan
+from skerry.rehearsal.survey import Survey, survey
+
+HEADROOM = 1.3
+TIMEOUTS_S = 12.0  # the part of the time after the cutoff that does not shrink when links speed up
+LEAST_DURATION_S = 30.0
+LONG_REHEARSAL_S = 3600.0
+CHECKPOINT_MODELS, DISK_BYTES_S = 2, 50e6
+SITE_BYTES, MODELS_IN_MEMORY = 25_000_000, 8  # what one site's process holds, roughly
+
+
+def fitting_duration_s(fleet: Fleet) -> float:
+    """The shortest duration in which this machine comfortably takes all of the fleet's steps."""
+    task = survey(fleet)
+    return _fitting_duration_s(make_plan(fleet, task.layout, task.initial_digest, task.parent), task)
+
+
+def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
+    """Real sites share no processor and no disk. Here, a peer that waits for its turn at one must not seem dead."""
+    crowded_s = max(0.0, task.merge_s - forecast(plan).floor_s)
+    all_checkpoints_s = task.sites * CHECKPOINT_MODELS * plan.layout.model_bytes / DISK_BYTES_S
+    checkpoint_every_s = fleet.training.checkpoint_every_s or max(plan.training.checkpoint_every_s, all_checkpoints_s)
+    return replace(
+        plan,
+        link=replace(plan.link, patience_s=plan.link.patience_s + crowded_s / 4),
+        training=replace(plan.training, checkpoint_every_s=checkpoint_every_s),
+        merge=replace(
+            plan.merge,
+            store_s=plan.merge.store_s + crowded_s / 4,
+            grace_s=plan.merge.grace_s + (0 if fleet.merge.grace_s else crowded_s / 2),
+            store_deadline_s=plan.merge.store_deadline_s + 4 * crowded_s,
+        ),
+    )
+
+
+def outlook(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
+    sites, steps, model_bytes = len(plan.sites), plan.training.steps, plan.layout.model_bytes
+    budget = format_bytes(min(site.budget_bytes for site in plan.sites))
+    yield (
+        f"{sites:,} sites train a model of {format_bytes(model_bytes)} for {format_duration(plan.cutoff_s)}, "
+        f"on a budget of {budget} each."
+    )
+    remedy = f'--duration "{format_duration(_fitting_duration_s(plan, task))}"'
+    if steps and task.training_s(steps) > plan.cutoff_s:
+        yield (
+            f"This machine is too small for that: with {task.cores:.1f} cores free, each site will take about "
+            f"{int(plan.cutoff_s / task.training_s(1)):,} of its {steps:,} steps. Use {remedy}, or fewer --sites."
+        )
+    elif plan.duration_s > LONG_REHEARSAL_S:
+        yield f"That is in real time. With {remedy}, links speed up to match and the bytes stay the same."
+    if task.merge_s > 1.5 * forecast(plan).floor_s:
+        yield "The merge will be limited by this machine's processor, so its window says nothing about the links."
+    needs = {
+        "memory": (
+            SITE_BYTES + MODELS_IN_MEMORY * model_bytes,
+            os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"),
+        ),
+        "disk": (forecast(plan).disk_bytes, shutil.disk_usage(out).free),
+    }
+    for what, (site_bytes, available_bytes) in needs.items():
+        if sites * site_bytes > available_bytes:
+            yield (
+                f"The sites may need {format_bytes(sites * site_bytes)} of {what}, and there is "
+                f"{format_bytes(available_bytes)}. Use --sites {available_bytes // site_bytes} or fewer."
+            )
+
+
+def _fitting_duration_s(plan: Plan, task: Survey) -> float:
+    training_share = min(1.0, (plan.cutoff_s + TIMEOUTS_S) / plan.duration_s)
+    needed_s = HEADROOM * task.training_s(plan.training.steps or DEFAULT_STEPS)
+    return max(LEAST_DURATION_S, (needed_s + TIMEOUTS_S) / training_share)

@@ -1,0 +1,87 @@
+"""The links between rehearsed sites, which the launcher can slow or cut from the outside, through shared memory."""
+
+import ctypes
+import math
+import mmap
+import socket
+from collections.abc import Sequence
+
+from skerry.fleet.roster import Address
+from skerry.formats.plan import Plan
+from skerry.net.link_emulator import EmulatedLink
+from skerry.rehearsal import namespaces
+from skerry.rehearsal.namespaces import Network, Rates
+
+_PORT = 7400  # each namespace has its own
+
+
+class Conditions(ctypes.Structure):
+    _fields_ = (
+        ("speed", ctypes.c_double),
+        ("cut_off", ctypes.c_bool),
+        ("clock_offset_s", ctypes.c_double),
+        ("wake_at_s", ctypes.c_double),  # on the monotonic clock
+    )
+
+
+class Links:
+    """Each site paces itself and delays its own messages. That needs no tools, and works between machines too."""
+
+    def __init__(self, plan: Plan, emulate_delay: bool = True) -> None:
+        self._plan = plan
+        self._round_trip_s = plan.link.round_trip_s if emulate_delay else 0.0
+        table = Conditions * len(plan.sites)
+        self.conditions = table.from_buffer(mmap.mmap(-1, ctypes.sizeof(table)))
+        for conditions in self.conditions:
+            conditions.speed, conditions.wake_at_s = 1.0, math.inf
+        self._reservations: list[socket.socket] = []
+
+    def addresses(self) -> Sequence[Address]:
+        """Loopback ports that stay ours while a site is down, because we hold a socket on each that never listens."""
+        for _ in self._plan.sites:
+            self._reservations.append(reservation := socket.socket())
+            reservation.bind(("127.0.0.1", 0))
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return [reservation.getsockname() for reservation in self._reservations]
+
+    def enter(self, site: int) -> None:
+        """Called in the site's process, right after the fork."""
+
+    def emulated(self, site: int) -> EmulatedLink:
+        entry = self._plan.sites[site]
+        return EmulatedLink(self._round_trip_s, entry.up_bytes_s, entry.down_bytes_s, self.conditions[site])
+
+    def set(self, site: int, speed: float, cut_off: bool) -> None:
+        self.conditions[site].speed, self.conditions[site].cut_off = speed, cut_off
+
+    def billed_bytes(self) -> list[int] | None:
+        """What each site has sent by the kernel's count, if it keeps one."""
+        return None
+
+
+class KernelLinks(Links):
+    """Each site has a network namespace, and the kernel shapes, drops and counts its packets."""
+
+    def __init__(self, plan: Plan, loss: float) -> None:
+        super().__init__(plan)
+        rates = [Rates(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
+        self._network = Network(rates, loss, plan.link.packet_overhead_bytes)
+        self._applied = [(1.0, False)] * len(plan.sites)
+
+    def addresses(self) -> Sequence[Address]:
+        return [(namespaces.address(site), _PORT) for site in range(len(self._plan.sites))]
+
+    def enter(self, site: int) -> None:
+        self._network.enter(site)
+
+    def set(self, site: int, speed: float, cut_off: bool) -> None:
+        (speed_before, cut_off_before), entry = self._applied[site], self._plan.sites[site]
+        if speed != speed_before:
+            self._network.set_rates(site, Rates(speed * entry.up_bytes_s, speed * entry.down_bytes_s))
+        if cut_off != cut_off_before:
+            self._network.set_cut_off(site, cut_off)
+        self._applied[site] = (speed, cut_off)
+
+    def billed_bytes(self) -> list[int]:
+        counts = zip(self._network.sent_bytes(), self._network.sent_packets(), strict=True)
+        return [size + packets * self._plan.link.packet_overhead_bytes for size, packets in counts]

@@ -1,0 +1,163 @@
+"""A whole fleet on this machine: plan it, provision it, run it, and sum it up."""
+
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field, replace
+from functools import partial
+from pathlib import Path
+
+from rich.console import Console
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import PLAN_FILE, SITES_DIR
+from skerry.fleet.config import Fleet, with_budget
+from skerry.fleet.units import Budget
+from skerry.formats.plan import Plan
+from skerry.linux import try_lock
+from skerry.ops.provision import write_bundles
+from skerry.planning.planner import make_plan
+from skerry.rehearsal.baseline import Baseline, train_baseline
+from skerry.rehearsal.capacity_check import allow_for_crowding, outlook
+from skerry.rehearsal.conductor import Cast, Conductor, LateStart
+from skerry.rehearsal.faults import Faults
+from skerry.rehearsal.forks import Job, in_fork
+from skerry.rehearsal.links import KernelLinks, Links
+from skerry.rehearsal.progress import Display
+from skerry.rehearsal.survey import Survey, score_model, survey
+from skerry.tasks.loading import FleetInfo
+from skerry.tensors.files import write_state
+from skerry.verify import record
+from skerry.verify.record import RunRecord, write_json
+from skerry.verify.summary import Summary, summarise
+
+LAUNCHES, MORE_TIME = 3, 3
+_OWN_FILES = (
+    *(PLAN_FILE, record.INITIAL_FILE, record.FAULTS_FILE, record.SUMMARY_FILE, record.BASELINE_FILE),
+    *(SITES_DIR, "observer", "authority", "report.html"),
+)
+
+
+@dataclass(frozen=True)
+class Options:
+    faults: Faults = field(default_factory=Faults)
+    duration_s: float | None = None  # in place of the fleet's, with link rates and all times scaled to match
+    kernel_links: bool = False
+    loss: float = 0.0  # the share of packets that kernel links drop
+    own_trainer_processes: bool = False
+    baseline: bool = False
+    budget: Budget | None = None  # in place of every site's
+
+
+def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summary:
+    speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
+    fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
+    task = survey(fleet)
+    plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
+    return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
+
+
+def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options, screen: Console) -> Summary:
+    """Starts as soon as the sites can be ready, whatever the plan says."""
+    plan = allow_for_crowding(plan, fleet, task)
+    strikes = options.faults.strikes(plan)
+    cast = Cast(out.absolute(), plan, range(task.sites), strikes, options.own_trainer_processes, task.start_gap_s)
+    with own_folder(out, _OWN_FILES), ExitStack() as jobs:
+        for line in outlook(plan, task, out):
+            screen.print(line)
+        write_state(out / record.INITIAL_FILE, task.layout, task.initial)
+        baseline = jobs.enter_context(_start_baseline(fleet, out)) if options.baseline else None
+        peak_memory_bytes = _launch(fleet, cast, task.launch_s, options, screen)
+        summary = conclude(out, fleet.run.task, peak_memory_bytes)
+        if baseline and summary.finished:
+            screen.print("Waiting for the baseline.")
+            write_json(out / record.BASELINE_FILE, baseline.result())
+    return summary
+
+
+def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
+    """Score the final model of a run that has ended, and write its summary."""
+    run = RunRecord(out)
+    fleet = FleetInfo(len(run.sites), run.plan.seed)
+    score = score_model(task_ref, fleet, run.finished[0].final_path) if run.finished else {}
+    summary = summarise(run, score, peak_memory_bytes)
+    write_json(out / record.SUMMARY_FILE, summary)
+    return summary
+
+
+def sped_up(fleet: Fleet, speedup: float) -> Fleet:
+    """Every time is shorter and every link faster by this factor, so that the run lasts as many T as before."""
+
+    def shorter(table: object, *keys: str) -> dict[str, float]:
+        return {key: value / speedup for key in keys if (value := getattr(table, key))}
+
+    return replace(
+        fleet,
+        run=fleet.run.model_copy(update=shorter(fleet.run, "duration_s")),
+        training=fleet.training.model_copy(update=shorter(fleet.training, "checkpoint_every_s")),
+        link=fleet.link.model_copy(update=shorter(fleet.link, "round_trip_s")),
+        # A timeout that shrank with the rest would be shorter than this machine's own delays: the planner picks anew.
+        merge=fleet.merge.model_copy(update={"grace_s": None, "linger_s": None} if speedup > 1 else {}),
+        sites=tuple(
+            replace(site, up_bytes_s=site.up_bytes_s * speedup, down_bytes_s=site.down_bytes_s * speedup)
+            for site in fleet.sites
+        ),
+    )
+
+
+@contextmanager
+def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
+    """Lock a folder that is new, empty or an earlier rehearsal's, and clear that rehearsal's files from it."""
+    marker = out / record.MARKER_FILE
+    out.mkdir(parents=True, exist_ok=True)
+    if not marker.exists() and any(out.iterdir()):
+        raise BadInput(f"--out: {out} holds files that are not a rehearsal's. Choose a new or empty folder.")
+    with marker.open("ab") as lock:
+        if not try_lock(lock, fcntl.LOCK_EX):
+            raise BadInput(f"--out: another rehearsal is running in {out}. Choose another folder.")
+        write_json(marker, {"version": record.RECORD_VERSION})
+        for path in (out / name for name in own_files):
+            if path.is_dir():
+                shutil.rmtree(path)
+            path.unlink(missing_ok=True)
+        yield
+
+
+def _launch(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
+    """A plan fixes its start before any site runs. If that turns out too soon, all we can do is begin again."""
+    for _ in range(LAUNCHES - 1):
+        try:
+            return in_fork(partial(_conduct, fleet, replace(cast, must_be_punctual=True), start_in_s, options, screen))
+        except LateStart:
+            screen.print("The sites were not ready in time. Starting again, with longer to get ready.")
+            shutil.rmtree(cast.folder / SITES_DIR)
+            (cast.folder / record.FAULTS_FILE).unlink()
+            start_in_s *= MORE_TIME
+    return in_fork(partial(_conduct, fleet, cast, start_in_s, options, screen))
+
+
+def _conduct(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
+    links = KernelLinks(cast.plan, options.loss) if options.kernel_links else Links(cast.plan)
+    addresses = links.addresses()
+
+    def provision() -> Plan:
+        plan = write_bundles(fleet, cast.plan, cast.folder, addresses, start_in_s)
+        write_json(cast.folder / PLAN_FILE, plan)
+        return plan
+
+    return Conductor(cast, links, Display(screen)).run(provision)
+
+
+def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
+    info = FleetInfo(len(fleet.sites), fleet.run.seed)
+    if "accuracy" not in score_model(fleet.run.task, info, out / record.INITIAL_FILE):
+        raise BadInput(f"{fleet.run.task}: a baseline needs an accuracy. Give the task heldout() rows with classes.")
+
+    def train() -> Baseline:
+        if len(os.sched_getaffinity(0)) < 2 * len(fleet.sites):
+            os.nice(19)  # the sites have a clock to keep up with
+        return train_baseline(fleet)
+
+    return Job(train)

@@ -1,0 +1,99 @@
+"""What the launcher learns by running the user's task itself, and whether this machine can carry the fleet."""
+
+import itertools
+import statistics
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from skerry.data.batches import for_model, label_counts, shuffled
+from skerry.fleet.config import Fleet
+from skerry.formats.layout import Layout
+from skerry.learning.recipe import Recipe
+from skerry.rehearsal.forks import free_cores, in_fork
+from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
+from skerry.tasks.model import describe, initial_model, load_state, state_of
+from skerry.tasks.scoring import check_fit, score
+from skerry.tensors.files import read_state
+from skerry.tensors.state import State
+
+TIMED_STEPS, MOST_TIMING_S = 20, 2.0
+PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
+MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
+STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
+
+
+@dataclass(frozen=True)
+class Survey:
+    layout: Layout
+    initial: State
+    initial_digest: str
+    parent: str | None
+    load_s: float  # processor time for one site to build its model and read its data
+    step_s: float  # and to take one step, without gossip
+    sites: int
+    cores: float  # that the sites can have together
+
+    def training_s(self, steps: int) -> float:
+        """The least time in which this machine takes that many steps at every site."""
+        return STEP_OVERHEAD * steps * self.step_s * self.sites / self.cores
+
+    @property
+    def merge_s(self) -> float:
+        """The least time in which this machine does all sites' work in the merge."""
+        return (MERGE_S + MERGE_A_BYTE_S * self.layout.model_bytes) * self.sites / self.cores
+
+    @property
+    def start_gap_s(self) -> float:
+        """Between two sites' starts. All at once, they would starve each other until their handshakes timed out."""
+        return (MEETING_S + self.load_s) / self.cores
+
+    @property
+    def launch_s(self) -> float:
+        """Time to write the bundles and start the sites, and for the last one to get ready."""
+        return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
+
+
+def survey(fleet: Fleet) -> Survey:
+    """Raises `BadInput` for a task that would fail at the first site."""
+    cores = free_cores(len(fleet.sites))
+    return in_fork(lambda: _survey(fleet, cores))
+
+
+def score_model(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
+    """On the fleet's held-out rows. Empty if the task has none."""
+    return in_fork(lambda: _score(task_ref, fleet, path))
+
+
+def _survey(fleet: Fleet, cores: float) -> Survey:
+    seed, site = fleet.run.seed, fleet.sites[0]
+    began_s = time.process_time()
+    task = load_task(fleet.run.task)
+    model = initial_model(task, seed, fleet.training.init_from)
+    data = task.site_data(SiteInfo(0, len(fleet.sites), site.name, site.data, seed))
+    check_fit(task, model, data, f"the data of {site.name}")
+    load_s = time.process_time() - began_s
+    initial = state_of(model)
+    steps_s: list[float] = []
+    with task.blamed("a training step"):
+        recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss, len(fleet.sites))
+        for batch in itertools.islice(shuffled(data, fleet.training.batch_size, seed=(seed, 0), start=0), TIMED_STEPS):
+            began_s = time.process_time()
+            recipe.step(for_model(batch, model), 0.0)
+            steps_s.append(time.process_time() - began_s)
+            if sum(steps_s) > MOST_TIMING_S:
+                break
+    layout, initial_digest, parent = describe(fleet.run.task, seed, fleet.training.init_from)
+    return Survey(
+        layout, initial, initial_digest, parent, load_s, statistics.median_low(steps_s), len(fleet.sites), cores
+    )
+
+
+def _score(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
+    task = load_task(task_ref)
+    if (data := task.heldout(fleet)) is None:
+        return {}
+    model = initial_model(task, fleet.seed)
+    load_state(model, read_state(path))
+    return score(task, model, data)

@@ -1,0 +1,127 @@
+"""The trainer's end of the link to its daemon, which it starts if none is running."""
+
+import fcntl
+import select
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import msgspec
+
+from skerry.daemon import trainer_messages as messages
+from skerry.daemon.folder import StateFolder
+from skerry.errors import BAD_INPUT_STATUS, BadInput, RunFailed
+from skerry.fleet.bundle import Bundle
+
+CONNECT_POLL_S = 0.05
+
+_decoder: msgspec.msgpack.Decoder[messages.FromDaemon] = msgspec.msgpack.Decoder(messages.FromDaemon)
+
+
+class Stopped(SystemExit):
+    """The site was told to stop. Left uncaught, it ends the program with status 0."""
+
+
+class DaemonGone(RunFailed):
+    pass
+
+
+class DaemonLink:
+    def __init__(self, bundle: Bundle) -> None:
+        self._bundle, self._folder = bundle, StateFolder(bundle.state_dir)
+        self._socket = _connect(self._folder) or _start_daemon(bundle, self._folder)
+        self._readable = select.poll()
+        self._readable.register(self._socket, select.POLLIN)
+        self._sending = threading.Lock()  # the thread that writes a checkpoint reports it
+        self._interrupted = False
+
+    @contextmanager
+    def attached(self) -> Iterator[None]:
+        """Be the site's one trainer. The lock is a POSIX one, which a loader's forked workers do not inherit."""
+        with self._folder.trainer_lock.open("ab") as lock:
+            try:
+                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except (BlockingIOError, PermissionError):
+                raise RunFailed(f"Another program is already training in {self._bundle.path}. Stop it first.") from None
+            self.send(messages.Attach(self._bundle.plan.digest))
+            self.receive(None)
+            yield
+
+    def send(self, message: messages.FromTrainer) -> None:
+        with self._sending, suppress(ConnectionError):  # `receive` will find that the daemon is gone
+            self._socket.sendall(messages.frame(message))
+
+    def emit(self, event: str, /, **fields: object) -> None:
+        self.send(messages.Event(event, fields))
+
+    def receive(self, timeout_s: float | None) -> messages.FromDaemon | None:
+        """The daemon's next message, or None if there is none in time. Raises when told to stop, or if it has ended."""
+        if not self._readable.poll(None if timeout_s is None else 1000 * max(0.0, timeout_s)):
+            return None
+        try:
+            (length,) = messages.LENGTH.unpack(self._read(messages.LENGTH.size))
+            message = _decoder.decode(self._read(length))
+        except ConnectionError:
+            message = messages.Stop() if self._interrupted else messages.Failed("it has ended. Run this program again")
+        if isinstance(message, messages.Stop):
+            raise Stopped
+        if isinstance(message, messages.Failed):
+            raise DaemonGone(f"The daemon of {self._bundle.path} cannot go on: {message.reason.rstrip('.')}.")
+        return message
+
+    def interrupt(self) -> None:
+        """Safe in a signal handler. Wakes `receive`, which then raises `Stopped`."""
+        self._interrupted = True
+        self._socket.shutdown(socket.SHUT_RD)
+
+    def close(self) -> None:
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # a loader's forked workers hold the socket too
+        self._socket.close()
+
+    def _read(self, size: int) -> bytearray:
+        data = bytearray(size)
+        missing = memoryview(data)
+        while missing:
+            if not (count := self._socket.recv_into(missing)):
+                raise ConnectionResetError
+            missing = missing[count:]
+        return data
+
+
+def _connect(folder: StateFolder) -> socket.socket | None:
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(None)
+    try:
+        with folder.socket_address() as address:
+            connection.connect(address)
+    except (FileNotFoundError, ConnectionRefusedError):
+        connection.close()
+        return None
+    return connection
+
+
+def _start_daemon(bundle: Bundle, folder: StateFolder) -> socket.socket:
+    """In a session of its own, so that it goes on keeping and voting whatever becomes of this program."""
+    log_path = bundle.path / "daemon.log"
+    with log_path.open("ab") as log:
+        daemon = subprocess.Popen(
+            [sys.executable, "-P", "-m", "skerry.daemon", bundle.path],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+    threading.Thread(target=daemon.wait, name="skerry-reaper", daemon=True).start()
+    while (connection := _connect(folder)) is None:
+        if daemon.returncode is not None:
+            last_words = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+            raise (BadInput if daemon.returncode == BAD_INPUT_STATUS else RunFailed)(
+                f"The daemon did not start: {last_words}"
+            )
+        time.sleep(CONNECT_POLL_S)
+    return connection

@@ -1,0 +1,65 @@
+"""The weights that every site starts from: derived once, checked against the plan, and kept in the state folder."""
+
+from itertools import zip_longest
+
+from torch import nn
+
+from skerry.daemon.folder import StateFolder
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.tasks.loading import Task, load_task
+from skerry.tasks.model import initial_model, layout_of, state_of
+from skerry.tensors.files import write_state
+from skerry.tensors.state import State, state_digest
+from skerry.trainer.feed import random_state_kept
+
+
+def build_model(bundle: Bundle, task: Task) -> nn.Module:
+    """The task's model. Afterwards the state folder holds the initial weights, which the daemon needs as well."""
+    plan, folder = bundle.plan, StateFolder(bundle.state_dir)
+    with random_state_kept():
+        if folder.initial_weights(plan) is None:
+            model = planned_model(bundle, task)
+            write_state(folder.initial, plan.layout, state_of(model))
+        else:
+            model = initial_model(task, plan.seed)
+            check_layout(model, plan.layout, f"{task.name}: the model")
+    return model
+
+
+def planned_model(bundle: Bundle, task: Task) -> nn.Module:
+    """The task's model with the run's initial weights, checked against the plan."""
+    plan = bundle.plan
+    model = initial_model(task, plan.seed, bundle.init_from)
+    check_layout(model, plan.layout, f"{task.name}: the model")
+    if state_digest(plan.layout, state_of(model)) != plan.initial_digest:
+        source = bundle.init_from or f"build_model() in {task.name}"
+        raise BadInput(
+            f"{source} gives other initial weights than this run was planned with. "
+            "Restore the planned version, or provision the run again."
+        )
+    return model
+
+
+def initial_weights(bundle: Bundle) -> State:
+    folder = StateFolder(bundle.state_dir)
+    while (state := folder.initial_weights(bundle.plan)) is None:
+        build_model(bundle, load_task(bundle.task))
+    return state
+
+
+def check_layout(model: nn.Module, planned: Layout, place: str) -> None:
+    for ours, theirs in zip_longest(layout_of(model).tensors, planned.tensors):
+        if ours != theirs:
+            raise BadInput(
+                f"{place} has {_describe(ours)} where the run's plan has {_describe(theirs)}. "
+                "Use the model that the run was planned with, or provision the run again."
+            )
+
+
+def _describe(tensor: TensorSpec | None) -> str:
+    if tensor is None:
+        return "no more tensors"
+    tied = f", tied to {', '.join(tensor.aliases)}" if tensor.aliases else ""
+    return f"{tensor.name} ({list(tensor.shape)}, {tensor.dtype}, {'trained' if tensor.trainable else 'frozen'}{tied})"

@@ -1,0 +1,52 @@
+"""What `skerry node` needs torch for: training the bundle's task, and scoring the final model."""
+
+import traceback
+
+import torch
+
+from skerry.data.batches import for_model, label_counts, row_count, shuffled
+from skerry.errors import BadInput, RunFailed
+from skerry.fleet.bundle import Bundle
+from skerry.learning.recipe import Recipe
+from skerry.tasks.loading import load_task
+from skerry.tasks.scoring import check_fit
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.feed import seed_random_state
+from skerry.trainer.initial import build_model
+from skerry.trainer.joining import describe_error, join
+from skerry.trainer.scoring import Spotcheck, score_final_model, site_info
+from skerry.trainer.workers import Failure, Job
+
+
+def run_job(job: Job, bundle: Bundle, *, use_gpu: bool) -> Failure | None:
+    try:
+        if job == "train":
+            train(bundle, "cuda" if use_gpu and torch.cuda.is_available() else "cpu")
+        else:
+            score_final_model(bundle)
+    except Stopped:
+        pass
+    except (Exception, SystemExit) as error:
+        if not isinstance(error, BadInput | RunFailed):
+            traceback.print_exc()
+        return Failure(describe_error(error), bad_input=isinstance(error, BadInput))
+    return None
+
+
+def train(bundle: Bundle, device: str) -> None:
+    """An ordinary client of `join`."""
+    plan, task = bundle.plan, load_task(bundle.task)
+    model = build_model(bundle, task).to(device).train()
+    spotcheck = Spotcheck(task, site_info(bundle))
+    seed = (plan.seed, bundle.index)
+    seed_random_state(seed)
+    torch.set_flush_denormal(True)  # a confident model's gradients underflow, which halves a CPU's speed
+    data = task.site_data(site_info(bundle))
+    check_fit(task, model, data, f"the data of {bundle.name}")
+    with task.blamed("preparing to train"):
+        pretrained = bundle.settings.parent is not None
+        recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss, len(plan.sites), pretrained)
+    with join(bundle, model, recipe.optimizer, rows=row_count(data), extra={"recipe": recipe}) as run:
+        for batch in run.batches(lambda start: shuffled(data, plan.training.batch_size, seed, start)):
+            run.record_accuracy(spotcheck.accuracy(model, run.progress))
+            run.record_loss(recipe.step(for_model(batch, model), run.progress))

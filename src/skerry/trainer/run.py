@@ -1,0 +1,244 @@
+"""One site's part in a run, as a training loop sees it.
+
+Everything here happens on the user's thread, between two of its steps, so nothing races with a step and a checkpoint is
+always consistent. While it waits for a step to fall due, the run takes gossip turns and reports to the daemon.
+"""
+
+import math
+import time
+from collections.abc import Iterator
+from functools import partial
+
+from torch import Tensor, nn
+
+from skerry.daemon import trainer_messages as messages
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.snapshot import TrainerState
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.formats.manifest import Manifest
+from skerry.tasks.model import load_state
+from skerry.tensors.files import read_manifest, read_state
+from skerry.trainer.checkpointer import Checkpointer
+from skerry.trainer.daemon_link import DaemonLink
+from skerry.trainer.exchanges import Exchanges
+from skerry.trainer.feed import Batch, Loader
+from skerry.trainer.initial import initial_weights
+from skerry.trainer.pace import Pace
+from skerry.trainer.reporter import Reporter
+from skerry.trainer.scoring import score_final_model
+from skerry.trainer.trainee import Trainee
+
+CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
+
+
+class Run:
+    """Made by `skerry.join`. `manifest` is set by `final_model`."""
+
+    def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink) -> None:
+        self.manifest: Manifest | None = None
+        self._bundle, self._plan, self._trainee, self._link = bundle, bundle.plan, trainee, link
+        checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
+        self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
+        self._pace, self._exchanges = Pace(bundle.plan, bundle.index), Exchanges(link.emit)
+        self._reporter = Reporter(bundle.plan, trainee, self._checkpointer, link)
+        self._start_monotonic_s = math.inf
+        self._step_began_s: float | None = None  # set while the user's loop holds a batch
+        self._check_at_s = 0.0
+        self._stepped = False  # in this life
+        self._checked = False  # the weights are sound, and no step has followed
+        self._finished = False
+        self._frozen = bundle.salvaged_state_dir is not None
+        if (checkpoint := self._checkpointer.last()) is not None:
+            trainee.resume(checkpoint)
+            link.emit("resumed", steps=trainee.steps)
+            self._frozen |= not checkpoint.rest
+        self._reporter.enter("done" if self._frozen else "waiting")
+
+    @property
+    def steps(self) -> int:
+        """How many steps are in the model, over all of the site's lives. One batch is one step."""
+        return self._trainee.steps
+
+    @property
+    def progress(self) -> float:
+        """From 0 at the start to 1 at the cutoff."""
+        drawn = self._trainee.feed.drawn - (self._step_began_s is not None)
+        return 1.0 if self._frozen else self._pace.progress(drawn, self._elapsed_s())
+
+    def record_loss(self, loss: Tensor | float) -> None:
+        """Show this step's loss in the site's status and history. Does not wait for the GPU."""
+        self._reporter.losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
+
+    def record_accuracy(self, percent: float | None) -> None:
+        """Show how the site's own model does on held-out rows."""
+        self._reporter.accuracy = percent
+
+    def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
+        """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
+
+        In place of a loader, a function may take the number of batches used so far and return all that follow.
+        That resumes at once, where a loader has to read its way back to the middle of a pass.
+        """
+        self._begin()
+        batches = self._trainee.feed.batches(loader)
+        while self._await_step():
+            began_s = time.monotonic()
+            try:
+                batch = next(batches)
+            except StopIteration:
+                break
+            self._step_began_s = began_s
+            yield batch
+            self._end_step()
+        self._freeze()
+
+    def final_model(self) -> nn.Module:
+        """Wait for the merge, load its result into the model that was given to `join`, and return that model."""
+        self._begin()
+        self._freeze()
+        initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
+        while not self._finished:
+            self._listen(math.inf)
+        load_state(self._trainee.model, read_state(self._bundle.final_path))
+        self.manifest = read_manifest(self._bundle.final_path)
+        try:
+            score_final_model(self._bundle)
+        except (BadInput, OSError) as error:
+            self._link.emit("score_failed", problem=str(error))
+        return self._trainee.model
+
+    def leave(self, problem: str | None) -> None:
+        """Called by `join`. A step that failed halfway is no state to resume from, so that makes no checkpoint."""
+        if not self._frozen and problem is None:
+            self._reporter.enter("stopping")
+            self._end_step()
+            if self._stepped:
+                self._checkpoint()
+        self._checkpointer.wait()
+        if not self._frozen:
+            self._reporter.problem = problem or self._reporter.problem
+            self._reporter.enter("stopped" if problem is None else "failed")
+
+    def _begin(self) -> None:
+        self._end_step()  # of a loop that was left with `break`
+        if self._reporter.state == "waiting":
+            self._trainee.enter_loop()
+            while self._elapsed_s() < 0:
+                self._listen(-self._elapsed_s())
+            self._trainee.mixer.resume(self._clock_progress())
+            self._follow_mixer()
+
+    def _await_step(self) -> bool:
+        """False once there are no more steps to take."""
+        feed = self._trainee.feed
+        if not self._frozen:
+            self._listen(0)
+        while not (self._frozen or self._pace.is_over(feed.drawn, self._elapsed_s())):
+            if self._stepped and self._checkpointer.is_due():
+                self._checkpoint()
+            behind = self._trainee.mixer.behind
+            wait_s = (self._plan.cutoff_s if behind else self._pace.due_s(feed.drawn)) - self._elapsed_s()
+            if wait_s <= 0:
+                return not behind
+            self._listen(wait_s)
+        return False
+
+    def _end_step(self) -> None:
+        if self._step_began_s is None:
+            return
+        self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
+        if not self._stepped:
+            self._trainee.check_buffers()
+        self._stepped, self._checked = True, False
+        self._trainee.steps += 1
+        self._trainee.mixer.after_step(self.progress)
+        self._pace.note_step(self._elapsed_s())
+        if time.monotonic() >= self._check_at_s:
+            self._ensure_sound()
+
+    def _freeze(self) -> None:
+        """Gossip until the cutoff, then write the checkpoint that the daemon will contribute."""
+        if self._frozen:
+            return
+        if self._stepped:
+            self._link.emit("trained", steps=self.steps)
+        if self._stepped and self._plan.cutoff_s - self._elapsed_s() > self._plan.training.checkpoint_every_s:
+            self._checkpoint()
+        changed = self._stepped or self._elapsed_s() < self._plan.cutoff_s
+        while (wait_s := self._plan.cutoff_s - self._elapsed_s()) > 0:
+            self._listen(wait_s)
+        self._reporter.enter("freezing")
+        self._exchanges.drop_all()
+        if changed:
+            self._checkpoint(weights_only=True)
+        self._checkpointer.wait()
+        self._frozen = True
+        self._reporter.enter("done")
+
+    def _checkpoint(self, *, weights_only: bool = False) -> None:
+        if self._ensure_sound():
+            self._checkpointer.start(partial(self._trainee.capture, self._clock_progress(), weights_only=weights_only))
+
+    def _ensure_sound(self) -> bool:
+        """Roll back unless the weights are sound. Returns whether they were."""
+        began_cpu_s = time.thread_time()
+        sound = self._checked = self._trainee.soundness.holds(self.steps)
+        self._check_at_s = time.monotonic() + (time.thread_time() - began_cpu_s) / CHECK_SHARE
+        if not sound:
+            self._roll_back()
+        return sound
+
+    def _roll_back(self) -> None:
+        bad_steps, reporter = self.steps, self._reporter
+        self._exchanges.drop_all()
+        self._trainee.roll_back(self._checkpointer.last())
+        self._trainee.mixer.resume(self._clock_progress())
+        self._pace.note_rollback(self._trainee.feed.drawn, self._elapsed_s())
+        self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
+        reporter.losses.clear()
+        reporter.rollbacks += 1
+        reporter.problem = f"its weights were non-finite or exploding at step {bad_steps}, and were rolled back"
+        self._follow_mixer()
+
+    def _listen(self, timeout_s: float) -> None:
+        """Wait that long at most for the daemon to say something, and deal with all that it has said."""
+        self._reporter.report_if_due()
+        message = self._link.receive(min(timeout_s, self._reporter.every_s))
+        while message is not None:
+            match message:
+                case messages.Clock(start_monotonic_s):
+                    self._start_monotonic_s = start_monotonic_s
+                case messages.Turn():
+                    self._link.send(messages.Said(message.exchange, self._take_turn(message)))
+                case messages.Drop(exchange):
+                    self._exchanges.drop(exchange)
+                case messages.Finished():
+                    self._finished = True
+                    return
+            message = self._link.receive(0)
+
+    def _take_turn(self, turn: messages.Turn) -> bytes | None:
+        if self._reporter.state not in ("training", "catching_up"):
+            return None
+        if not (self._checked or self._ensure_sound()):
+            return None
+        with self._trainee.soundness.gossiping():
+            said = self._exchanges.take_turn(self._trainee.mixer, turn)
+        if self._reporter.state == "catching_up" and not self._trainee.mixer.behind:
+            self._checkpoint()  # or a crash or a rollback would make peers pay for it again
+        self._follow_mixer()
+        return said
+
+    def _follow_mixer(self) -> None:
+        state: TrainerState = "catching_up" if self._trainee.mixer.behind else "training"
+        if self._reporter.state not in (state, "freezing", "stopping"):
+            self._reporter.enter(state)
+
+    def _elapsed_s(self) -> float:
+        """Minus infinity until the daemon has the run's clock from its cell, and infinity once it has the result."""
+        return math.inf if self._finished else time.monotonic() - self._start_monotonic_s
+
+    def _clock_progress(self) -> float:
+        return min(1.0, self._elapsed_s() / self._plan.cutoff_s)

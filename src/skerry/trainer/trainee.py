@@ -1,0 +1,155 @@
+"""Everything that training changes, and its way into a checkpoint and back."""
+
+import gc
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Protocol
+
+import torch
+from torch import nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from skerry.daemon.checkpoints import Checkpoint, Label
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan
+from skerry.learning.gossip.mixer import Mixer
+from skerry.tasks.model import load_state, state_of
+from skerry.tensors.state import State
+from skerry.trainer.feed import Feed, random_state, set_random_state
+from skerry.trainer.soundness import Soundness
+from skerry.trainer.tree import flatten, unflatten
+from skerry.trainer.unplanned import check_buffers
+
+LEAST_PROGRESS = 1 / 256  # so that no contribution is coarsened by more than three bits for being early
+
+
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+
+    def load_state_dict(self, state: Any, /) -> object: ...
+
+
+class Trainee:
+    """`steps` counts the steps that are in the weights, so it goes back whenever they do."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        model: nn.Module,
+        optimizer: Optimizer,
+        rows: int,
+        extra: Mapping[str, Stateful],
+        initial: Callable[[], State],
+    ) -> None:
+        self.model, self.feed = model, Feed()
+        self._plan, self._optimizer, self._rows, self._initial = plan, optimizer, rows, initial
+        self._extra = dict(extra)
+        self._devices = _devices(model)
+        self._loop_state: dict[str, Any] | None = None
+        self._reset()
+
+    def capture(self, clock_progress: float, *, weights_only: bool = False) -> Checkpoint:
+        """A copy. Call it between steps. Raises `BadInput` rather than copy what the merge could not afford.
+
+        Early weights have changed little, so they would be rounded on a fine grid, which every sum must then follow.
+        They therefore count as light. Steps are no guide: a late site has few, and all of its peers' change.
+        """
+        self.check_buffers()
+        mixer = self.mixer
+        typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
+        label = Label(
+            steps=self.steps, weight=self._rows, typical_weight=typical_weight, behind=not mixer.may_contribute
+        )
+        if weights_only:
+            return Checkpoint(label, state_of(self.model), {})
+        rest = {
+            "optimizer": self._optimizer.state_dict(),
+            "mixer": mixer.state_dict(),
+            "soundness": self.soundness.scale,
+            "feed": self.feed.state_dict(),
+            "loop": {"random": random_state(), "extra": self._extra_state()},
+        }
+        return Checkpoint(label, state_of(self.model), flatten(rest))
+
+    def check_buffers(self) -> None:
+        check_buffers(self._plan, self.model, self._initial)
+
+    def resume(self, checkpoint: Checkpoint) -> None:
+        if rest := self._load(checkpoint):
+            self.feed.load_state_dict(rest["feed"])
+            self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
+
+    def enter_loop(self) -> None:
+        """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots."""
+        if self._plan.gossip.rounds and _devices(self.model) != self._devices:
+            raise BadInput("The model has moved to another device since skerry.join. Move it before you call join.")
+        self._extra |= _schedulers_of(self._optimizer, self._extra.values())
+        flatten(self._extra_state())  # refuse now what a checkpoint could not hold
+        if (saved := self._loop_state) is not None:
+            self._loop_state = None
+            for name in self._extra.keys() & saved["extra"].keys():
+                self._extra[name].load_state_dict(saved["extra"][name])
+            _apply(saved["settings"], self._optimizer)
+            set_random_state(saved["random"])
+
+    def roll_back(self, checkpoint: Checkpoint | None) -> None:
+        """The data, the random state and the rate go on, or the same steps would only go wrong in the same way."""
+        settings = _settings(self._optimizer)
+        self._optimizer.state.clear()
+        self._optimizer.zero_grad()
+        self._reset()
+        if checkpoint is not None:
+            self._load(checkpoint)
+        _apply(settings, self._optimizer)
+
+    def _reset(self) -> None:
+        load_state(self.model, self._initial())
+        self.steps = 0
+        self.soundness = Soundness(self.model, self._plan.layout)
+        plan, others = self._plan, self._extra.values()
+        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self._rows, others)
+
+    def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
+        load_state(self.model, checkpoint.weights)
+        self.steps = checkpoint.label.steps
+        if not checkpoint.rest:
+            return {}
+        rest: dict[str, Any] = unflatten(checkpoint.rest)
+        try:
+            self._optimizer.load_state_dict(rest["optimizer"])
+        except (ValueError, KeyError) as error:
+            raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
+        self.mixer.load_state_dict(rest["mixer"])
+        self.soundness.scale = rest["soundness"]
+        return rest
+
+    def _extra_state(self) -> dict[str, Any]:
+        return {name: item.state_dict() for name, item in self._extra.items()}
+
+
+def _devices(model: nn.Module) -> list[torch.device]:
+    return [parameter.device for parameter in model.parameters()]
+
+
+def _settings(optimizer: Optimizer) -> list[dict[str, Any]]:
+    return [{key: value for key, value in group.items() if key != "params"} for group in optimizer.param_groups]
+
+
+def _apply(settings: list[dict[str, Any]], optimizer: Optimizer) -> None:
+    for group, values in zip(optimizer.param_groups, settings, strict=True):
+        group.update(values)
+
+
+def _schedulers_of(optimizer: Optimizer, named: Iterable[object]) -> dict[str, Stateful]:
+    """An optimizer does not know its schedulers, and one left out of a checkpoint would silently start over.
+
+    They are known by their class, so two of one class must be `named` by the user. Those are left out here.
+    Listing all objects would also take hold of tuples that other threads are still building, which makes those fail.
+    """
+    holders = gc.get_referrers(optimizer)
+    holders += gc.get_referrers(*(holder for holder in holders if type(holder) is dict))
+    found = [holder for holder in holders if issubclass(type(holder), LRScheduler)]
+    ours = [scheduler for scheduler in found if getattr(scheduler, "optimizer", None) is optimizer]
+    nested = [child for scheduler in ours for child in getattr(scheduler, "_schedulers", ())]
+    covered = set(map(id, (*nested, *named)))
+    return {type(scheduler).__name__: scheduler for scheduler in ours if id(scheduler) not in covered}

@@ -1,0 +1,49 @@
+"""The folder that `fetch` brings ashore, and that `verify` and `report` read."""
+
+from pathlib import Path
+
+import msgspec
+
+from skerry.daemon.snapshot import Snapshot
+from skerry.fleet.bundle import FINAL_FILE, PLAN_FILE
+from skerry.formats.documents import read_json
+from skerry.formats.plan import Plan
+from skerry.storage.files import write_atomically
+from skerry.verify.record import INITIAL_FILE
+
+
+class _Audit(msgspec.Struct):
+    pieces: list[int]
+
+
+class FetchedFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.plan_path = path / PLAN_FILE
+        self.initial_path = path / INITIAL_FILE
+        self.final_path = path / FINAL_FILE
+        self.summaries_path = path / "summaries.json"
+        self.download_path = path / "partial" / "pieces.db"
+        self._audit_path = path / "audit.json"
+        self._pieces_dir = path / "audit"
+
+    def contents(self) -> list[Path]:
+        """All that `fetch` writes, replaces or deletes once it has put the plan here."""
+        models = [self.final_path, self.initial_path]
+        return [*models, self.summaries_path, self.download_path.parent, self._audit_path, self._pieces_dir]
+
+    def plan(self) -> Plan:
+        return read_json(self.plan_path, Plan)
+
+    def summaries(self) -> dict[str, Snapshot]:
+        return read_json(self.summaries_path, dict[str, Snapshot]) if self.summaries_path.exists() else {}
+
+    def audit(self) -> list[int]:
+        """The pieces that were chosen to be brought of every contribution."""
+        return read_json(self._audit_path, _Audit).pieces if self._audit_path.exists() else []
+
+    def write_audit(self, pieces: list[int]) -> None:
+        write_atomically(self._audit_path, msgspec.json.encode(_Audit(pieces)))
+
+    def piece_path(self, site: int, piece: int) -> Path:
+        return self._pieces_dir / f"{site}-{piece}.piece"

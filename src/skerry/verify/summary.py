@@ -1,0 +1,165 @@
+"""`summary.json`: a rehearsal in figures."""
+
+import statistics
+from collections import Counter
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec import Struct
+
+from skerry.budget.meter import MERGE_PURPOSES
+from skerry.fleet.bundle import file_digest
+from skerry.formats.status import Waiting
+from skerry.planning.forecast import forecast
+from skerry.tensors.files import read_manifest
+from skerry.verify.record import RECORD_VERSION, RunRecord, SiteRecord
+
+
+class Range(Struct, frozen=True):
+    least: int
+    median: int
+    most: int
+
+
+class Summary(Struct, frozen=True, kw_only=True):
+    version: int = RECORD_VERSION
+    run: str
+    seed: int
+    sites: int
+    cells: int
+    finished: int
+    lost: list[str]  # killed, paused or cut off for good
+    unfinished: list[str]  # neither lost nor holding the final model
+    waiting: list[Waiting]  # what those are waiting for
+    contributors: int
+    excluded: int
+    distinct_final_models: int
+    model_digest: str | None
+    bits: float | None
+    model_bytes: int
+    budget_bytes: int  # the largest
+    over_budget: list[str]
+    max_bytes_sent: int  # the meter's upper bound over all of a site's lives, or the kernel's count if that is more
+    max_metered_bytes: int
+    max_kernel_bytes: int | None
+    bytes_by_purpose: dict[str, int]  # of the whole fleet; "unreported" is the most that killed lives sent unrecorded
+    merge_share_of_bytes: float
+    T_s: float
+    merge_window_s: float | None
+    merge_window_T: float | None
+    merge_floor_T: float
+    overtime_s: float  # how long after the deadline the last site finished
+    steps_planned: int | None
+    steps: Range
+    exchanges_planned: int
+    exchanges: Range
+    accuracy: float | None
+    balanced_accuracy: float | None
+    score: dict[str, Any]
+    peak_memory_bytes: int  # of all sites together, sampled
+    peak_site_memory_bytes: int
+    peak_site_sockets: int
+    exit_statuses: dict[str, list[int]]  # of each life; minus the number of the signal, if one ended it
+
+    @property
+    def succeeded(self) -> bool:
+        return self.distinct_final_models == 1 and not self.unfinished and not self.over_budget
+
+
+@dataclass(frozen=True)
+class Traffic:
+    """One site's bytes over all of its lives."""
+
+    metered_bytes: int
+    kernel_bytes: int | None
+    by_purpose: Counter[str]
+
+    @property
+    def sent_bytes(self) -> int:
+        return max(self.metered_bytes, self.kernel_bytes or 0)
+
+
+def traffic_of(site: SiteRecord) -> Traffic:
+    """A life that was killed never gave its last figure, so it counts as having sent all that it was allowed to."""
+    lives: list[dict[str, Any]] = []
+    for event in site.named("started", "bytes"):
+        if event["event"] == "started":
+            lives.append({"spent": 0, "by_purpose": {}, "ceiling": 0})
+        else:
+            lives[-1] = event
+    by_purpose = sum((Counter(life["by_purpose"]) for life in lives), Counter[str]())
+    by_purpose["unreported"] = sum(max(0, life["ceiling"] - life["spent"]) for life in lives if not life.get("final"))
+    return Traffic(by_purpose.total(), site.launch.kernel_bytes, by_purpose)
+
+
+def merge_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
+    """From the fleet's last training step until the last of these sites held the model.
+
+    Steps that run past the cutoff do not shorten it. Of a site that finished twice, the first counts.
+    """
+    finishes = [site.named("finished")[0]["time"] for site in sites if site.named("finished")]
+    if not finishes:
+        return None
+    cutoff_unix_s = run.plan.start_unix_s + run.plan.cutoff_s
+    last_steps = [event["time"] for site in run.sites for event in site.named("trained")]
+    window_s: float = max(finishes) - min(cutoff_unix_s, max(last_steps, default=cutoff_unix_s))
+    return window_s
+
+
+def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> Summary:
+    """`score` is that of the final model on the fleet's held-out rows."""
+    plan, expected = run.plan, forecast(run.plan)
+    manifest = read_manifest(run.finished[0].final_path) if run.finished else None
+    survivors = [site for site in run.sites if not site.launch.lost]
+    unfinished = [site for site in survivors if not site.final_path.is_file()]
+    traffic = [traffic_of(site) for site in run.sites]
+    by_purpose = sum((entry.by_purpose for entry in traffic), Counter[str]())
+    merge_bytes = sum(by_purpose[purpose.name.lower()] for purpose in MERGE_PURPOSES)
+    window_s = None if unfinished else merge_window_s(run, survivors)
+    trainers = [site.snapshot.trainer for site in run.sites if site.snapshot]
+    last_unix_s = max((event["time"] for site in survivors for event in site.named("finished")), default=0)
+    return Summary(
+        run=plan.name,
+        seed=plan.seed,
+        sites=len(plan.sites),
+        cells=len(plan.cells),
+        finished=len(run.finished),
+        lost=[site.name for site in run.sites if site.launch.lost],
+        unfinished=[site.name for site in unfinished],
+        waiting=list({wait: None for site in unfinished if site.snapshot for wait in site.snapshot.site.waiting}),
+        contributors=len(manifest.contributors) if manifest else 0,
+        excluded=len(manifest.excluded) if manifest else 0,
+        distinct_final_models=len({file_digest(site.final_path) for site in run.finished}),
+        model_digest=manifest.model_digest if manifest else None,
+        bits=plan.merge.bits,
+        model_bytes=plan.layout.model_bytes,
+        budget_bytes=max(site.budget_bytes for site in plan.sites),
+        over_budget=[
+            site.name for site, sent in zip(plan.sites, traffic, strict=True) if sent.sent_bytes > site.budget_bytes
+        ],
+        max_bytes_sent=max(entry.sent_bytes for entry in traffic),
+        max_metered_bytes=max(entry.metered_bytes for entry in traffic),
+        max_kernel_bytes=max((entry.kernel_bytes for entry in traffic if entry.kernel_bytes), default=None),
+        bytes_by_purpose=dict(by_purpose),
+        merge_share_of_bytes=merge_bytes / max(1, sum(entry.sent_bytes for entry in traffic)),
+        T_s=expected.model_time_s,
+        merge_window_s=window_s,
+        merge_window_T=None if window_s is None else window_s / expected.model_time_s,
+        merge_floor_T=expected.floor_s / expected.model_time_s,
+        overtime_s=max(0.0, last_unix_s - plan.start_unix_s - plan.duration_s),
+        steps_planned=plan.training.steps,
+        steps=_range([entry.steps for entry in manifest.contributors] if manifest else [t.steps for t in trainers]),
+        exchanges_planned=plan.gossip.rounds,
+        exchanges=_range([trainer.exchanges for trainer in trainers]),
+        accuracy=score.get("accuracy"),
+        balanced_accuracy=score.get("balanced_accuracy"),
+        score=score,
+        peak_memory_bytes=peak_memory_bytes,
+        peak_site_memory_bytes=max(site.launch.peak_memory_bytes for site in run.sites),
+        peak_site_sockets=max(site.launch.peak_sockets for site in run.sites),
+        exit_statuses={site.name: site.launch.exit_statuses for site in run.sites},
+    )
+
+
+def _range(counts: list[int]) -> Range:
+    return Range(min(counts), statistics.median_low(counts), max(counts)) if counts else Range(0, 0, 0)

@@ -1,0 +1,99 @@
+import errno
+import os
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from skerry.daemon import checkpoints as module
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
+
+
+def checkpoint(steps):
+    weights = {
+        "w": np.full((4, 3), steps, np.float32),
+        "half": np.ones(2, ml_dtypes.bfloat16),
+        "count": np.array(steps),
+    }
+    return Checkpoint(Label(steps=steps, weight=7, typical_weight=5.0, behind=False), weights, {"m": np.arange(9.0)})
+
+
+@pytest.fixture
+def events():
+    return []
+
+
+@pytest.fixture
+def checkpoints(tmp_path, events):
+    store = Checkpoints(tmp_path, lambda event, **_: events.append(event))
+    for steps in (1, 2, 3):
+        store.write(checkpoint(steps))
+    return store
+
+
+def test_the_newest_comes_back_and_two_are_kept(checkpoints, tmp_path):
+    last = checkpoints.last()
+    assert last.label == checkpoint(3).label
+    np.testing.assert_equal((last.weights, last.rest), (checkpoint(3).weights, checkpoint(3).rest))
+    assert last.weights["half"].dtype == ml_dtypes.bfloat16
+    assert not checkpoints.last(weights_only=True).rest
+    assert len(list(tmp_path.iterdir())) == 2
+
+
+def test_no_flipped_bit_or_truncation_goes_unnoticed(checkpoints, tmp_path, events):
+    newest = max(tmp_path.iterdir())
+    whole = newest.read_bytes()
+    for place in range(len(whole)):
+        for damaged in (whole[:place], whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :]):
+            newest.write_bytes(damaged)
+            assert checkpoints.last().label.steps == 2
+    assert set(events) == {"checkpoint_damaged"}
+
+
+def test_what_a_crash_left_half_written_is_ignored_and_cleared(checkpoints, tmp_path):
+    (tmp_path / ".00000004.safetensors.1234.tmp").write_bytes(b"half")
+    assert checkpoints.last().label.steps == 3
+    checkpoints.write(checkpoint(4))
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["00000003.safetensors", "00000004.safetensors"]
+
+
+def leave_room_for(count, folder, monkeypatch, save_file=module.save_file):
+    def save_if_there_is_room(*arguments):
+        if len(list(folder.glob("*.safetensors"))) >= count:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        save_file(*arguments)
+
+    monkeypatch.setattr(module, "save_file", save_if_there_is_room)
+
+
+def test_a_disk_with_room_for_only_two_still_takes_new_ones(checkpoints, tmp_path, monkeypatch):
+    leave_room_for(2, tmp_path, monkeypatch)
+    for steps in (4, 5):
+        checkpoints.write(checkpoint(steps))
+        assert checkpoints.last().label.steps == steps
+
+
+@pytest.mark.parametrize("is_newest_damaged", [False, True])
+def test_a_full_disk_never_costs_the_last_sound_one(checkpoints, tmp_path, monkeypatch, is_newest_damaged):
+    if is_newest_damaged:
+        max(tmp_path.iterdir()).write_bytes(b"rot")
+    leave_room_for(0, tmp_path, monkeypatch)
+    for _ in range(2):
+        with pytest.raises(OSError, match="No space"):
+            checkpoints.write(checkpoint(4))
+    assert checkpoints.last().label.steps == (2 if is_newest_damaged else 3)
+
+
+def test_a_file_that_cannot_be_read_to_its_end_counts_as_damaged(checkpoints, tmp_path, monkeypatch):
+    """Cutting it short once it is open stands in for a bad sector. Either is a SIGBUS if the file is mapped."""
+    small = checkpoint(4)
+    checkpoints.write(Checkpoint(small.label, {"w": np.ones(100_000)}, small.rest))
+    newest, safe_open = max(tmp_path.iterdir()), module.safe_open
+
+    def open_and_cut(path, *arguments, **options):
+        file = safe_open(path, *arguments, **options)
+        os.truncate(newest, 1000)
+        return file
+
+    monkeypatch.setattr(module, "safe_open", open_and_cut)
+    assert checkpoints.last().label.steps == 3

@@ -1,0 +1,50 @@
+import asyncio
+import os
+from pathlib import Path
+
+import pytest
+
+from skerry.budget.meter import Purpose
+from skerry.daemon import doctor_usage as tab
+from skerry.daemon.doctor_usage import Allowance, DoctorUsage
+
+
+def run_up(folder, amount):
+    with DoctorUsage(folder).running_up(9000) as allowance:
+        allowance.record(amount, Purpose.UPKEEP)
+
+
+def charged_after_many_looks(folder, monkeypatch):
+    meter, caught_up = Allowance(10**6), asyncio.Event()
+    caught_up.set()
+    monkeypatch.setattr(tab, "SETTLE_EVERY_S", 0)
+
+    async def settle():
+        settling = asyncio.create_task(DoctorUsage(folder).keep_settling(meter, caught_up))
+        for _ in range(20):
+            await asyncio.sleep(0)
+        settling.cancel()
+
+    asyncio.run(settle())
+    return meter.sent_bytes
+
+
+def test_a_tab_that_cannot_be_deleted_is_charged_once_a_life(tmp_path, monkeypatch):
+    def refuse(path):
+        raise PermissionError
+
+    run_up(tmp_path, 5000)
+    with monkeypatch.context() as read_only:
+        read_only.setattr(Path, "unlink", refuse)
+        assert charged_after_many_looks(tmp_path, monkeypatch) == 5000
+    assert charged_after_many_looks(tmp_path, monkeypatch) == 5000
+    assert DoctorUsage(tmp_path).owed_bytes() == 0
+
+
+def test_a_tab_that_root_ran_up_belongs_to_the_bundles_owner(tmp_path):
+    try:
+        os.chown(tmp_path, 1234, 1234)
+    except OSError:
+        pytest.skip("takes root")
+    run_up(tmp_path, 5000)
+    assert [path.stat().st_uid for path in tmp_path.rglob("*")] == [1234, 1234]

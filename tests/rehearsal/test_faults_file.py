@@ -1,0 +1,102 @@
+import msgspec
+import pytest
+
+from skerry.errors import BadInput
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.plan import SitePlan
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest
+from skerry.rehearsal.faults import Faults
+from tests.rehearsal.rehearsals import write_faults
+
+T_S = 4.0
+PLAN = plan_for(
+    PlanRequest(
+        name="test",
+        sites=tuple(SitePlan(f"s{i}", "north" if i < 25 else "south", 10**8, 1e6, 1e6) for i in range(100)),
+        layout=Layout((TensorSpec("weight", (1000, 1000), "float32"),)),
+        initial_digest="",
+        duration_s=1000,
+        round_trip_s=0.1,
+    )
+)
+KILL = {"kind": "kill", "sites": [3], "at": "saved"}
+
+
+def strikes(folder, *faults, plan=PLAN):
+    return Faults.read(write_faults(folder, *faults)).strikes(plan)
+
+
+@pytest.mark.parametrize(
+    ("at", "event", "delay_s"),
+    [
+        ("cutoff+0.5T", None, PLAN.cutoff_s + T_S / 2),
+        (" Cutoff - 1 min ", None, PLAN.cutoff_s - 60),
+        ("start+40s", None, 40),
+        ("start", None, 0),
+        ("saved", "saved", 0),
+        ("frozen + 2 t", "frozen", 2 * T_S),
+    ],
+)
+def test_moments(tmp_path, at, event, delay_s):
+    (strike,) = strikes(tmp_path, KILL | {"at": at, "lasts": "2T"})
+    assert (strike.site, strike.event, strike.delay_s, strike.lasts_s) == (3, event, delay_s, 2 * T_S)
+
+
+def test_shares_strike_different_sites_and_follow_the_seed(tmp_path):
+    def victims(plan):
+        return [strike.site for strike in strikes(tmp_path, KILL | {"sites": "5%"}, KILL | {"sites": "5 %"}, plan=plan)]
+
+    assert len(set(victims(PLAN))) == 10
+    assert victims(PLAN) == victims(PLAN) != victims(msgspec.structs.replace(PLAN, seed=1))
+
+
+def test_a_tiny_share_still_strikes_somebody(tmp_path):
+    assert len(strikes(tmp_path, KILL | {"sites": "0.1%"})) == 1
+
+
+def test_regions_and_names(tmp_path):
+    north = {"kind": "cut-off", "region": "north", "at": "start"}
+    assert [strike.site for strike in strikes(tmp_path, north)] == list(range(25))
+    assert [strike.site < 25 for strike in strikes(tmp_path, north | {"sites": "20%"})] == [True] * 5
+    assert [strike.site for strike in strikes(tmp_path, KILL | {"sites": ["s7", 2]})] == [2, 7]
+
+
+def test_spread_gives_each_victim_its_own_moment(tmp_path):
+    fault = KILL | {"sites": "20%", "at": "start+10s", "spread": "2T"}
+    delays_s = {strike.delay_s for strike in strikes(tmp_path, fault)}
+    assert len(delays_s) == 20
+    assert 10 <= min(delays_s) < 10 + T_S < max(delays_s) <= 10 + 2 * T_S
+
+
+def test_a_squeezed_run_shortens_times_given_in_seconds(tmp_path):
+    faults = Faults.read(write_faults(tmp_path, KILL | {"at": "start+1h", "lasts": "1T"}))
+    (strike,) = Faults(faults=faults.faults, speedup=100).strikes(PLAN)
+    assert (strike.delay_s, strike.lasts_s) == (36, T_S)
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"kind": "explode"}, "kind.*'kill'"),
+        ({"at": "savd"}, 'did you mean "saved"'),
+        ({"at": "saved-1s"}, "cannot be foreseen"),
+        ({"at": "cutoff+5"}, "has no unit"),
+        ({"sites": 3}, "neither a share"),
+        ({"sites": [100]}, "from 0 to 99"),
+        ({"sites": "120%"}, "not a share"),
+        ({"sites": "5%", "region": "nort"}, 'did you mean "north"'),
+        ({"last": "2T"}, 'did you mean "lasts"'),
+        ({"kind": "pause", "disk": "empty"}, 'disk goes only with kind = "kill"'),
+    ],
+)
+def test_mistakes_name_their_place(tmp_path, change, message):
+    with pytest.raises(BadInput, match=f"faults.toml: fault.#2.*{message}"):
+        strikes(tmp_path, KILL, KILL | change)
+
+
+def test_on_unequal_links_t_is_that_of_the_slowest_as_in_the_plan(tmp_path):
+    slow = msgspec.structs.replace(PLAN.sites[0], up_bytes_s=1e5)
+    plan = msgspec.structs.replace(PLAN, sites=(slow, *PLAN.sites[1:]))
+    (strike,) = strikes(tmp_path, KILL | {"lasts": "1T"}, plan=plan)
+    assert strike.lasts_s == 10 * T_S

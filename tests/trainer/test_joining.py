@@ -1,0 +1,63 @@
+import msgspec
+import pytest
+import torch
+from torch import nn
+
+import skerry
+from skerry.errors import BadInput
+from skerry.tasks.model import state_of
+from skerry.trainer.trainee import Trainee
+from tests.learning.fleet import plan_for
+from tests.trainer import task
+from tests.trainer.sites import still_fleet
+
+
+@pytest.fixture(scope="module")
+def bundle(tmp_path_factory):
+    return still_fleet(tmp_path_factory.mktemp("run"), steps_due=1)[0].bundle
+
+
+def refusal(bundle, model, parameters, rows):
+    with pytest.raises(BadInput) as error, skerry.join(bundle.path, model, torch.optim.SGD(parameters), rows=rows):
+        pass
+    assert not bundle.is_occupied
+    return str(error.value)
+
+
+def test_another_model_is_refused_by_the_tensor_that_differs(bundle):
+    model = nn.Sequential(nn.Linear(16, 64), nn.ReLU(), nn.Dropout(), nn.Linear(64, 4))
+    message = refusal(bundle, model, model.parameters(), 10)
+    assert "0.weight ([64, 16], float32, trained) where the run's plan has 0.weight ([96, 16]" in message
+
+
+def test_an_optimizer_of_another_model_is_refused(bundle):
+    assert "none of the model's parameters" in refusal(bundle, task.build_model(), task.build_model().parameters(), 10)
+
+
+@pytest.mark.parametrize("rows", [0, 2.5, "100"])
+def test_rows_must_be_a_count(bundle, rows):
+    model = task.build_model()
+    assert "number of training rows" in refusal(bundle, model, model.parameters(), rows)
+
+
+def test_a_gossiping_model_that_moves_after_joining_is_refused(bundle):
+    model = task.build_model()
+    plan = msgspec.structs.replace(bundle.plan, gossip=plan_for(model))
+    trainee = Trainee(plan, model, torch.optim.SGD(model.parameters()), 10, {}, lambda: state_of(model))
+    model.to("meta")
+    with pytest.raises(BadInput, match="before you call join"):
+        trainee.enter_loop()
+
+
+def test_two_schedulers_of_one_class_resume_as_themselves_if_they_are_named(bundle):
+    def trainee(order):
+        model = task.build_model()
+        optimizer = torch.optim.SGD(model.parameters())
+        extra = {str(gamma): torch.optim.lr_scheduler.ExponentialLR(optimizer, gamma) for gamma in order}
+        return Trainee(bundle.plan, model, optimizer, 10, extra, lambda: state_of(model)), extra
+
+    (first, _), (second, schedulers) = trainee([0.5, 0.9]), trainee([0.9, 0.5])
+    first.enter_loop()
+    second.resume(first.capture(0.5))
+    second.enter_loop()
+    assert {name: scheduler.gamma for name, scheduler in schedulers.items()} == {"0.5": 0.5, "0.9": 0.9}

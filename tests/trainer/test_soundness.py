@@ -1,0 +1,76 @@
+import pytest
+import torch
+from torch import nn
+
+from skerry.errors import BadInput
+from skerry.tasks.model import layout_of
+from skerry.trainer.soundness import Soundness
+
+
+@pytest.fixture
+def model():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(300, 300), nn.BatchNorm1d(300))
+    model.register_buffer("mask", torch.full((2,), -torch.inf))
+    return model
+
+
+def grow(model, factor):
+    for parameter in model.parameters():
+        parameter.data *= factor
+
+
+def settled(model, steps):
+    soundness = Soundness(model, layout_of(model))
+    assert all(soundness.holds(step) for step in range(steps))
+    return soundness
+
+
+@pytest.mark.parametrize("tensor", ["0.weight", "1.running_var"])
+@pytest.mark.parametrize("value", [torch.nan, torch.inf])
+def test_one_bad_value_is_unsound(model, tensor, value):
+    soundness = settled(model, 3)
+    model.state_dict()[tensor].view(-1)[0] = value
+    assert not soundness.holds(3)
+
+
+@pytest.mark.parametrize("value", [0.5, torch.inf, torch.nan])
+def test_a_buffer_that_starts_infinite_may_not_change(model, value):
+    soundness = settled(model, 3)
+    model.mask[0] = value
+    with pytest.raises(BadInput, match="mask starts with infinities"):
+        soundness.holds(3)
+
+
+@pytest.mark.parametrize("factor", [1.02, 1.5, 50])
+def test_an_explosion_is_caught_early_however_steady(model, factor):
+    soundness, steps = settled(model, 500), 500
+    while soundness.holds(steps):
+        grow(model, factor)
+        steps += 1
+    assert factor ** (steps - 501) < 6
+
+
+def test_the_fastest_honest_growth_is_sound(model):
+    """Every weight moves the same way at every step, at a rate that is still warming up."""
+    soundness = settled(model, 1)
+    for step in range(1, 1000):
+        model[0].weight.data += 1e-4 * step
+        assert soundness.holds(step)
+
+
+def test_a_small_model_may_find_its_scale():
+    model = nn.Linear(1, 1)
+    soundness = settled(model, 1)
+    model.bias.data += 500
+    assert all(soundness.holds(step) for step in range(1, 100))
+
+
+def test_gossip_moves_the_limit_both_ways(model):
+    soundness = settled(model, 500)
+    for factor in (20, 1 / 20):
+        with soundness.gossiping():
+            grow(model, factor)
+        assert soundness.holds(500)
+    grow(model, 10)
+    assert not soundness.holds(500)
