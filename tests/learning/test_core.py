@@ -53,7 +53,7 @@ def test_tied_tables_gates_and_fused_projections_are_whole():
 
 
 @pytest.mark.parametrize("build_optimizer", OPTIMIZERS)
-def test_weights_outside_the_core_train_only_in_the_last_stretch(build_optimizer):
+def test_weights_outside_the_core_never_train(build_optimizer):
     model = mlp(512)
     start, optimizer = copy.deepcopy(model), build_optimizer(model)
     mixer = Mixer(plan_for(model, core=True), 0, model, optimizer, 100)
@@ -66,23 +66,9 @@ def test_weights_outside_the_core_train_only_in_the_last_stretch(build_optimizer
             mixer.after_step(progress)
         return model[2].weight != start[2].weight
 
-    changed = changed_after([0.1, 0.5, 0.9])
+    changed = changed_after([0.1, 0.5, 0.9, 0.999, 1.0])
     assert changed[:LEAST_WIDTH, :LEAST_WIDTH].float().mean() > 0.9
     assert not changed[LEAST_WIDTH:].any() and not changed[:, LEAST_WIDTH:].any()
-    assert changed_after([0.999, 1.0]).float().mean() > 0.9
-
-
-def test_adam_enters_the_last_stretch_with_steps_of_the_usual_length():
-    model = nn.Sequential(nn.Linear(2, 200), nn.Linear(200, 200))
-    optimizer, core, weight = torch.optim.Adam(model.parameters(), lr=0.01), Core(model, 1), model[0].weight
-    core.confine(optimizer)
-    start = weight[-1, 0].item()
-    for progress in [0.5] * 300 + [1.0] * 10:
-        optimizer.zero_grad()
-        weight.sum().backward()
-        optimizer.step()
-        core.after_step(progress)
-    assert start - weight[-1, 0].item() == pytest.approx(10 * 0.01, rel=0.01)
 
 
 def test_gossip_brings_cores_together_and_leaves_the_rest_to_the_merge():
@@ -122,4 +108,3 @@ def test_a_plan_from_before_cores_keeps_its_bytes_and_trains_everything():
     plan, model = msgspec.json.decode(stored, type=GossipPlan), mlp(512)
     assert msgspec.json.encode(plan) == stored
     assert Site(model, plan).mixer.core.of(model[2].weight).shape == (512, 512)
-    assert not Site(model, plan).mixer.core.alone

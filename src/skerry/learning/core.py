@@ -1,10 +1,10 @@
 """The part of a wide model that sites train together.
 
 Gossip keeps sites close only if it can carry each weight many times over. With more weights than that, every site
-learns its own rows in directions that no sketch reaches, and then has nothing left to teach. So for most of a run only
+learns its own rows in directions that no sketch reaches, and then has nothing left to teach. So only
 the model's *core* trains: the first units of each wide hidden layer with the weights between them, and the first
 columns of a large embedding table. The other weights cost no gossip, and stay as they are, except where the default
-optimizer lets fresh ones fade. They train in the last stretch, and the merge averages them.
+optimizer lets fresh ones fade.
 
 Layers are matched by their widths and the order in which they were declared. A wrong match costs some accuracy at
 worst, since nothing is removed. The first layer's inputs and the last one's outputs are never cut, and neither are
@@ -23,7 +23,6 @@ Corner = tuple[slice, slice]
 
 LEAST_WIDTH = 128
 LEAST_COLUMNS = 32  # of an embedding table
-LAST_STRETCH = 0.03  # of the run
 
 
 class Core:
@@ -32,7 +31,6 @@ class Core:
     def __init__(self, model: nn.Module, most_values: int | None = None) -> None:
         self._corners = {} if most_values is None else _corners(model, most_values)
         self._held: dict[Tensor, list[Tensor]] = {}  # the values that each weight is to keep outside the core
-        self.alone = bool(self._corners)  # nothing else trains yet
 
     def of(self, weight: Tensor, values: Tensor | None = None) -> Tensor:
         """A view of the weight's core, or of the same place in a tensor of its shape."""
@@ -49,17 +47,14 @@ class Core:
     def confine(self, optimizer: object) -> None:
         """Of an optimizer that knows nothing of the core, each step outside it is undone.
 
-        Blanking its gradients would not do. Weight decay would go on and erase those weights, and Adam, having seen
-        only zeros, would enter the last stretch with steps several times too long.
+        Blanking its gradients would not do. Weight decay would go on and erase those weights.
         """
         if isinstance(optimizer, Confinable):
             optimizer.confine(self)
         else:
             self._held = {w: [part.clone() for part in self.outside(w, w.detach())] for w in self._corners}
 
-    def after_step(self, progress: float) -> None:
-        if progress >= 1 - LAST_STRETCH:
-            self.alone, self._held = False, {}
+    def after_step(self) -> None:
         for weight, held in self._held.items():
             for part, values in zip(self.outside(weight, weight.detach()), held, strict=True):
                 part.copy_(values)

@@ -31,7 +31,6 @@ EMBEDDING_DECAY = 0.003  # or a rare row would stay the noise that it started as
 NORMALISED_BOOST = 2.0  # a layer whose output is normalised cannot blow up,
 NORMALISED_DECAY = 0.006  # and would slow down as its weights grew
 NORMS = (nn.modules.batchnorm._NormBase, nn.GroupNorm)
-OUTSIDE_RATE = 0.3  # for the weights outside the core, which have no preconditioner
 
 CLIP = 3.0  # the longest step, in typical steps
 NORM_MEMORY_STEPS = 400
@@ -164,9 +163,6 @@ class FleetSGD(torch.optim.Optimizer):
             size *= min(1.0, UNDAMPED_RATE + state["heard"] / ENOUGH_SAMPLES)
         size *= rate * self._scales[p]
         self._core.of(p).add_(gradient, alpha=-size)
-        if not self._core.alone and p.grad is not None:
-            for weights, slopes in zip(self._core.outside(p, p), self._core.outside(p, p.grad), strict=True):
-                weights.add_(slopes, alpha=-OUTSIDE_RATE * size)
 
     def _learn(self, state: dict[str, Any], samples: Tensor) -> None:
         """`factor`'s Gram matrix is the samples' covariance; the preconditioner is 1 minus that of `damped`."""

@@ -131,7 +131,7 @@ class Mixer:
 
     def after_step(self, progress: float) -> None:
         self._progress = progress
-        self.core.after_step(progress)
+        self.core.after_step()
         silence = progress * self._plan.rounds - self._tally.last_round
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
         self._steering.after_step(progress, float(self._optimizer.param_groups[0].get("lr") or 0), trust)
