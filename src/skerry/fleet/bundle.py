@@ -167,9 +167,9 @@ def file_digest(path: Path) -> str:
 
 def _read(path: Path, form: type[T], version: int) -> T:
     fix = "copy the bundle again"
-    if (found := read_json(path, Versioned, fix).version) != version:
+    if (found := read_json(path, Versioned, fix).version) > version:
         raise BadInput(
-            f"{path} is in format {found}, and this skerry reads format {version}; "
+            f"{path} is in format {found}, and this skerry reads up to format {version}; "
             "install the same version of skerry ashore and on the sites"
         )
     return read_json(path, form, fix)

@@ -6,9 +6,10 @@ import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
+from skerry.formats.canonical import canonical_json
 from skerry.formats.plan import Plan
 
-MANIFEST_VERSION = 1
+MANIFEST_VERSION = 2
 METADATA_KEY = "skerry"
 
 
@@ -58,7 +59,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     seal: str = ""  # a checksum of the other fields
 
     def sealed(self) -> "Manifest":
-        unsealed = msgspec.json.encode(msgspec.structs.replace(self, seal=""))
+        unsealed = canonical_json(msgspec.structs.replace(self, seal=""))
         return msgspec.structs.replace(self, seal=blake3(unsealed).hexdigest())
 
 
@@ -76,6 +77,7 @@ def total_weight(decisions: Iterable[Decision]) -> int:
 def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str) -> Manifest:
     names = [site.name for site in plan.sites]
     return Manifest(
+        version=plan.version,  # so a run ends with the same file at every site, whichever release finished it there
         run=plan.name,
         plan=plan.digest,
         parent=plan.parent,

@@ -2,14 +2,14 @@
 
 from typing import Literal
 
-import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
+from skerry.formats.canonical import canonical_json
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 
-PLAN_VERSION = 1
+PLAN_VERSION = 2
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
 
 
@@ -76,4 +76,4 @@ class Plan(Struct, frozen=True):
 
     @property
     def digest(self) -> str:
-        return blake3(msgspec.json.encode(self)).hexdigest()
+        return blake3(canonical_json(self)).hexdigest()

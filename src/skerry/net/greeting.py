@@ -10,7 +10,7 @@ from msgspec import Struct
 from skerry.formats.plan import Plan
 from skerry.net.frames import Malformed
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 _DIGEST_BYTES = 8
 
 

@@ -12,6 +12,7 @@ import safetensors
 import safetensors.numpy
 
 from skerry.errors import BadInput
+from skerry.formats.canonical import canonical_json
 from skerry.formats.documents import Versioned
 from skerry.formats.layout import Layout
 from skerry.formats.manifest import MANIFEST_VERSION, METADATA_KEY, Manifest
@@ -26,7 +27,7 @@ def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | N
         for tensor in layout.tensors
         for name in (tensor.name, *tensor.aliases)
     }
-    metadata = None if manifest is None else {METADATA_KEY: msgspec.json.encode(manifest).decode()}
+    metadata = None if manifest is None else {METADATA_KEY: canonical_json(manifest).decode()}
     with replacing(path) as draft:
         try:
             safetensors.numpy.save_file(arrays, draft, metadata)
