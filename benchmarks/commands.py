@@ -32,8 +32,8 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes
 from skerry.formats.messages import Inspect
 from skerry.formats.status import SiteStatus
-from skerry.net.identity import Identity
 from skerry.net.tcp import TcpTransport
+from skerry.net.tls.identity import Identity
 from skerry.net.transport import Parcel
 from skerry.ops.provision import site_folder
 

@@ -16,7 +16,7 @@ from simulator.loop import Call, Process, settle
 from simulator.network import Link, Network
 from simulator.stand_ins import true_size, true_start
 from skerry.budget.meter import Meter, OverBudget, Purpose
-from skerry.net.packets import HEADER_BYTES, SEGMENT_BYTES
+from skerry.net.packets import SEGMENT_BYTES, Packets
 from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
 
 FRAMING_BYTES = 32  # a frame's header and a TLS record's
@@ -76,7 +76,7 @@ class SimulatedTransport:
         self._network = network
         self._timeline = network.timeline
         self._crash_point = crash_point
-        self._packet_bytes = HEADER_BYTES + network.plan.link.packet_overhead_bytes
+        self._packets = Packets(network.plan.link.packet_overhead_bytes)
         self._patience_s = network.plan.link.patience_s
         self._ends: dict[End, None] = {}
         self._latest: dict[int, End] = {}
@@ -150,13 +150,13 @@ class SimulatedTransport:
         network, started_s, retry_s = self._network, self._timeline.now_s, 1.0
         try:
             while not self._answers_dials(peer):
-                await self._spend(self._packet_bytes + 8, Purpose.UPKEEP)
+                await self._spend(self._packets.header_bytes + 8, Purpose.UPKEEP)
                 await self.process.sleep_until(min(self._timeline.now_s + retry_s, started_s + self._patience_s))
                 retry_s *= 2
                 if self._timeline.now_s >= started_s + self._patience_s:
                     return "timed out"
             if not network.listeners[peer]:
-                await self._spend(self._packet_bytes + 8, Purpose.UPKEEP)
+                await self._spend(self._packets.header_bytes + 8, Purpose.UPKEEP)
                 await asyncio.sleep(2 * network.one_way_s)
                 return "refused"
             other = network.random.choice(network.listeners[peer])
@@ -305,7 +305,7 @@ class SimulatedTransport:
             return
         if stuck:
             if waited_s:
-                self._record(min(chunk.size_bytes, SEGMENT_BYTES + self._packet_bytes), chunk.purpose)
+                self._record(min(chunk.size_bytes, self._packets.sent_bytes(SEGMENT_BYTES)), chunk.purpose)
             retry_s = waited_s + 2 * network.one_way_s + 0.2
             self.process.at(now_s + retry_s, self._transmit, chunk, waited_s + retry_s)
             return
@@ -324,7 +324,7 @@ class SimulatedTransport:
 
     def _arrive(self, chunk: Chunk) -> None:
         if chunk.end.other.open:
-            self._record(math.ceil(chunk.size_bytes / SEGMENT_BYTES / 2) * self._packet_bytes, chunk.purpose)
+            self._record(self._packets.ack_bytes(chunk.size_bytes), chunk.purpose)
             chunk.deliver()
 
     def _arrive_late(self, chunk: Chunk) -> None:
@@ -346,7 +346,7 @@ class SimulatedTransport:
 
     def _wire_bytes(self, payload_bytes: int) -> int:
         stream_bytes = payload_bytes + FRAMING_BYTES * (1 + payload_bytes // CHUNK_BYTES)
-        return stream_bytes + math.ceil(stream_bytes / SEGMENT_BYTES) * self._packet_bytes
+        return self._packets.sent_bytes(stream_bytes)
 
     def _handshake_bytes(self) -> int:
-        return HANDSHAKE_BYTES + 6 * self._packet_bytes
+        return HANDSHAKE_BYTES + 6 * self._packets.header_bytes

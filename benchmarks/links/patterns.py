@@ -15,8 +15,8 @@ from benchmarks.links.fleet import FORKS, Tally, bare_plan, fork
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
 from skerry.formats.plan import LinkPlan, Plan
-from skerry.net.identity import Authority, Identity
 from skerry.net.tcp import TcpTransport
+from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Parcel, Unreachable
 from skerry.rehearsal.forks import in_fork
 from skerry.rehearsal.namespaces import QUEUE_MS, Network, Rates, address

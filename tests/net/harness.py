@@ -13,10 +13,10 @@ from benchmarks.links.fleet import Tally, bare_plan
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
 from skerry.formats.plan import OBSERVER, LinkPlan
-from skerry.net.identity import OBSERVER_NAME, Authority, Identity
 from skerry.net.link_emulator import EmulatedLink
-from skerry.net.listener import can_filter
+from skerry.net.sockets.listener import can_filter
 from skerry.net.tcp import TcpTransport
+from skerry.net.tls.identity import OBSERVER_NAME, Authority, Identity
 from skerry.net.transport import Parcel, Refusal
 
 PATIENCE_S = 30

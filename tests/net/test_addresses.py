@@ -6,7 +6,7 @@ import pytest
 
 from skerry.budget.meter import Purpose
 from skerry.errors import BadInput
-from skerry.net import sockets
+from skerry.net.sockets import kernel
 from skerry.net.transport import Unreachable
 from tests.net.harness import fleet_of, needs_filter, on_loop
 
@@ -62,4 +62,4 @@ async def test_a_failed_look_up_is_charged(tmp_path, monkeypatch):
 def test_a_kernel_with_fewer_counters_is_refused(monkeypatch):
     monkeypatch.setattr(socket.socket, "getsockopt", lambda *_: bytes(192))
     with pytest.raises(BadInput, match=r"Linux 5\.4"):
-        sockets.require_counters()
+        kernel.require_counters()

@@ -10,8 +10,9 @@ from skerry.budget.meter import OverBudget, Purpose
 from skerry.errors import RunFailed
 from skerry.formats.messages import Urgency
 from skerry.formats.plan import OBSERVER
-from skerry.net import listener as door
-from skerry.net import pacing, tcp
+from skerry.net import tcp
+from skerry.net.flow import pacing
+from skerry.net.sockets import listener as door
 from skerry.net.transport import Parcel, Unreachable
 from tests.net.harness import fleet_of, on_loop, until
 

@@ -13,7 +13,7 @@ from skerry.budget.meter import Purpose
 from skerry.formats import messages
 from skerry.formats.plan import LinkPlan
 from skerry.net.frames import HEADER_BYTES, MOST_BODY_BYTES, Decoder, Frame, Kind, Malformed
-from skerry.net.greeting import Greeting, Mismatch
+from skerry.net.tls.greeting import Greeting, Mismatch
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=300)
 

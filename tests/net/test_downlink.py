@@ -4,8 +4,8 @@ import asyncio
 from itertools import groupby
 
 from skerry.formats.messages import Urgency
-from skerry.net.downlink import Downlink
-from skerry.net.inflow import Inflow
+from skerry.net.flow.downlink import Downlink
+from skerry.net.flow.inflow import Inflow
 
 SITE, PART_BYTES, ANSWER_BYTES = 2, 3000, 27_000
 

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.errors import BadInput
 from skerry.formats.plan import OBSERVER
-from skerry.net import greeting, tcp
+from skerry.net import tcp
 from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, pack_sizes
-from skerry.net.identity import Authority, Identity
+from skerry.net.tls import greeting
+from skerry.net.tls.identity import Authority, Identity
 from skerry.net.transport import Unreachable
 from tests.net.harness import fleet_of, needs_filter, on_loop, until
 
@@ -144,7 +145,7 @@ async def test_strangers_use_up_only_their_allowance_and_keep_no_peer_out(tmp_pa
 
 @on_loop
 async def test_without_a_filter_strangers_still_use_up_only_their_allowance(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.net.listener.can_filter", lambda: False)
+    monkeypatch.setattr("skerry.net.sockets.listener.can_filter", lambda: False)
     async with fleet_of(tmp_path, sites=3) as fleet:
         a, b, _ = await fleet.start_all()
         await b.ask(0)

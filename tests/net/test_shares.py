@@ -9,8 +9,8 @@ import pytest
 
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
-from skerry.net import pacing, shares
-from skerry.net.inflow import Inflow
+from skerry.net.flow import pacing, shares
+from skerry.net.flow.inflow import Inflow
 from skerry.net.transport import Unreachable
 from tests.net.harness import fleet_of, on_loop, until
 

@@ -5,6 +5,8 @@ from typing import Protocol
 
 
 class Purpose(IntEnum):
+    """The numbers are stored, and travel in four bits of each frame's header."""
+
     UPKEEP = 0  # handshakes, probes, catching up and tranches
     GOSSIP = 1
     STORE = 2
@@ -13,9 +15,11 @@ class Purpose(IntEnum):
     SPREAD = 5
     OBSERVER = 6
     STRANGERS = 7  # answers to connections that never proved who they were
+    PREVIEW = 8  # aligning: the rounded average from which the passes start
+    PASSES = 9  # aligning: the sums of gradients
 
 
-MERGE_PURPOSES = (Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD)
+MERGE_PURPOSES = (Purpose.PREVIEW, Purpose.PASSES, Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD)
 
 
 class OverBudget(Exception):

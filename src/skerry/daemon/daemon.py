@@ -33,10 +33,10 @@ from skerry.errors import EXCLUDED_STATUS, BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import Gossip, Inspect
 from skerry.formats.plan import OBSERVER
-from skerry.net.identity import Identity
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
+from skerry.net.tls.identity import Identity
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, race
 

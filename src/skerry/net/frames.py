@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from skerry.budget.meter import Purpose
 
-_HEADER = struct.Struct(">BIH")  # kind, purpose and "more follows"; the call; the body's length
-_MORE = 0x80
+_HEADER = struct.Struct(">BIH")  # the kind and the purpose; the call; the body's length and "more follows"
+_MORE = 0x8000
 HEADER_BYTES = _HEADER.size
 MOST_BODY_BYTES = 2**14 - HEADER_BYTES  # a frame fits one TLS record
 WHOLE_CONNECTION = 0  # the number of no call. A GRANT for it sets the pace of all granted answers, in bytes a second
@@ -22,7 +22,7 @@ class Malformed(Exception):
 
 
 class Kind(IntEnum):
-    GREETING = 0  # its number and the header's layout are the same in every wire version
+    GREETING = 0  # a greeting's header is the same in every wire version
     REQUEST = 1
     PULL = 2  # a request whose answer, if bulk, is first offered and then sent only as far as it is granted
     ANSWER = 3
@@ -42,7 +42,7 @@ class Frame(NamedTuple):
     more: bool = False
 
     def encode(self) -> bytes:
-        return _HEADER.pack(self.kind | self.purpose << 4 | _MORE * self.more, self.call, len(self.body)) + self.body
+        return _HEADER.pack(self.kind | self.purpose << 4, self.call, len(self.body) | _MORE * self.more) + self.body
 
 
 _KINDS, _PURPOSES = tuple(Kind), tuple(Purpose)
@@ -58,13 +58,13 @@ class Decoder:
         data, start = self._rest + data, 0
         while len(data) - start >= HEADER_BYTES:
             tag, call, length = _HEADER.unpack_from(data, start)
-            kind, purpose = tag & 0xF, tag >> 4 & 0x7
-            if kind >= len(_KINDS) or length > MOST_BODY_BYTES:
-                raise Malformed(f"a frame of kind {kind} and {length} bytes")
+            (purpose, kind), (more, length) = divmod(tag, 16), divmod(length, _MORE)
+            if kind >= len(_KINDS) or purpose >= len(_PURPOSES) or length > MOST_BODY_BYTES:
+                raise Malformed(f"a frame of kind {kind}, purpose {purpose} and {length} bytes")
             end = start + HEADER_BYTES + length
             if end > len(data):
                 break
-            yield Frame(_KINDS[kind], _PURPOSES[purpose], call, data[start + HEADER_BYTES : end], tag >= _MORE)
+            yield Frame(_KINDS[kind], _PURPOSES[purpose], call, data[start + HEADER_BYTES : end], bool(more))
             start = end
         self._rest = data[start:]
 

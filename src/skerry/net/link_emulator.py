@@ -5,10 +5,17 @@ back until it heals, as TCP's retransmissions would.
 """
 
 import asyncio
+import socket
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
+
+from skerry.budget.meter import Purpose
+from skerry.net.flow.uplink_state import Reading, UplinkState
+from skerry.net.sockets.kernel import Address
+from skerry.net.tls.stream import Stream
 
 _RECHECK_S = 0.1
 _TIMER_STEP_S = 0.001
@@ -83,8 +90,40 @@ class EmulatedLink:
         self.down = Direction(down_bytes_s, round_trip_s / 2, faults)  # the peer's link adds the other half
         self._round_trip_s, self._faults = round_trip_s, faults
 
+    def stream(self, sock: socket.socket, uplink: UplinkState) -> Stream:
+        return _EmulatedStream(sock, uplink, self)
+
     async def dial(self) -> None:
         """Take as long as TCP's own handshake would."""
         await asyncio.sleep(self._round_trip_s)
         while self._faults.cut_off:
             await asyncio.sleep(_RECHECK_S)
+
+
+class _EmulatedStream(Stream):
+    """A stream whose bytes pass through the emulated link on their way to and from the kernel."""
+
+    def __init__(self, sock: socket.socket, uplink: UplinkState, link: EmulatedLink) -> None:
+        super().__init__(sock, uplink)
+        self._link, self._up, self._down = link, Lane(link.up), Lane(link.down)
+
+    def read_counters(self) -> Reading:
+        reading = super().read_counters()
+        return (
+            reading._replace(strained=True, busy=True) if self._down.is_overrun and self._failure is None else reading
+        )
+
+    def close(self, reason: str) -> None:
+        super().close(reason)
+        self._up.clear()
+        self._down.clear()
+
+    async def _open(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
+        await self._link.dial()
+        await super()._open(address, first_bytes, purpose)
+
+    def _depart(self, data: bytes) -> None:
+        self._up.carry(self.bill.cost(len(data)), partial(super()._depart, data))
+
+    def _arrive(self, data: bytes | str) -> None:
+        self._down.carry(self.bill.cost(len(data)), partial(super()._arrive, data))

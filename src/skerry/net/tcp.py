@@ -15,26 +15,26 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Protocol
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.formats.events import Emit
 from skerry.formats.plan import OBSERVER, Plan
-from skerry.net.channel import Terms
-from skerry.net.connection import Connection
-from skerry.net.downlink import Downlink
+from skerry.net.flow.downlink import Downlink
+from skerry.net.flow.pacing import is_long
+from skerry.net.flow.shares import Shares
+from skerry.net.flow.uplink_state import UplinkState
 from skerry.net.frames import Malformed
-from skerry.net.greeting import Mismatch, OwnKeyRetired
-from skerry.net.handshake import Handshakes, Met
-from skerry.net.identity import Generations, Identity
-from skerry.net.link_emulator import EmulatedLink
-from skerry.net.listener import Listener
-from skerry.net.pacing import is_long
-from skerry.net.shares import Shares
-from skerry.net.sockets import Address, new_socket, require_counters
-from skerry.net.stream import Stream
-from skerry.net.tasks import Tasks
+from skerry.net.rpc.channel import Terms
+from skerry.net.rpc.connection import Connection
+from skerry.net.rpc.tasks import Tasks
+from skerry.net.sockets.kernel import Address, new_socket, require_counters
+from skerry.net.sockets.listener import Listener
+from skerry.net.tls.greeting import Mismatch, OwnKeyRetired
+from skerry.net.tls.handshake import Handshakes, Met
+from skerry.net.tls.identity import Generations, Identity
+from skerry.net.tls.stream import Stream
 from skerry.net.transport import Handler, Parcel, Replaced, Unreachable
-from skerry.net.uplink_state import UplinkState
 from skerry.waiting import Signal, until
 
 _MOST_CONNECTIONS = 112  # beyond this, idle ones are closed
@@ -46,6 +46,12 @@ _OBSERVER_BYTES_S = 12.5e6  # the observer is ashore
 _SMALLEST_CALL_BYTES = 200
 _LOOKUP_PACKETS, _QUERY_BYTES = 4, 66  # a resolver asks for both families, up to twice; a query has the name besides
 _STRANGER = "a stranger"
+
+
+class Link(Protocol):
+    """What a rehearsal puts between the transport and its sockets."""
+
+    def stream(self, sock: socket.socket, uplink: UplinkState) -> Stream: ...
 
 
 class Unmetered:
@@ -74,9 +80,10 @@ class TcpTransport:
         *,
         generations_path: Path | None = None,
         listen: bool = True,
-        link: EmulatedLink | None = None,
+        link: Link | None = None,
     ) -> None:
-        self._plan, self._index, self._addresses, self._emit, self._link = plan, index, addresses, emit, link
+        self._plan, self._index, self._addresses, self._emit = plan, index, addresses, emit
+        self._new_stream = link.stream if link else Stream
         self._listens = listen and index != OBSERVER
         generations = Generations(identity.generations, generations_path, emit)
         self._meetings = Handshakes(plan, index, identity, generations, self._listens)
@@ -99,7 +106,7 @@ class TcpTransport:
         link = down_bytes_s, plan.link.round_trip_s
         downlink = Shares(*link) if is_long(*link) else Downlink(*link, self._index)
         self._terms = Terms(handler, downlink, 2 * largest_bytes + _SPARE_PAYLOAD_BYTES, plan.link.patience_s)
-        self._wire = UplinkState(plan.link, up_bytes_s, downlink, meter, self._link, self._review)
+        self._wire = UplinkState(plan.link, up_bytes_s, downlink, meter, self._review)
         if self._listens:
             self._door = Listener(self._addresses[self._index], plan.link, self._meetings.token, meter, self._admit)
 
@@ -157,7 +164,7 @@ class TcpTransport:
     async def _dial(self, peer: int, wire: UplinkState) -> None:
         async with asyncio.timeout(self._meeting_s):
             family, address = await _resolve(self._addresses[peer], wire)
-            stream = Stream(new_socket(family, self._plan.link), wire)
+            stream = self._new_stream(new_socket(family, self._plan.link), wire)
             try:
                 met = await self._meetings.dial(stream, peer, address)
             except BaseException as error:
@@ -168,7 +175,7 @@ class TcpTransport:
     def _admit(self, sock: socket.socket, host: str) -> None:
         """Whoever has waited longest makes room, so that those who only wait cannot keep peers out."""
         assert self._wire
-        stream = Stream(sock, self._wire)
+        stream = self._new_stream(sock, self._wire)
         self._unproven[stream] = None
         self._tasks.spawn(self._welcome(stream, host))
         if len(self._unproven) > _MOST_UNPROVEN:

@@ -22,8 +22,8 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import Inspect, Request
 from skerry.formats.plan import OBSERVER
-from skerry.net.identity import Identity
 from skerry.net.tcp import TcpTransport, Unmetered
+from skerry.net.tls.identity import Identity
 from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachable
 
 SITES_A_SHARE = 128

@@ -24,7 +24,7 @@ from skerry.fleet.roster import Address
 from skerry.fleet.schema import suggest
 from skerry.fleet.state_owner import Occupant, check_occupant
 from skerry.formats.plan import OBSERVER, Plan
-from skerry.net.identity import OBSERVER_NAME, Authority
+from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.run_records import AUTHORITY_DIR, authority_folder, pinned_plan, record_run, recorded_plan
 from skerry.ops.task_files import collect_task_files
 

@@ -8,7 +8,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import IDENTITY_DIR, TASK_DIR
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes
-from skerry.net.identity import AUTHORITY_FILE, KEY_FILE
+from skerry.net.tls.identity import AUTHORITY_FILE, KEY_FILE
 
 LARGEST_TASK_BYTES = 20_000_000
 

@@ -12,7 +12,7 @@ from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, Cells, majority
 from skerry.formats.plan import SitePlan
 from skerry.formats.series import DECISION_BYTES
-from skerry.net.packets import HEADER_BYTES, SEGMENT_BYTES, header_share
+from skerry.net.packets import SEGMENT_BYTES, Packets
 from skerry.tensors.sizes import Sizes
 
 SLOW_LINK_BYTES_S = 125_000  # below this, segments come so far apart that each draws its own acknowledgement
@@ -76,7 +76,7 @@ class Costs:
     def resent_bytes(self, *, bulk: bool) -> int:
         """The most that a site's sockets send again while it cannot read their counters."""
         payload_bytes = SEGMENT_BYTES if bulk else CONTROL_PACKET_BYTES
-        return self.neighbours * RESENDS * (payload_bytes + HEADER_BYTES + self.packet_overhead_bytes)
+        return self.neighbours * RESENDS * Packets(self.packet_overhead_bytes).sent_bytes(payload_bytes)
 
     def bulk_bytes(self, payload_bytes: float, batch_bytes: int) -> int:
         packets_bytes = payload_bytes * (1 + TLS_SHARE + self._header_share) + self.download_bytes(payload_bytes)
@@ -120,4 +120,4 @@ class Costs:
 
     @property
     def _header_share(self) -> float:
-        return header_share(self.packet_overhead_bytes)
+        return Packets(self.packet_overhead_bytes).header_share

@@ -9,13 +9,12 @@ from msgspec.structs import replace
 from skerry.formats.gossip import GossipPlan, Method
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
-from skerry.net.packets import header_share
+from skerry.net.packets import Packets
 
 DEFAULT_STEPS = 2048
 
 MESSAGES = 2  # that each side sends in one exchange
 MESSAGE_BYTES = 130  # framing, TLS, and the headers of a message's last packet
-PACKETS_A_SEGMENT = 1.5  # the segment, and an acknowledgement for every other one of the peer's
 GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BYTES` for each tensor
 TENSOR_BYTES = 32
 
@@ -105,7 +104,7 @@ def _match(members: Sequence[int], member: int, seed: str) -> int | None:
 
 
 def _wire_share(packet_overhead_bytes: int) -> float:
-    return 1 + PACKETS_A_SEGMENT * header_share(packet_overhead_bytes)
+    return 1 + Packets(packet_overhead_bytes).two_way_share
 
 
 def _fixed_bytes(packet_overhead_bytes: int) -> int:

@@ -20,6 +20,8 @@ TIME_BINS = 24
 _INK, _BLUE, _RED = "#33404d", "#2a6fb0", "#c0392b"
 _PURPOSE_COLOURS = {
     "gossip": "#e5a53c",
+    "preview": "#9bd0a5",
+    "passes": "#3f9b5c",
     "store": "#1f4e79",
     "decide": "#8e6bb8",
     "sum": "#4a90c8",

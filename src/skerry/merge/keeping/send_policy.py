@@ -18,11 +18,10 @@ from skerry.cell.context import Context
 from skerry.formats.plan import Plan
 from skerry.merge.keeping.copy import Copy
 from skerry.merge.pieces import routes
-from skerry.net.packets import header_share
+from skerry.net.packets import Packets
 from skerry.waiting import now
 
 CALLS_SHARE = 0.045  # of the payload: requests, grants, tranches and TLS
-HEADERS_A_SEGMENT = 1.5  # its own, and acknowledgements
 FRUGAL_SHARE = 0.4  # of the merge's bytes; about what is left of them after a merge without faults
 # What is left for whatever goes wrong next, in contributions:
 ORPHAN_RESERVE = 0.5  # once the orphans have been sent
@@ -30,7 +29,7 @@ RESTORING_RESERVE = 1.25  # once one more copy has been made
 
 
 def billed_bytes(plan: Plan, payload_bytes: float) -> float:
-    return payload_bytes * (1 + CALLS_SHARE + HEADERS_A_SEGMENT * header_share(plan.link.packet_overhead_bytes))
+    return payload_bytes * (1 + CALLS_SHARE + Packets(plan.link.packet_overhead_bytes).two_way_share)
 
 
 def is_frugal(context: Context) -> bool:
@@ -105,7 +104,7 @@ class SendPolicy:
         sending_bytes = _only_here_bytes(context, orphans)
         pulled_bytes = (len(context.members) - len(orphans)) * context.plan.merge.contribution_bytes
         share = len(set().union(*map(Copy.only_here, orphans))) / context.plan.merge.pieces
-        acks_bytes = pulled_bytes * HEADERS_A_SEGMENT * header_share(context.plan.link.packet_overhead_bytes)
+        acks_bytes = pulled_bytes * Packets(context.plan.link.packet_overhead_bytes).two_way_share
         collecting_bytes = share * (self._sum_bytes + acks_bytes)
         reserve_bytes = self._reserve_bytes if asked_for.lost_by else 0  # those that are only down may be back
         if collecting_bytes < room_bytes < sending_bytes + reserve_bytes and collecting_bytes < sending_bytes:

@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from itertools import groupby
 
 from skerry.formats.messages import Urgency
-from skerry.net.inflow import Inflow, Scheduler, next_in_turn
+from skerry.net.flow.inflow import Inflow, Scheduler, next_in_turn
 
 _TICKS = 4  # a round trip
 _MEMORY_TICKS = 8  # of the averages

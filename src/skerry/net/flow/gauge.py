@@ -10,7 +10,7 @@ import math
 import time
 from collections import deque
 
-from skerry.net.pacing import SLOW_SHARE
+from skerry.net.flow.pacing import SLOW_SHARE
 
 _FEWEST_STRAINED = 3
 _STRAINED_SHARE = 0.7  # of the samples

@@ -27,7 +27,7 @@ from blake3 import blake3
 from skerry.budget.meter import Meter, Purpose
 from skerry.errors import RunFailed
 from skerry.formats.plan import LinkPlan
-from skerry.net.sockets import Address, new_socket, plain_address
+from skerry.net.sockets.kernel import Address, new_socket, plain_address
 
 _TOKEN_BYTES = 8
 KNOCK = struct.Struct(f">{_TOKEN_BYTES}si")  # the token, and the index that the dialler will prove

@@ -7,9 +7,9 @@ from functools import partial
 
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.messages import Urgency
-from skerry.net.channel import MOST_REASON_BYTES, Channel, cut
+from skerry.net.flow.inflow import Inflow
 from skerry.net.frames import MOST_BODY_BYTES, WHOLE_CONNECTION, Frame, Kind, Malformed, pack_sizes, unpack_sizes
-from skerry.net.inflow import Inflow
+from skerry.net.rpc.channel import MOST_REASON_BYTES, Channel, cut
 from skerry.net.transport import Parcel, Unreachable
 
 _LAST_NUMBER = 2**32 - 1

@@ -1,7 +1,7 @@
 """From a bare socket to a peer that has proved who it is and agrees on the run.
 
     dialler                                  listener
-    knock, TLS hello        ------------>    checks the token (see `skerry.net.listener`)
+    knock, TLS hello        ------------>    checks the token (see `skerry.net.sockets.listener`)
     checks the certificate  <------------    TLS hello and certificate
     certificate, GREETING   ------------>    checks both
     checks it               <------------    GREETING
@@ -19,11 +19,11 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.frames import Frame, Kind, Malformed
-from skerry.net.greeting import Greeting, Mismatch
-from skerry.net.identity import OBSERVER_NAME, Generations, Identity, holder
-from skerry.net.listener import KNOCK, knock_token
-from skerry.net.sockets import Address
-from skerry.net.stream import Stream
+from skerry.net.sockets.kernel import Address
+from skerry.net.sockets.listener import KNOCK, knock_token
+from skerry.net.tls.greeting import Greeting, Mismatch
+from skerry.net.tls.identity import OBSERVER_NAME, Generations, Identity, holder
+from skerry.net.tls.stream import Stream
 
 _UNKNOWN_AUTHORITY_ALERT = bytes([21, 3, 3, 0, 2, 2, 48])  # RFC 8446, section 6
 _OTHER_FLEET = "it belongs to another fleet; provision both with the same authority"

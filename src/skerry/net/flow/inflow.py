@@ -1,4 +1,4 @@
-"""What the two ways of scheduling a downlink have in common: see `skerry.net.downlink` and `skerry.net.shares`.
+"""What the two ways of scheduling a downlink have in common: see `downlink` and `shares`.
 
 A peer offers its answer when it is ready, and sends only what is granted. An answer that is held for hours takes up
 nothing meanwhile. Offering costs a round trip, so answers come unasked as long as all of those expected would fit the
@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from skerry.formats.messages import Urgency
-from skerry.net.pacing import Bucket
+from skerry.net.flow.pacing import Bucket
 
 _UNASKED_S = 0.25  # of the link
 _FEWEST_SENDERS = 3

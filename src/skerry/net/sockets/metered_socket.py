@@ -7,15 +7,13 @@ import os
 import socket
 import time
 from collections import deque
-from functools import partial
 
 from skerry.budget.meter import Purpose
+from skerry.net.flow.pacing import Line, Place
+from skerry.net.flow.uplink_state import Reading, UplinkState
 from skerry.net.frames import Malformed
-from skerry.net.link_emulator import Lane
-from skerry.net.pacing import Line, Place
-from skerry.net.socket_meter import SocketMeter
-from skerry.net.sockets import Address, acknowledge_lazily, counters, dial, space_packets
-from skerry.net.uplink_state import Reading, UplinkState
+from skerry.net.sockets.kernel import Address, acknowledge_lazily, counters, dial, space_packets
+from skerry.net.sockets.socket_meter import SocketMeter
 
 _READ_BYTES = 2**14
 _MOST_UNREAD_BYTES = 2**22  # beyond this, TCP's window holds the peer back
@@ -36,8 +34,6 @@ class MeteredSocket:
         self.proven = False
         self.heard_s = self.spoke_s = time.monotonic()
         self._failure: str | None = None
-        self._up = Lane(wire.link.up) if wire.link else None
-        self._down = Lane(wire.link.down) if wire.link else None
 
         self._arrived: deque[bytes | str] = deque()  # ends with the reason why nothing more will
         self._unread_bytes = self._received_bytes = 0
@@ -55,8 +51,9 @@ class MeteredSocket:
 
     async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
         await self._pay(len(first_bytes), purpose)
-        if self._wire.link:
-            await self._wire.link.dial()
+        await self._open(address, first_bytes, purpose)
+
+    async def _open(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
         self._check()
         self._written_bytes = dial(self._sock, address, first_bytes)
         self._flowing.clear()
@@ -105,9 +102,8 @@ class MeteredSocket:
         if delivered:
             self._delivered_s = now_s
         is_alive = now_s - self._delivered_s < self._wire.plan.patience_s / 2
-        is_flooded = self._down is not None and self._down.is_overrun
-        strained = is_flooded or (is_alive and (self.is_blocked or unacked > written))
-        busy = is_flooded or unacked > 0 or received + out_of_order > 0 or bool(self._pace and self._pace.places())
+        strained = is_alive and (self.is_blocked or unacked > written)
+        busy = unacked > 0 or received + out_of_order > 0 or bool(self._pace and self._pace.places())
         return Reading(delivered, resent, received, out_of_order, strained, busy)
 
     async def delivered(self) -> None:
@@ -126,8 +122,6 @@ class MeteredSocket:
         self.bill.settle(0, closing=True)
         self._sock.close()
         self._arrived.clear()
-        for lane in filter(None, (self._up, self._down)):
-            lane.clear()
         if self._pace:
             self._pace.release()
         self._unwritten = b""
@@ -175,12 +169,12 @@ class MeteredSocket:
         self.spoke_s = time.monotonic()
         self._written_bytes += len(data)
         self._waiting_bytes += len(data)
-        if self._up:
-            self._up.carry(self.bill.cost(len(data)), partial(self._write, data))
-        else:
-            self._write(data)
+        self._depart(data)
         if self._waiting_bytes:
             self._flowing.clear()
+
+    def _depart(self, data: bytes) -> None:
+        self._write(data)
 
     def _write(self, data: bytes = b"") -> None:
         if self._failure is not None:
@@ -223,10 +217,7 @@ class MeteredSocket:
             if isinstance(data, str) or self._unread_bytes > most_bytes:
                 self._reading = False
                 self._loop.remove_reader(self._descriptor)
-            if self._down:
-                self._down.carry(self.bill.cost(len(data)), partial(self._arrive, data))
-            else:
-                self._arrive(data)
+            self._arrive(data)
 
     def _arrive(self, data: bytes | str) -> None:
         self._arrived.append(data)

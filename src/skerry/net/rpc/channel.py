@@ -6,11 +6,11 @@ from dataclasses import dataclass
 
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.plan import OBSERVER
+from skerry.net.flow.inflow import Scheduler
+from skerry.net.flow.pacing import Place
 from skerry.net.frames import Frame, Kind
-from skerry.net.inflow import Scheduler
-from skerry.net.pacing import Place
-from skerry.net.stream import Stream
-from skerry.net.tasks import Tasks
+from skerry.net.rpc.tasks import Tasks
+from skerry.net.tls.stream import Stream
 from skerry.net.transport import Handler, Parcel
 from skerry.waiting import Signal
 

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 from skerry.budget.meter import OverBudget
 from skerry.formats.plan import OBSERVER
-from skerry.net.channel import MOST_REASON_BYTES, Channel, cut
 from skerry.net.frames import WHOLE_CONNECTION, Frame, Kind, Malformed, pack_sizes, unpack_sizes
+from skerry.net.rpc.channel import MOST_REASON_BYTES, Channel, cut
 from skerry.net.transport import Parcel, Refusal
 
 _MOST_CALLS = 4096  # that one connection may have us answer at a time
@@ -81,7 +81,7 @@ class Answers:
 
     async def _send_answer(self, last: Frame, parcel: Parcel, answer: _Answer) -> None:
         part_bytes, size_bytes = self._stream.part_bytes, len(parcel.payload)
-        if last.kind == Kind.PULL and parcel.bulk and size_bytes > self._stream.bill.segment_bytes:
+        if last.kind == Kind.PULL and parcel.bulk and size_bytes > self._stream.bill.packets.segment_bytes:
             answer.granted = asyncio.Event()
             await self._stream.send(Frame(Kind.OFFER, parcel.purpose, last.call, pack_sizes(size_bytes, part_bytes)))
         place = self._channel.place(parcel, granted=answer.granted is not None)

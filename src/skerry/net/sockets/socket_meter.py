@@ -8,14 +8,13 @@ The kernel counts payload and packets but not TCP options, and misses a few pack
 life. Those are estimated too, on the high side.
 """
 
-import math
 import socket
 from collections import Counter
 from collections.abc import Callable
 
 from skerry.budget.meter import Purpose
-from skerry.net import sockets
-from skerry.net.packets import SEGMENT_BYTES
+from skerry.net.packets import Packets
+from skerry.net.sockets import kernel
 
 _SYN_OPTIONS_BYTES = 8  # more than other packets have
 _SACK_BYTES = 12  # one block, which any packet may carry while something that we are to receive is missing
@@ -30,8 +29,8 @@ class SocketMeter:
     def __init__(self, sock: socket.socket, overhead_bytes: int, record: Callable[[int, Purpose], None]) -> None:
         self._sock = sock
         self._record = record
-        self._packet_bytes = sockets.header_bytes(sock) + overhead_bytes
-        self.segment_bytes = SEGMENT_BYTES
+        self.packets = Packets(overhead_bytes, kernel.ip_version(sock))
+        self._packet_bytes = self.packets.header_bytes
         self.total_bytes = 0
         self._uncounted_bytes = 0
         self._recent: Counter[Purpose] = Counter()
@@ -41,7 +40,7 @@ class SocketMeter:
         self._had_gap = False
 
     def cost(self, size_bytes: int) -> int:
-        return size_bytes + math.ceil(size_bytes / self.segment_bytes) * self._packet_bytes
+        return self.packets.sent_bytes(size_bytes)
 
     def paid(self, amount: int, purpose: Purpose) -> None:
         """Note an estimate that the meter has been charged."""
@@ -50,13 +49,13 @@ class SocketMeter:
         self._last_purpose = purpose
 
     def acknowledge(self, size_bytes: int, purpose: Purpose) -> None:
-        self._charge(self.cost(size_bytes) - size_bytes, purpose)
+        self._charge(self.packets.ack_bytes(size_bytes, acks_a_segment=1), purpose)
 
     def connected(self, purpose: Purpose, *, accepted: bool) -> None:
         """A listener's SYN-ACKs are sent before the socket exists, so its count of packets leaves them out."""
-        counters = sockets.counters(self._sock)
+        counters = kernel.counters(self._sock)
         self._connected, self._accepted = True, accepted
-        self.segment_bytes = counters.segment_bytes
+        self.packets = self.packets._replace(segment_bytes=counters.segment_bytes)
         syns = 1 + counters.packets_resent
         self._uncounted_bytes = syns * _SYN_OPTIONS_BYTES + (accepted * syns + _CLOSING_PACKETS) * self._packet_bytes
         self._charge(self._uncounted_bytes, purpose)
@@ -64,7 +63,7 @@ class SocketMeter:
     def refused(self) -> None:
         """Each packet that a caller still has in flight draws a reset. Its window grew by one for each that came."""
         if self._accepted:
-            packets = _FIRST_WINDOW_PACKETS + sockets.counters(self._sock).data_packets_received
+            packets = _FIRST_WINDOW_PACKETS + kernel.counters(self._sock).data_packets_received
             self._uncounted_bytes += packets * (self._packet_bytes - _TIMESTAMP_BYTES)
 
     def move(self, source: Purpose, target: Purpose) -> None:
@@ -74,9 +73,9 @@ class SocketMeter:
         self._recent.clear()
         self._last_purpose = target
 
-    def settle(self, waiting_bytes: int, *, closing: bool = False) -> sockets.Counters:
+    def settle(self, waiting_bytes: int, *, closing: bool = False) -> kernel.Counters:
         """`waiting_bytes` were paid for, but have not reached the kernel yet."""
-        counters = sockets.counters(self._sock)
+        counters = kernel.counters(self._sock)
         packet_bytes = self._packet_bytes + (_DUPLICATES_BYTES if self._connected else _SYN_OPTIONS_BYTES)
         counted = counters.bytes_sent + counters.packets_sent * packet_bytes
         if counted == 0 and not self._connected:
@@ -85,7 +84,7 @@ class SocketMeter:
         unsent = 0 if closing else self.cost(waiting_bytes + counters.bytes_unsent)
         difference = counted + self._uncounted_bytes + unsent - self.total_bytes
         self.total_bytes += difference
-        self.segment_bytes = counters.segment_bytes
+        self.packets = self.packets._replace(segment_bytes=counters.segment_bytes)
         shares, self._recent = self._recent or Counter([self._last_purpose]), Counter()
         remaining = shares.total()
         for purpose, share in shares.items():
@@ -94,7 +93,7 @@ class SocketMeter:
             difference, remaining = difference - amount, remaining - share
         return counters
 
-    def _sack_bytes(self, counters: sockets.Counters) -> int:
+    def _sack_bytes(self, counters: kernel.Counters) -> int:
         sent, out_of_order = (
             counters.packets_sent - self._packets_sent,
             counters.packets_out_of_order - self._out_of_order,

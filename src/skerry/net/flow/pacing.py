@@ -20,7 +20,7 @@ _LONG_ROUND_TRIP_S, _LONG_PACKETS = 0.3, 64
 
 
 def is_long(rate_bytes_s: float, round_trip_s: float) -> bool:
-    """Whether a link has so many packets in flight that it is filled by paces: see `skerry.net.shares`."""
+    """Whether a link has so many packets in flight that it is filled by paces: see `skerry.net.flow.shares`."""
     return round_trip_s >= _LONG_ROUND_TRIP_S and rate_bytes_s * round_trip_s >= _LONG_PACKETS * SEGMENT_BYTES
 
 

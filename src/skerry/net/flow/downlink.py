@@ -23,7 +23,7 @@ import time
 from operator import itemgetter
 
 from skerry.formats.messages import Urgency
-from skerry.net.inflow import Inflow, Scheduler, next_in_turn
+from skerry.net.flow.inflow import Inflow, Scheduler, next_in_turn
 
 # Amounts, in seconds of the link. The windows hold a round trip more.
 _WINDOW_S = 1.5

@@ -5,7 +5,7 @@
                  <-------------    ANSWER ...  or  REFUSAL
 
     PULL         ------------->
-                 <-------------    OFFER                       (see `skerry.net.inflow`)
+                 <-------------    OFFER                       (see `skerry.net.flow.inflow`)
     GRANT ...    <------------>    ANSWER ...
 
 Either may end early with the caller's CANCEL. Frames of a call that has ended are ignored.
@@ -15,12 +15,12 @@ from collections.abc import Iterable
 
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import OBSERVER
-from skerry.net.answers import Answers
-from skerry.net.calls import Calls
-from skerry.net.channel import Channel, Terms
 from skerry.net.frames import Frame, Kind, Malformed
-from skerry.net.handshake import Met
-from skerry.net.stream import Stream
+from skerry.net.rpc.answers import Answers
+from skerry.net.rpc.calls import Calls
+from skerry.net.rpc.channel import Channel, Terms
+from skerry.net.tls.handshake import Met
+from skerry.net.tls.stream import Stream
 from skerry.waiting import until
 
 

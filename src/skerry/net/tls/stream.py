@@ -13,10 +13,10 @@ from contextlib import suppress
 
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
+from skerry.net.flow.pacing import Place
+from skerry.net.flow.uplink_state import Reading, UplinkState
 from skerry.net.frames import HEADER_BYTES, MOST_BODY_BYTES, Decoder, Frame
-from skerry.net.metered_socket import MeteredSocket
-from skerry.net.pacing import Place
-from skerry.net.uplink_state import Reading, UplinkState
+from skerry.net.sockets.metered_socket import MeteredSocket
 
 _RECORD_BYTES = 22  # what TLS 1.3 adds to each record
 _MOST_RECORD_BYTES = 2**14
@@ -56,14 +56,14 @@ class Stream(MeteredSocket):
     @property
     def part_bytes(self) -> int:
         """The body of a frame that fills an even number of packets, since the peer acknowledges them in pairs."""
-        pair_bytes = 2 * self.bill.segment_bytes
+        pair_bytes = 2 * self.bill.packets.segment_bytes
         pairs = max(1, min(self._wire.uplink.most_part_bytes, MOST_BODY_BYTES) // pair_bytes)
         return pairs * pair_bytes - _RECORD_BYTES - HEADER_BYTES
 
     def part_cost_bytes(self, part_bytes: int) -> int:
         """What a part takes of a downlink that also carries the acknowledgements of as much going the other way."""
         size_bytes = part_bytes + _RECORD_BYTES + HEADER_BYTES
-        return size_bytes + (self.bill.cost(size_bytes) - size_bytes) * 3 // 2
+        return self.bill.cost(size_bytes) + self.bill.packets.ack_bytes(size_bytes)
 
     async def send(self, frame: Frame, place: Place | None = None) -> None:
         """Control frames of one turn of the event loop share a record. Bulk has a place, and waits its turn."""

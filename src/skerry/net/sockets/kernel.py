@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from skerry.errors import BadInput
 from skerry.formats.plan import LinkPlan
-from skerry.net.packets import IP_HEADER_BYTES, TCP_HEADER_BYTES
 
 Address = tuple[str, int]
 
@@ -54,8 +53,8 @@ def plain_address(host: str) -> IPv4Address | IPv6Address:
     return (address.ipv4_mapped or address) if isinstance(address, IPv6Address) else address
 
 
-def header_bytes(sock: socket.socket) -> int:
-    return TCP_HEADER_BYTES + IP_HEADER_BYTES[plain_address(sock.getsockname()[0]).version]
+def ip_version(sock: socket.socket) -> int:
+    return plain_address(sock.getsockname()[0]).version
 
 
 def new_socket(family: int, link: LinkPlan) -> socket.socket:

@@ -7,10 +7,9 @@ from typing import NamedTuple, Protocol
 
 from skerry.budget.meter import Meter, Purpose
 from skerry.formats.plan import LinkPlan
-from skerry.net.gauge import Gauge
-from skerry.net.inflow import Scheduler
-from skerry.net.link_emulator import EmulatedLink
-from skerry.net.pacing import Place, Uplink
+from skerry.net.flow.gauge import Gauge
+from skerry.net.flow.inflow import Scheduler
+from skerry.net.flow.pacing import Place, Uplink
 from skerry.net.packets import SEGMENT_BYTES
 
 _FLOOD_SHARE = 0.1  # of what was sent, what was sent again; of what arrived, what came behind a gap
@@ -42,10 +41,9 @@ class UplinkState:
         up_bytes_s: float,
         downlink: Scheduler,
         meter: Meter,
-        link: EmulatedLink | None,
         after_settling: Callable[[], None],
     ) -> None:
-        self.plan, self.meter, self.link = plan, meter, link
+        self.plan, self.meter = plan, meter
         self.uplink, self._downlink = Uplink(up_bytes_s, plan.round_trip_s), downlink
         self._sample_s = 0.5 + 1.5 * plan.round_trip_s  # a healthy link delivers what it is handed well within this
         self.gauge = Gauge(up_bytes_s, max(plan.patience_s, _RAMP_ROUND_TRIPS * plan.round_trip_s), self._sample_s)

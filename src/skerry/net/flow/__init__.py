@@ -1,0 +1,1 @@
+"""Flow control: pacing the uplink, and dividing the downlink among the peers that send to it."""

@@ -1,0 +1,1 @@
+"""Calls and their answers, in both directions over one connection."""

@@ -1,0 +1,1 @@
+"""Who a peer is: certificates, the handshake, and the encrypted stream of frames."""
