@@ -1,0 +1,15 @@
+# One learning simulator
+
+**Decision:** `python -m skerry.learning.simulate` is the only simulator of learning. It runs the shipped recipe and gossip
+in lock step, on any task file, and it ships with the package.
+
+Before it, each question had brought its own simulator: `experiments/learning/simulate.py` and `stacked.py`,
+`experiments/workloads/trial.py` with `variants.py`, `experiments/batchnorm/compare.py`, and a loop in the recipe's tests.
+They differed in their schedules, two had arithmetic of their own, and they varied constants by `setattr`. So their
+figures could not be compared, and a result from `stacked.py` had to be built and measured a second time. Commit 45970f6
+has all of them. Older entries of this journal cite them, and their raw results are still in
+`experiments/learning/results.txt` and `experiments/workloads/results.txt`. Their narrow models are now task files in
+`experiments/workloads/`.
+
+We gave up `stacked.py`'s speed, which came from holding a whole fleet's MLPs in one tensor. That works for one kind of
+model only, and does not run the code that ships.

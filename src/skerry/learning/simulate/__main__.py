@@ -1,0 +1,4 @@
+from skerry.learning.simulate.sweep import main
+
+if __name__ == "__main__":
+    main()

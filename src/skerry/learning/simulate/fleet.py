@@ -1,0 +1,110 @@
+"""The simulated sites, shared among worker processes that move in lock step."""
+
+import multiprocessing
+import pickle
+import traceback
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+import torch
+
+from skerry.errors import BadInput, RunFailed
+from skerry.learning.simulate.site import Site
+from skerry.learning.simulate.trial import Setup, Trial, set_up
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class Shard:
+    """One worker's sites. A stage may keep what it needs between calls in `notes`."""
+
+    def __init__(self, setup: Setup, worker: int) -> None:
+        self.setup = setup
+        self.sites = {index: Site(setup, index) for index in range(worker, setup.trial.sites, _workers(setup.trial))}
+        self.notes: dict[Any, Any] = {}
+
+
+class Fleet:
+    """A context manager. The calling process is the first worker.
+
+    Functions reach the other workers by name, so they must be defined at the top level of a module, or be methods.
+    """
+
+    def __init__(self, trial: Trial) -> None:
+        self.workers = _workers(trial)
+        self._pipes: list[Connection] = []
+        self._processes = []
+        for worker in range(1, self.workers):
+            ours, theirs = multiprocessing.Pipe()
+            process = multiprocessing.get_context("spawn").Process(target=_serve, args=(trial, worker, theirs))
+            process.daemon = True
+            process.start()
+            theirs.close()
+            self._pipes.append(ours)
+            self._processes.append(process)
+        self.setup = set_up(trial)
+        self._shard = Shard(self.setup, 0)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._processes:
+            process.kill()
+            process.join()
+
+    def each_site(self, function: Callable[Concatenate[Site, P], T], *args: P.args, **kwargs: P.kwargs) -> list[T]:
+        """The results, in the order of the sites."""
+        results = self.each_shard(_each_site, function, args, kwargs)
+        return [results[index % self.workers][index // self.workers] for index in range(self.setup.trial.sites)]
+
+    def each_shard(self, function: Callable[Concatenate[Shard, P], T], *args: P.args, **kwargs: P.kwargs) -> list[T]:
+        """For results that are too large to fetch from every site, and that a worker can add up first."""
+        return self._call([(function, args, kwargs)] * self.workers)
+
+    def scatter(self, function: Callable[[Shard, Any], T], arguments: Sequence[object]) -> list[T]:
+        """Worker k gets argument k. It holds the sites whose index is k, modulo the number of workers."""
+        return self._call([(function, (argument,), {}) for argument in arguments])
+
+    def _call(self, calls: Sequence[tuple[Callable[..., T], tuple[Any, ...], dict[str, Any]]]) -> list[T]:
+        (function, args, kwargs), *others = calls
+        for pipe, call in zip(self._pipes, others, strict=True):
+            pipe.send_bytes(pickle.dumps(call))  # `send` would open a file of shared memory for every tensor
+        results = [function(self._shard, *args, **kwargs), *(pickle.loads(pipe.recv_bytes()) for pipe in self._pipes)]
+        for result in results:
+            if isinstance(result, BadInput | RunFailed):
+                raise result
+        return results
+
+
+def use_one_core() -> None:
+    torch.set_num_threads(1)
+    torch.set_flush_denormal(True)  # as a site's trainer does
+
+
+def _workers(trial: Trial) -> int:
+    return min(trial.workers, trial.sites)
+
+
+def _each_site(shard: Shard, function: Callable[..., T], args: tuple[Any, ...], kwargs: dict[str, Any]) -> list[T]:
+    return [function(site, *args, **kwargs) for site in shard.sites.values()]
+
+
+def _serve(trial: Trial, worker: int, pipe: Connection) -> None:
+    use_one_core()
+    shard = None
+    with suppress(EOFError):
+        while True:
+            call = pipe.recv_bytes()
+            try:
+                function, args, kwargs = pickle.loads(call)
+                shard = shard or Shard(set_up(trial), worker)
+                result = function(shard, *args, **kwargs)
+            except BadInput as error:
+                result = error
+            except Exception:
+                result = RunFailed(f"A worker failed.\n{traceback.format_exc()}")
+            pipe.send_bytes(pickle.dumps(result))

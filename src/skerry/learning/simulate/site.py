@@ -1,0 +1,109 @@
+"""One simulated site: its rows, its training, its gossip and its faults."""
+
+import copy
+import random
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.nn.functional import cross_entropy, mse_loss
+
+from skerry.data.batches import for_model, label_counts, row_count, shuffled
+from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
+from skerry.learning.recipe import Recipe
+from skerry.learning.simulate.trial import Setup
+from skerry.tasks.loading import SiteInfo
+
+AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
+
+
+class Site:
+    def __init__(self, setup: Setup, index: int) -> None:
+        self.setup, self.index, trial = setup, index, setup.trial
+        self.info = SiteInfo(index, trial.sites, f"site-{index}", "", trial.seed)
+        self.data = setup.task.site_data(self.info)
+        self.rows, self.sent_bytes, self.away = row_count(self.data), 0, False
+        self.random = random.Random(f"{trial.seed} {index}")
+        self._batches = shuffled(self.data, trial.batch, (trial.seed, index))
+        self._steps, self._step = round(trial.steps * trial.slowest ** self.random.random()), 0
+        shares = trial.faults.down, trial.faults.cut_off, trial.faults.wiped
+        self._goes_down, self._is_cut_off, self._gets_wiped = (self.random.random() < share for share in shares)
+        self._start(0.0)
+
+    def train_until(self, progress: float) -> None:
+        torch.manual_seed(self.random.getrandbits(63))  # so that dropout does not depend on the other sites of a worker
+        self.away = (self._goes_down or self._is_cut_off) and AWAY_FROM < progress < AWAY_UNTIL
+        if self._gets_wiped and progress > WIPED_AT:
+            self._gets_wiped = False
+            self._start(progress)
+        first, self._step = self._step, int(progress * self._steps)
+        if not (self.away and self._goes_down) and not self.mixer.behind:
+            for step in range(first, self._step):
+                self.recipe.step(for_model(next(self._batches), self.model), step / self._steps)
+                self.mixer.after_step(step / self._steps)
+
+    def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
+        """Returns what reaches the peer."""
+        try:
+            said = next(exchange) if heard is None else exchange.send(heard)
+        except (StopIteration, BadTurn):
+            return None
+        self.sent_bytes += len(said)
+        return None if self.random.random() < self.setup.trial.faults.lost else said
+
+    def save(self, folder: Path) -> None:
+        state = {name: part.state_dict() for name, part in self._parts().items()}
+        torch.save(state | {"sent_bytes": self.sent_bytes}, folder / f"{self.index}.pt")
+
+    def load(self, folder: Path) -> None:
+        state = torch.load(folder / f"{self.index}.pt", self.setup.trial.device, weights_only=False)
+        for name, part in self._parts().items():
+            part.load_state_dict(state[name])
+        self.sent_bytes = state["sent_bytes"]
+
+    def _parts(self) -> dict[str, Any]:
+        return {"model": self.model, "optimizer": self.recipe.optimizer, "recipe": self.recipe, "mixer": self.mixer}
+
+    def _start(self, progress: float) -> None:
+        trial, task = self.setup.trial, self.setup.task
+        self.model = copy.deepcopy(self.setup.initial).train()
+        build_optimizer = task.build_optimizer if trial.optimizer == "task" else self._build_optimizer
+        self.recipe: Recipe | OwnLoop = (
+            OwnLoop(self.setup, self.model, (build_optimizer or self._build_optimizer)(self.model.parameters()))
+            if trial.own_loop
+            else Recipe(self.model, label_counts(self.data), build_optimizer, task.loss, trial.sites)
+        )
+        self.mixer = Mixer(self.setup.gossip, trial.seed, self.model, self.recipe.optimizer, self.rows, [self.recipe])
+        self.mixer.resume(progress)
+
+    def _build_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:
+        trial = self.setup.trial
+        if trial.optimizer == "sgd":
+            return torch.optim.SGD(parameters, trial.rate, momentum=0.9)
+        return torch.optim.AdamW(parameters, trial.rate, fused=True)
+
+
+class OwnLoop:
+    """The loop that a user would write around `skerry.join`: a plain loss, and a steady rate."""
+
+    def __init__(self, setup: Setup, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+        self._loss, self._model, self.optimizer = setup.task.loss or _plain_loss, model, optimizer
+
+    def step(self, batch: Any, progress: float) -> None:
+        torch.autograd.backward(self._loss(self._model, batch))
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+
+    def state_dict(self) -> dict[str, Any]:
+        return {}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        """The loop has no state beside its optimizer's."""
+
+
+def _plain_loss(model: nn.Module, batch: Any) -> Tensor:
+    *features, labels = batch
+    outputs = model(*features)
+    return mse_loss(outputs, labels.view_as(outputs)) if labels.is_floating_point() else cross_entropy(outputs, labels)

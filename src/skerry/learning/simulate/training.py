@@ -1,0 +1,109 @@
+"""The first stage of a simulated run: local steps between rounds of gossip, or of averaging through a server."""
+
+from pathlib import Path
+from tempfile import mkdtemp
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from skerry.learning.simulate.fleet import Fleet, Shard
+from skerry.learning.simulate.site import Site
+from skerry.planning.gossip import leads, partner_in
+
+CATCH_UPS_A_ROUND = 4  # a site that is behind asks this many peers for a part between two rounds
+
+
+class Letter(NamedTuple):
+    receiver: int
+    sender: int
+    leader: int
+    round: int
+    turn: bytes
+
+
+def train_or_load(fleet: Fleet) -> None:
+    trial = fleet.setup.trial
+    folder = Path(trial.cache, f"{Path(trial.task).stem}-{trial.sites}-{trial.seed}-{trial.training_digest}")
+    if trial.cache and folder.exists():
+        fleet.each_site(Site.load, folder)
+        return
+    train(fleet)
+    if trial.cache:
+        folder.parent.mkdir(parents=True, exist_ok=True)
+        unfinished = Path(mkdtemp(dir=folder.parent))
+        fleet.each_site(Site.save, unfinished)
+        if not folder.exists():  # another trial may have trained the same sites meanwhile
+            unfinished.rename(folder)
+
+
+def train(fleet: Fleet) -> None:
+    trial = fleet.setup.trial
+    rounds = int(trial.gossip) if trial.method == "server" else fleet.setup.gossip.rounds
+    for round in range(rounds):
+        fleet.each_site(Site.train_until, (round + 1) / (rounds + 1))
+        if trial.method == "server":
+            fleet.each_site(_load_weights, average(fleet))
+            continue
+        _deliver_all(fleet, fleet.each_shard(_open, round, False))
+        for _ in range(CATCH_UPS_A_ROUND):
+            if not any(letters := fleet.each_shard(_open, round, True)):
+                break
+            _deliver_all(fleet, letters)
+    fleet.each_site(Site.train_until, 1.0)
+
+
+def average(fleet: Fleet) -> dict[str, Tensor]:
+    """The exact average of the models of all sites that may contribute, weighted by their rows."""
+    rows, sums = zip(*fleet.each_shard(_weighted_sum), strict=True)
+    return {name: torch.stack([part[name] for part in sums]).sum(0) / sum(rows) for name in sums[0]}
+
+
+def _weighted_sum(shard: Shard) -> tuple[int, dict[str, Tensor]]:
+    sites = [site for site in shard.sites.values() if site.mixer.may_contribute]
+    sums = {name: values.double() * 0 for name, values in shard.setup.initial.state_dict().items()}
+    for site in sites:
+        for name, values in site.model.state_dict().items():
+            sums[name].add_(values, alpha=site.rows)
+    return sum(site.rows for site in sites), sums
+
+
+def _load_weights(site: Site, state: dict[str, Tensor]) -> None:
+    site.model.load_state_dict(state)
+
+
+def _open(shard: Shard, round: int, only_to_catch_up: bool) -> list[Letter]:
+    """The first turn of each exchange that this worker's sites lead."""
+    trial, letters = shard.setup.trial, []
+    exchanges = shard.notes["exchanges"] = {}
+    for index, site in shard.sites.items():
+        if site.away or (only_to_catch_up and not site.mixer.behind):
+            continue
+        if only_to_catch_up:
+            peer: int | None = (index + site.random.randrange(1, trial.sites)) % trial.sites
+        else:
+            peer = partner_in(shard.setup.cells, trial.seed, round, index)
+        if peer is not None and (only_to_catch_up or leads(round, index, peer)):
+            exchanges[index, index] = site.mixer.lead(round)
+            if (turn := site.take_turn(exchanges[index, index], None)) is not None:
+                letters.append(Letter(peer, index, index, round, turn))
+    return letters
+
+
+def _deliver_all(fleet: Fleet, outboxes: list[list[Letter]]) -> None:
+    while letters := sorted(letter for outbox in outboxes for letter in outbox):
+        inboxes = [[each for each in letters if each.receiver % fleet.workers == k] for k in range(fleet.workers)]
+        outboxes = fleet.scatter(_deliver, inboxes)
+
+
+def _deliver(shard: Shard, letters: list[Letter]) -> list[Letter]:
+    exchanges, replies = shard.notes["exchanges"], []
+    for receiver, sender, leader, round, turn in letters:
+        site, is_opening = shard.sites[receiver], (receiver, leader) not in exchanges
+        if site.away:
+            continue
+        if is_opening:
+            exchanges[receiver, leader] = site.mixer.follow(round, turn)
+        if (reply := site.take_turn(exchanges[receiver, leader], None if is_opening else turn)) is not None:
+            replies.append(Letter(sender, receiver, leader, round, reply))
+    return replies

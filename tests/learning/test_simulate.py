@@ -1,0 +1,53 @@
+import subprocess
+import sys
+
+import pytest
+
+from skerry.errors import BadInput
+from skerry.learning.simulate import training
+from skerry.learning.simulate.run import run
+from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.learning.simulate.trial import Faults, Trial
+
+SMALL = {"task": "tiny", "sites": 5, "steps": 96, "gossip": 4.0}
+
+
+def figures(**settings):
+    return {name: value for name, value in run(Trial(**SMALL | settings)).items() if name != "s"}
+
+
+def test_a_line_is_a_grid_of_typed_trials():
+    trials = [trial_of(each) for each in grid("sites=4,8 core=false faults.lost=0.1")]
+    assert trials == [Trial(sites=sites, core=False, faults=Faults(lost=0.1)) for sites in (4, 8)]
+
+
+@pytest.mark.parametrize("line", ["stes=4", "sites=0", "faults.lots=1", "method=magic", "sites"])
+def test_a_wrong_setting_is_refused_by_name(line):
+    with pytest.raises(BadInput, match=line.partition("=")[0]):
+        trial_of(next(grid(line)))
+
+
+def test_the_result_does_not_depend_on_the_number_of_workers():
+    faults = Faults(lost=0.05, down=0.3, wiped=0.3)
+    assert figures(faults=faults, workers=2) == pytest.approx(figures(faults=faults), rel=1e-3)
+
+
+def test_saved_sites_give_the_same_result_without_training(tmp_path, monkeypatch):
+    first = figures(cache=str(tmp_path))
+    assert figures(cache=str(tmp_path), seed=1) != first
+    monkeypatch.delattr(training, "train")
+    assert figures(cache=str(tmp_path)) == first
+
+
+def test_sketches_beat_the_other_ways_to_spend_the_bytes():
+    sketched = figures(steps=256)["accuracy"]
+    for method in ("none", "whole", "server"):
+        assert sketched > figures(steps=256, method=method)["accuracy"] + 2
+
+
+def test_the_module_sweeps_a_task_file(tmp_path):
+    (tmp_path / "task.py").write_text("from skerry.tasks.tiny import *")
+    line = f"task={tmp_path}/task.py sites=2 steps=16 own_loop=false,true"
+    done = subprocess.run([sys.executable, "-m", "skerry.learning.simulate", line], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    assert [" | accuracy=" in line for line in done.stdout.splitlines()] == [True, True]
