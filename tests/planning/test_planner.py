@@ -27,41 +27,30 @@ def request(sites=600, models=5.0, **changes):
 
 @settings(derandomize=True, deadline=None, max_examples=60, database=None)
 @given(st.integers(4, 1000), st.floats(2, 60), st.integers(0, 80), st.sampled_from(["sketch", "whole", "none"]))
-def test_every_plan_fits_its_budget_and_deadline_with_the_merge_as_the_larger_share(sites, models, overhead, method):
+def test_every_plan_fits_its_budget_and_deadline(sites, models, overhead, method):
     plan = plan_for(request(sites, models, packet_overhead_bytes=overhead, gossip_method=method))
     expected, held = forecast(plan), plan.budget
     before_cutoff = expected.bytes_by_purpose["gossip"] + expected.bytes_by_purpose["upkeep"] + held.observer_bytes
     assert before_cutoff + held.merge_bytes + held.last_reserve_bytes + held.margin_bytes <= round(models * M)
     assert held.merge_bytes > expected.busiest_merge_bytes >= expected.merge_bytes
-    assert expected.merge_share_of_bytes > 0.5
     assert 0 < plan.cutoff_s < plan.duration_s - expected.window_s - plan.merge.grace_s
     assert plan.merge.pieces % (len(plan.cells) * min(map(len, plan.cells))) == 0
     assert msgspec.json.decode(msgspec.json.encode(plan), type=Plan).digest == plan.digest
 
 
-def test_the_reference_budget_goes_nearly_all_to_gossip_and_the_merge():
-    expected = forecast(plan_for(request()))
-    assert expected.floor_s <= 2.2 * expected.model_time_s
-    assert expected.bytes_by_purpose["gossip"] >= 1.8 * M
+def test_the_reference_budget_is_spent_and_none_of_it_on_precision():
+    plan = plan_for(request())
+    assert plan.merge.bits == plan_for(request(models=30)).merge.bits == 3
+    assert forecast(plan).unspent_bytes < 0.05 * M
 
 
-def test_no_other_precision_allows_much_more_gossip():
-    def gossip_bytes(**changes):
-        return forecast(plan_for(request(**changes))).bytes_by_purpose["gossip"]
-
-    assert gossip_bytes() >= 0.99 * max(gossip_bytes(precision=float(bits)) for bits in range(3, 16))
-
-
-def test_precision_follows_the_budget_and_the_fleet():
-    assert plan_for(request(models=30)).merge.bits is None
+def test_a_small_fleet_gets_more_bits():
     assert plan_for(request(16, models=2)).merge.bits > plan_for(request(600, models=2)).merge.bits
     assert plan_for(request(models=2)).gossip.rounds > 0
 
 
-def test_gossip_passes_the_merge_only_when_told_to():
-    assert forecast(plan_for(request(models=30))).unspent_bytes > 15 * M
-    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole")))
-    assert told.bytes_by_purpose["gossip"] > 18 * M
+def test_a_larger_budget_is_put_to_use():
+    assert forecast(plan_for(request(models=30))).sent_bytes > 25 * M
 
 
 def test_the_poorest_and_the_slowest_site_shape_the_plan():

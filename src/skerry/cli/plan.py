@@ -113,7 +113,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     ]
     if price:
         likely, most = (f"{amount:,.2f} {price.currency}".strip() for amount in _bill(plan, expected, price))
-        facts.append(("SocketMeter", f"about {likely} for the bytes that the fleet sends, and at most {most}"))
+        facts.append(("Bill", f"about {likely} for the bytes that the fleet sends, and at most {most}"))
     return facts
 
 
@@ -129,10 +129,7 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
             "No gossip fits, so expect a poor model if the sites' data differ. Raise the budget or the duration."
         )
     elif fleet.gossip.budget is None and expected.unspent_bytes > expected.budget_bytes / 10:
-        notes.append(
-            "Gossip is kept below the merge's share, and to what the training time and the steps allow."
-            " To give it more of what is left unspent, set budget under [gossip]."
-        )
+        notes.append("The links, the duration and the steps leave no use for more of the budget.")
     if len({(site.budget_bytes, site.up_bytes_s, site.down_bytes_s) for site in plan.sites}) > 1:
         notes.append("All sites follow one plan, made for the smallest budget and the slowest link.")
     return notes

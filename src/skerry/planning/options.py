@@ -20,15 +20,12 @@ from skerry.tensors.sizes import Sizes
 
 PIECES_A_COLUMN = 8
 MOST_VALUES_A_PIECE = 65536
-GOSSIP_OVER_MERGE = 0.92  # the most for gossip and upkeep; sites that die at the cutoff gossip, but never merge
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 
 
 @dataclass(frozen=True)
 class Option:
     plan: Plan
-    gossip_bytes: int
-    merge_is_larger: bool  # than everything else together
     spare_bytes: int  # negative if the budget is too small
     least_duration_s: float
 
@@ -61,21 +58,14 @@ class Options:
         cutoff_s = request.duration_s - closing_s
 
         held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
-        merge_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
-        most_bytes = 2 * merge_bytes if request.gossip_bytes is None else merge_bytes + request.gossip_bytes
-        upkeep_bytes = costs.upkeep_bytes(min(self._budget_bytes, most_bytes), budget.tranche_bytes)
+        upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
-        smaller_share_bytes = round(GOSSIP_OVER_MERGE * merge_bytes) - upkeep_bytes
-        allowance_bytes = request.gossip_bytes or max(0, min(left_bytes, smaller_share_bytes))
-        gossip = self._gossip(allowance_bytes, cutoff_s)
-        spent_bytes = gossip_bytes(gossip, request.packet_overhead_bytes)
-        spare_bytes = left_bytes - allowance_bytes
+        gossip = self._gossip(request.gossip_bytes or max(0, left_bytes), cutoff_s)
+        spare_bytes = left_bytes - (request.gossip_bytes or gossip_bytes(gossip, request.packet_overhead_bytes))
         watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
         budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes)
         return Option(
             self._plan(cutoff_s, gossip, self._merge(bits, sizes), budget),
-            gossip_bytes=spent_bytes,
-            merge_is_larger=spent_bytes <= smaller_share_bytes,
             spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
@@ -85,7 +75,7 @@ class Options:
         fault_free_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
         redial_bytes = costs.neighbours * costs.handshake_bytes
         # A restart forfeits the open tranche, and each tranche costs a round of calls: the root balances the two.
-        balanced_bytes = math.sqrt(2 * min(self._budget_bytes, 4 * fault_free_bytes) * costs.witness_bytes)
+        balanced_bytes = math.sqrt(2 * self._budget_bytes * costs.witness_bytes)
         in_flight_bytes = min(3 * costs.rate_bytes_s * costs.round_trip_s, self._budget_bytes / 16)
         tranche_bytes = round(max(in_flight_bytes, 12 * costs.witness_bytes, balanced_bytes))
         # Only control packets go out of the last reserve. But bulk sent just before it may all be sent again.

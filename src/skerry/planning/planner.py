@@ -1,8 +1,4 @@
-"""Chooses the precision, and with it the whole plan; or refuses, naming what would fit.
-
-Accuracy comes from gossip, and by default gossip must stay the smaller share of the bytes. So a finer contribution
-allows more gossip, until the budget runs out and it leaves less. The planner takes the precision at that peak.
-"""
+"""Makes the plan, or refuses and names the budget or duration that would fit."""
 
 import bisect
 import math
@@ -17,12 +13,6 @@ from skerry.formats.plan import Plan
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
-AMPLE_BITS = 8  # more buy no accuracy, in any fleet
-MOST_BITS = 20  # trained float32 weights hold no more, so the merge would fall short of its share
-MOST_BITS_WITH_CORE = 16  # the weights outside it change too little to fill more
-AS_GOOD = 0.995  # of the most gossip
-LOSSLESS_TRAINING_SHARE = 0.9  # lossless is not worth more of the training time than the rest of this
-
 
 def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:
     try:
@@ -32,12 +22,11 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
 
 
 def plan_for(request: PlanRequest) -> Plan:
-    options = Options(request, min(site.budget_bytes for site in request.sites))
-    fitting = [option for option in map(options.at, _precisions(request)) if option.fits]
-    if not fitting:
-        raise BadInput(_refusal(request, options))
+    option = Options(request, min(site.budget_bytes for site in request.sites)).at(_bits(request))
+    if not option.fits:
+        raise BadInput(_refusal(request, option))
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
-    return msgspec.json.decode(msgspec.json.encode(_choose(fitting).plan), type=Plan)
+    return msgspec.json.decode(msgspec.json.encode(option.plan), type=Plan)
 
 
 def least_bits(sites: int) -> float:
@@ -45,36 +34,22 @@ def least_bits(sites: int) -> float:
     return max(3.0, round(7.3 - math.log2(sites) / 2, 1))
 
 
-def _precisions(request: PlanRequest) -> list[float | None]:
-    """The leanest first."""
-    if request.precision is not None:
-        return [None if request.precision == "lossless" else request.precision]
-    most_bits = MOST_BITS_WITH_CORE if request.gossip_core else MOST_BITS
-    return [*(tenths / 10 for tenths in range(round(10 * least_bits(len(request.sites))), 10 * most_bits + 1)), None]
+def _bits(request: PlanRequest) -> float | None:
+    if request.precision is None:
+        return least_bits(len(request.sites))
+    return None if request.precision == "lossless" else request.precision
 
 
-def _choose(fitting: list[Option]) -> Option:
-    most_bytes = max(option.gossip_bytes for option in fitting)
-    best = [option for option in fitting if option.gossip_bytes >= AS_GOOD * most_bytes]
-    ample = (option for option in best if option.merge_is_larger and (option.plan.merge.bits or math.inf) >= AMPLE_BITS)
-    leanest, finest = next(ample, best[-1]), best[-1]
-    if finest.plan.merge.bits is None and finest.plan.cutoff_s >= LOSSLESS_TRAINING_SHARE * leanest.plan.cutoff_s:
-        return finest
-    return leanest
-
-
-def _refusal(request: PlanRequest, options: Options) -> str:
-    bits = _precisions(request)[0]
-    leanest = options.at(bits)
+def _refusal(request: PlanRequest, option: Option) -> str:
     problems = []
-    if leanest.spare_bytes < 0:
-        problems.append(_budget_problem(request, bits))
-    if leanest.least_duration_s > request.duration_s:
+    if option.spare_bytes < 0:
+        problems.append(_budget_problem(request, option.plan.merge.bits))
+    if option.least_duration_s > request.duration_s:
         slowest = min(request.sites, key=lambda site: min(site.up_bytes_s, site.down_bytes_s))
         problems.append(
             f"run.duration: {format_duration(request.duration_s)} is too short to train and then merge over a link of"
             f" {format_bytes(min(slowest.up_bytes_s, slowest.down_bytes_s))}/s."
-            f" Make it at least {format_duration(_rounded_up(leanest.least_duration_s))}."
+            f" Make it at least {format_duration(_rounded_up(option.least_duration_s))}."
         )
     return " ".join(problems)
 
