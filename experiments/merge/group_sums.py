@@ -53,7 +53,7 @@ class GroupSum(Sum):
     def _open_group(self, group: tuple[int, ...], records: list[Record]) -> PieceFetcher:
         context, merge = self._context, self._context.plan.merge
         series, weights = f"group/{cell_sum_series(self._cell, records)}", [record.weight for record in records]
-        copies = [self._copies.of(record).supply for record in records]
+        copies = [self._copies.of(record).sum_fetcher for record in records]
 
         def route(piece: int, owed: bool) -> Iterator[int]:
             row, seat = divmod(piece, context.topology.columns)
@@ -84,7 +84,7 @@ class GroupSum(Sum):
 
     async def _add_contributions(self, records: list[Record], pieces: list[int]) -> None:
         grouped = {site for group in self.by_group for site in group}
-        alone = [self._copies.of(record).supply for record in records if record.site not in grouped]
+        alone = [self._copies.of(record).sum_fetcher for record in records if record.site not in grouped]
         addends = [*self.by_group.values(), *alone]
 
         def add(piece: int, sums: list[bytes]) -> bytes:

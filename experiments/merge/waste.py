@@ -26,21 +26,21 @@ def contributions_a_site(seed: int, small: bool) -> tuple[str, dict[str, float]]
         if (peer, series, piece) in shelved:
             return "lost from a disk"
         if (peer, series, piece) in sent:
-            return "lost in flight"
+            return "lost in transfer"
         receivers[series, piece, purpose].add(peer)
         is_extra = len(receivers[series, piece, purpose]) > PLANNED_RECEIVERS.get(purpose, float("inf"))
         return "for a substitute" if is_extra else "planned"
 
-    def counting_take(thrift, peer, series, pieces, purpose):
-        taken = take(thrift, peer, series, pieces, purpose)
+    def counting_take(policy, peer, series, pieces, purpose):
+        taken = take(policy, peer, series, pieces, purpose)
         for piece, data in pieces.items() if taken else ():
             causes[f"{purpose.name.lower()}, {cause(peer, series, piece, purpose)}"] += true_size(data)
             sent.add((peer, series, piece))
         return taken
 
-    async def noting_put(shelf, series, pieces):
-        await put(shelf, series, pieces)
-        shelved.update((shelf._context.me, series, piece) for piece in pieces)
+    async def noting_put(piece_store, series, pieces):
+        await put(piece_store, series, pieces)
+        shelved.update((piece_store._context.me, series, piece) for piece in pieces)
 
     with mock.patch.object(SendPolicy, "take", counting_take), mock.patch.object(PieceStore, "put", noting_put):
         outcome, _ = run_once(seed, small)

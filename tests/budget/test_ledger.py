@@ -23,7 +23,7 @@ def test_gossip_strangers_and_the_observer_cannot_touch_the_merge():
     ledger.start_merge()
     assert ledger.affords(1, Purpose.OBSERVER, bulk=False)
     spend_all(ledger, Purpose.OBSERVER, bulk=False)
-    assert ledger.this_life[Purpose.OBSERVER] == PLAN.observer_bytes
+    assert ledger.this_incarnation[Purpose.OBSERVER] == PLAN.observer_bytes
     assert ledger.affords(PLAN.merge_bytes, Purpose.SUM, bulk=True)
 
 

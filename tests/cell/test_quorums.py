@@ -2,12 +2,12 @@ from itertools import combinations
 
 import pytest
 
-from skerry.cell.memory import Recollection
+from skerry.cell.memory import CellMemory
 from skerry.cell.tally import Tally
 from skerry.errors import RunFailed
 from skerry.fleet.cells import lost_disks_survived, majority
 from skerry.formats.manifest import Exclusion, Record
-from skerry.formats.messages import Ballot, Life, Vote
+from skerry.formats.messages import Ballot, Incarnation, Vote
 
 RECORD = Record(2, b"x" * 32, 10, 5, (0, 1, 3))
 
@@ -44,29 +44,29 @@ def test_a_vote_is_void_once_another_voter_knows_a_newer_life():
 
 
 def test_a_life_number_goes_to_one_life():
-    memory = Recollection()
-    assert memory.join(1, Life(2, 111))
-    assert memory.join(1, Life(2, 111))
-    assert not memory.join(1, Life(2, 222))
-    assert not memory.join(1, Life(1, 333))
+    memory = CellMemory()
+    assert memory.join(1, Incarnation(2, 111))
+    assert memory.join(1, Incarnation(2, 111))
+    assert not memory.join(1, Incarnation(2, 222))
+    assert not memory.join(1, Incarnation(1, 333))
 
 
 def test_catching_up_from_any_two_of_three_keeps_the_promise_and_the_value():
-    members = [Recollection() for _ in range(3)]
+    members = [CellMemory() for _ in range(3)]
     for member in members[:2]:
         assert member.accept(Ballot(1, 2, 1), RECORD)
     for member in members[1:]:
         assert member.prepare(2, Ballot(4, 0, 1))
     for pair in combinations(members, 2):
-        wiped = Recollection()
+        wiped = CellMemory()
         for member in pair:
-            wiped.absorb(member.snapshot())
+            wiped.merge(member.snapshot())
         assert wiped.slot(2).accepted == (Ballot(1, 2, 1), RECORD)
         assert not wiped.accept(Ballot(3, 1, 1), Exclusion(2, "silent"))
 
 
 def test_two_decisions_for_one_slot_stop_the_site():
-    memory = Recollection()
+    memory = CellMemory()
     memory.learn(RECORD)
     with pytest.raises(RunFailed, match="twice"):
         memory.learn(Exclusion(2, "silent"))

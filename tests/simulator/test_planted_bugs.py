@@ -10,7 +10,7 @@ from simulator.checks import Broken
 from simulator.scenario import draw_setting, run_seed
 from skerry.budget.ledger import Ledger
 from skerry.cell.clock import RunClock
-from skerry.cell.memory import Recollection
+from skerry.cell.memory import CellMemory
 from skerry.cell.tally import Tally
 from skerry.cell.voter import Voter
 from skerry.formats.manifest import Exclusion
@@ -33,18 +33,20 @@ def wrap(patch, owner, name, bug):
 def acknowledge_before_fsync(patch):
     cache = {}
 
-    async def put(original, shelf, series, pieces):
-        if not series.startswith("copy/") or series.startswith(f"copy/{shelf._context.me}/"):
-            return await original(shelf, series, pieces)
-        cache.setdefault((shelf, series), {}).update(pieces)
-        shelf.held[series].update(pieces)
-        shelf.changed[series].fire()
-        asyncio.get_running_loop().call_later(30, lambda: shelf._context.tasks.spawn(original(shelf, series, pieces)))
+    async def put(original, piece_store, series, pieces):
+        if not series.startswith("copy/") or series.startswith(f"copy/{piece_store._context.me}/"):
+            return await original(piece_store, series, pieces)
+        cache.setdefault((piece_store, series), {}).update(pieces)
+        piece_store.held[series].update(pieces)
+        piece_store.changed[series].fire()
+        asyncio.get_running_loop().call_later(
+            30, lambda: piece_store._context.tasks.spawn(original(piece_store, series, pieces))
+        )
 
-    async def get(original, shelf, series, pieces):
-        if cached := cache.get((shelf, series)):
+    async def get(original, piece_store, series, pieces):
+        if cached := cache.get((piece_store, series)):
             return {piece: cached[piece] for piece in pieces if piece in cached}
-        return await original(shelf, series, pieces)
+        return await original(piece_store, series, pieces)
 
     wrap(patch, PieceStore, "put", put)
     wrap(patch, PieceStore, "get", get)
@@ -55,7 +57,7 @@ def acknowledge_without_the_decision(patch):
         part = original(memory, site)
         return replace(part, slots={site: replace(slot, decided=None) for site, slot in part.slots.items()})
 
-    wrap(patch, Recollection, "about", about)
+    wrap(patch, CellMemory, "about", about)
 
 
 def count_two_keepers_as_saved(patch):

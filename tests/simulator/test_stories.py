@@ -10,7 +10,7 @@ from simulator.fleet import simulate
 from simulator.network import Noise
 from simulator.plans import HOUR_S, Setting
 from skerry.budget.meter import Purpose
-from skerry.cell.context import Context
+from skerry.net.health import Health
 from tests.simulator.telling import DAY_S, contributors, holders, run_to, status, story
 
 
@@ -344,7 +344,10 @@ def test_when_nobody_contributes_and_all_are_there_they_fail_at_once():
 
 
 def test_a_keeper_that_seems_to_come_and_go_does_not_put_off_its_substitute():
-    with story(8, rate_bytes_s=125_000) as (fleet, trouble), mock.patch.object(Context, "is_settled", lambda _: False):
+    with (
+        story(8, rate_bytes_s=125_000) as (fleet, trouble),
+        mock.patch.object(Health, "has_many_absent", lambda _: True),
+    ):
         _, second, third, *_ = fleet.topology.keepers(0)
         run_to(fleet, "cutoff")
         trouble.crash(second)

@@ -14,16 +14,16 @@ KEY = "ledger"
 
 
 class Account:
-    def __init__(self, ledger: Ledger, books: Disk, emit: Emit) -> None:
+    def __init__(self, ledger: Ledger, control_db: Disk, emit: Emit) -> None:
         self.ledger = ledger
-        self._books, self._emit = books, emit
+        self._control_db, self._emit = control_db, emit
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
         self._due = Signal()
         self._moved = Signal()
 
     async def open(self) -> None:
-        (stored,) = await self._books.get([KEY])
+        (stored,) = await self._control_db.get([KEY])
         if stored:
             self.ledger.open(*msgspec.msgpack.decode(stored, type=tuple[int, dict[Purpose, int]]))
 
@@ -53,7 +53,7 @@ class Account:
         return is_overdue and not self.ledger.covers(amount, bulk=True)
 
     async def first_tranche(self, timeout_s: float | None) -> None:
-        """Until then no peer knows of this life's bytes, and only the margin covers them."""
+        """Wait for the first tranche. Until then only the margin covers this incarnation's bytes."""
         await until(lambda: self.ledger.witnessed, self._moved, timeout_s=timeout_s)
 
     def review(self) -> None:
@@ -62,9 +62,9 @@ class Account:
         self._moved.fire()
 
     def report(self, *, final: bool = False) -> None:
-        """Log this life's bytes. Until the next report, `spent` stays under `ceiling`."""
+        """Log this incarnation's bytes. Until the next report, `spent` stays under `ceiling`."""
         ledger = self.ledger
-        by_purpose = {purpose.name.lower(): amount for purpose, amount in ledger.this_life.items()}
+        by_purpose = {purpose.name.lower(): amount for purpose, amount in ledger.this_incarnation.items()}
         ceiling = max(ledger.spent, ledger.reserved, ledger.witnessed)
         self._emit("bytes", spent=ledger.spent, ceiling=ceiling, by_purpose=by_purpose, final=final)
 
@@ -72,7 +72,7 @@ class Account:
         while await until(self._next_reservation, self._due):
             mark = self._next_reservation() or 0
             try:
-                await self._books.put({KEY: msgspec.msgpack.encode((mark, dict(self.ledger.by_purpose())))})
+                await self._control_db.put({KEY: msgspec.msgpack.encode((mark, dict(self.ledger.by_purpose())))})
             except OSError:
                 await retries.sleep()
             else:

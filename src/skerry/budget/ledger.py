@@ -1,8 +1,8 @@
 """The arithmetic of the byte cap, with no I/O.
 
-`spent` is an upper bound on what the site has sent in all of its lives. Two marks run ahead of it: `reserved` is on the
-site's own disk, and `witnessed` is recorded by a majority of its cell. A new life starts from the higher mark, so a
-restart forfeits what was open, and no empty or old disk resets the count.
+`spent` is an upper bound on what the site has sent in all of its incarnations. Two marks run ahead of it: `reserved` is
+on the site's own disk, and `witnessed` is recorded by a majority of its cell. A new incarnation starts from the higher
+mark, so a restart forfeits what was open, and no empty or old disk resets the count.
 
 Bulk bytes never pass the witnessed mark. Control bytes may, because asking for a tranche takes some; they stay under
 the reserved mark, and the plan's margin covers those that a lost disk forgets.
@@ -25,40 +25,40 @@ class Ledger:
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
         self._control_limit = budget_bytes - plan.margin_bytes
         self._bulk_limit = self._control_limit - plan.last_reserve_bytes
-        self._inherited = 0  # the part of `spent` that earlier lives account for
+        self._inherited = 0  # the part of `spent` that earlier incarnations account for
         self._earlier: Counter[Purpose] = Counter()
         self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
         self._merging = self._finished = self._lingering = False
         self.spent = self.reserved = self.witnessed = 0
-        self.this_life: Counter[Purpose] = Counter()
+        self.this_incarnation: Counter[Purpose] = Counter()
 
     def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
         """Start from what the disk says."""
         self.spent = self.reserved = self._inherited = reserved
         self._earlier = Counter(earlier)
 
-    def catch_up(self, witnessed: int, forgotten_lives: int = 0) -> None:
-        """Take in the cell's mark. If another life put it there, that life may have sent everything below it.
+    def catch_up(self, witnessed: int, forgotten_incarnations: int = 0) -> None:
+        """Take in the cell's mark. If another incarnation put it there, that one may have sent everything below it.
 
-        A life that the cell remembers and the disk does not may have died before any mark covered its start.
+        An incarnation that the cell remembers and the disk does not may have died before any mark covered its start.
         """
         known = max(self._inherited, self.witnessed)
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
             self._inherited = witnessed
-        self.spent += forgotten_lives * self._plan.margin_bytes // 2
+        self.spent += forgotten_incarnations * self._plan.margin_bytes // 2
 
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount
-        self.this_life[purpose] += amount
+        self.this_incarnation[purpose] += amount
 
     def by_purpose(self) -> Counter[Purpose]:
-        """Over all the lives that the disk remembers, without what they forfeited."""
-        return self._earlier + self.this_life
+        """The bytes of all incarnations that the disk remembers, without what they forfeited."""
+        return self._earlier + self.this_incarnation
 
     @property
     def is_inherited(self) -> bool:
-        """Whether it knows of any earlier life. A damaged disk may have lost it, and kept the rest."""
+        """Whether the ledger knows of any earlier incarnation. A damaged disk may have lost it, and kept the rest."""
         return bool(self._inherited)
 
     @property
@@ -69,7 +69,7 @@ class Ledger:
         return amount <= self._room(purpose, bulk)
 
     def covers(self, amount: int, *, bulk: bool) -> bool:
-        """Whether a later life would count these bytes, were the site to crash right after sending them."""
+        """Whether a later incarnation would count these bytes, were the site to crash right after sending them."""
         return self.spent + amount <= (self.witnessed if bulk else max(self.reserved, self.witnessed))
 
     def start_merge(self) -> None:
@@ -85,14 +85,15 @@ class Ledger:
         self._lingering = True
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
-        """The mark to write to disk now, if one is due. It follows the cell's, since the next life may reach nobody."""
+        """The mark to write to disk now, if one is due. It follows the cell's, in case a restart reaches nobody."""
         mark = max(self.reserved, self.witnessed)
         return self._next_mark(mark, self._step, waiting_bytes) or (mark if mark > self.reserved else None)
 
     def next_tranche(self, waiting_bytes: int) -> int | None:
         """The mark to ask the cell for now, if one is due.
 
-        Tranches start small and grow with the life's traffic, so that a site that keeps crashing forfeits little.
+        Tranches start small and grow with the incarnation's traffic, so that a site that keeps crashing forfeits
+        little.
         """
         size = max(self._least_tranche, min(self._plan.tranche_bytes, (self.spent - self._inherited) // 2))
         if self._lingering:
@@ -122,4 +123,4 @@ class Ledger:
 
     def _unused(self, purpose: Purpose) -> int:
         cap = self._plan.observer_bytes if purpose is Purpose.OBSERVER else self._strangers_cap
-        return cap - self._earlier[purpose] - self.this_life[purpose]
+        return cap - self._earlier[purpose] - self.this_incarnation[purpose]

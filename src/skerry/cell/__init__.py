@@ -1,1 +1,1 @@
-"""What a cell remembers for its members: lives, votes, spent bytes and the time."""
+"""What a cell remembers for its members: incarnations, votes, spent bytes and the time."""

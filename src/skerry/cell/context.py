@@ -9,10 +9,9 @@ from skerry.budget.account import Account
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
+from skerry.net.health import CellState, Health
 from skerry.net.peers import Peers
 from skerry.waiting import Background, Backoff, now
-
-FLICKER_GRACES = 4
 
 
 @dataclass(frozen=True)
@@ -32,20 +31,18 @@ class Context:
         return self.topology.members(self.me)
 
     @property
+    def health(self) -> Health:
+        return self.peers.health
+
+    @property
     def patience_s(self) -> float:
         return self.plan.link.patience_s
 
     def reaches_quorum(self) -> bool:
         return sum(map(self.peers.is_up, self.members)) >= majority(len(self.members))
 
-    def is_settled(self) -> bool:
-        """Few members are down or just back. If many are, most will soon return, and repairs would be wasted."""
-        troubled = sum(not self.peers.is_up(member) or self.peers.is_late(member) for member in self.members)
-        return troubled <= max(1, len(self.members) // 4)
-
-    def is_flickering(self) -> bool:
-        """Peers keep dropping out and coming back, so the next one to drop out will probably be back too."""
-        return now() - self.peers.flickered_at < FLICKER_GRACES * self.plan.merge.grace_s
+    def cell_state(self) -> CellState:
+        return self.health.cell_state(now())
 
     def backoff(self, patiences: float, growth: float = 2.0, stalled_s: float = math.inf) -> Backoff:
         return Backoff(patiences * self.patience_s, self.random, growth, stalled_s)
@@ -57,5 +54,5 @@ class Context:
         return tuple(map(self.name, sites))
 
     def names_down(self, sites: Iterable[int]) -> tuple[str, ...]:
-        """Of those that this site cannot reach."""
+        """The names of those among `sites` that this site cannot reach."""
         return self.names(site for site in sites if not self.peers.is_up(site))

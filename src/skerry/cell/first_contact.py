@@ -1,8 +1,8 @@
-"""A life's first call, which goes to one member only.
+"""An incarnation's first call, which goes to one member only.
 
 A site with an empty or old disk cannot know that its budget is spent until a member tells it. Meeting all of its
-neighbours first would cost a handshake each, in every such life. So it asks one member at a time, and calls nobody
-else until one has answered. It starts with the next seat, which is also the first to hear of each tranche.
+neighbours first would cost a handshake each, in every such incarnation. So it asks one member at a time, and calls
+nobody else until one has answered. It starts with the next seat, which is also the first to hear of each tranche.
 
 If the whole cell stays silent, it may have finished and gone. The site may then ask other cells for the result.
 """
@@ -12,7 +12,7 @@ import itertools
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
-from skerry.formats.messages import Join, Life, Memory, Vote
+from skerry.formats.messages import Incarnation, Join, Memory, Vote
 from skerry.waiting import Signal, now, until
 
 
@@ -30,7 +30,7 @@ class FirstContact:
             self._callers[peer] = False
             self._changed.fire()
 
-    async def run(self, life: Life) -> Memory:
+    async def run(self, incarnation: Incarnation) -> Memory:
         """What the first member to answer remembers. After one turn each, members are asked less and less often."""
         context = self._context
         pauses = context.backoff(0.25, growth=1.2)
@@ -44,7 +44,7 @@ class FirstContact:
             else:
                 turn, member, self._callers[caller] = 0, caller, True
             self._asking.add(member)
-            context.tasks.spawn(self._ask(member, life))
+            context.tasks.spawn(self._ask(member, incarnation))
             await until(lambda: self._memory or not self._asking, self._changed, timeout_s=context.patience_s / 2)
             if turn >= len(self._others) - 1:
                 await until(self._has_news, self._changed, timeout_s=pauses.delay_s())
@@ -56,8 +56,8 @@ class FirstContact:
     def _has_news(self) -> bool:
         return self._memory is not None or self._next_caller() is not None
 
-    async def _ask(self, member: int, life: Life) -> None:
-        vote = await self._context.peers.try_ask(member, Join(life), Vote, Purpose.UPKEEP)
+    async def _ask(self, member: int, incarnation: Incarnation) -> None:
+        vote = await self._context.peers.try_ask(member, Join(incarnation), Vote, Purpose.UPKEEP)
         self._asking.discard(member)
         self._memory = self._memory or (vote.memory if vote else None)
         self._changed.fire()

@@ -12,73 +12,74 @@ from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.first_contact import FirstContact
 from skerry.cell.poll import Poll
-from skerry.cell.voter import Motion, Voter
+from skerry.cell.voter import Voter, VoteRequest
 from skerry.errors import RunFailed
 from skerry.fleet.cells import majority
 from skerry.formats.manifest import Decision
-from skerry.formats.messages import Accept, Ballot, Join, Learn, Life, Prepare, Witness
+from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Witness
 from skerry.net.transport import Refusal
 from skerry.waiting import until
 
-LIVES_BEFORE_YIELDING = 3  # a stray message of a dead life can supersede a site too, but not again and again
+# A stray message of a dead incarnation can supersede a site too, but not again and again.
+INCARNATIONS_BEFORE_YIELDING = 3
 
 
 class Member:
     def __init__(self, context: Context, voter: Voter, clock: RunClock) -> None:
         self._context, self._voter, self._clock = context, voter, clock
         self._round = 0
-        self._counted_life = 0  # the meter has been charged for every life up to this one
-        self.sounding = FirstContact(context)
+        self._counted_incarnation = 0  # the meter has been charged for every incarnation up to this one
+        self.first_contact = FirstContact(context)
         self.caught_up = asyncio.Event()
 
     async def stay_caught_up(self) -> None:
-        life = self._next_life()
-        self._counted_life = life.number - 1 if self._context.account.ledger.is_inherited else 0
-        self._voter.memory.absorb(await self.sounding.run(life))
+        incarnation = self._next_incarnation()
+        self._counted_incarnation = incarnation.number - 1 if self._context.account.ledger.is_inherited else 0
+        self._voter.memory.merge(await self.first_contact.run(incarnation))
         self._voter.changed.fire()
-        life = self._next_life(life)
-        self._correct_meter(life)
+        incarnation = self._next_incarnation(incarnation)
+        self._correct_meter(incarnation)
         self._context.peers.may_call_members.set()
         self._context.peers.may_call_others.set()
-        for _ in range(LIVES_BEFORE_YIELDING):
-            await self._catch_up(life)
-            await until(lambda: not self._voter.life, self._voter.changed)
-            life = self._next_life()
+        for _ in range(INCARNATIONS_BEFORE_YIELDING):
+            await self._catch_up(incarnation)
+            await until(lambda: not self._voter.incarnation, self._voter.changed)
+            incarnation = self._next_incarnation()
         raise RunFailed("another copy of this site is running, so this one has stopped")
 
     async def witness(self, ceiling_bytes: Callable[[], int]) -> int:
         """Have a majority record how many bytes this site may have sent. Also sets the run's clock."""
         while True:
-            life = await self._life()
-            motion = Witness(ceiling_bytes(), life)
-            poll = await self._poll(motion, Purpose.UPKEEP, life, thrifty=True)
-            if self._voter.life == life:
+            incarnation = await self._incarnation()
+            request = Witness(ceiling_bytes(), incarnation)
+            poll = await self._poll(request, Purpose.UPKEEP, incarnation, narrow=True)
+            if self._voter.incarnation == incarnation:
                 self._set_clock(poll)
-                return motion.ceiling_bytes
+                return request.ceiling_bytes
 
     async def propose(self, value: Decision) -> None:
         """Single-decree Paxos on the slot of `value.site`. Returns once it is decided, perhaps as something else."""
         context, voter, site = self._context, self._voter, value.site
         retries = context.backoff(0.25, growth=1.5)
         while True:
-            life = await self._life()
+            incarnation = await self._incarnation()
             if voter.decided(site):
                 return
             promised = voter.memory.slot(site).promised
             self._round = max(self._round, promised.round if promised else 0) + 1
-            if decision := await self._try_ballot(Ballot(self._round, context.me, life), value):
+            if decision := await self._try_ballot(Ballot(self._round, context.me, incarnation), value):
                 voter.learn(decision)
                 context.peers.tell(context.members, Learn(decision), Purpose.DECIDE)
                 return
             await retries.sleep()
 
     async def _try_ballot(self, ballot: Ballot, value: Decision) -> Decision | None:
-        poll = await self._poll(Prepare(value.site, ballot), Purpose.DECIDE, ballot.life)
+        poll = await self._poll(Prepare(value.site, ballot), Purpose.DECIDE, ballot.incarnation)
         if not poll.refusal:
             accepted = [vote.slot.accepted for vote in poll.tally.votes.values() if vote.slot and vote.slot.accepted]
             if accepted:
                 _, value = max(accepted, key=lambda vote: vote[0])
-            poll = await self._poll(Accept(ballot, value), Purpose.DECIDE, ballot.life)
+            poll = await self._poll(Accept(ballot, value), Purpose.DECIDE, ballot.incarnation)
         if not poll.refusal:
             return value
         rival = poll.refusal.slot
@@ -86,63 +87,63 @@ class Member:
         self._round = max(self._round, rival.promised.round)
         return rival.decided
 
-    async def _life(self) -> int:
-        await until(lambda: self._voter.life, self._voter.changed)
-        return self._voter.life
+    async def _incarnation(self) -> int:
+        await until(lambda: self._voter.incarnation, self._voter.changed)
+        return self._voter.incarnation
 
-    async def _poll(self, motion: Motion, purpose: Purpose, life: int, *, thrifty: bool = False) -> Poll:
-        poll = Poll(self._context, motion, purpose)
+    async def _poll(self, request: VoteRequest, purpose: Purpose, incarnation: int, *, narrow: bool = False) -> Poll:
+        poll = Poll(self._context, request, purpose)
 
         def has_majority() -> bool:
-            if self._voter.life == life < poll.tally.newest.get(self._context.me, 1):
-                self._context.emit("superseded", life=life)
-                self._voter.life = 0
+            if self._voter.incarnation == incarnation < poll.tally.newest.get(self._context.me, 1):
+                self._context.emit("superseded", life=incarnation)
+                self._voter.incarnation = 0
                 self._voter.changed.fire()
             return poll.tally.has_majority()
 
-        await poll.run(has_majority, thrifty=thrifty)
+        await poll.run(has_majority, narrow=narrow)
         return poll
 
-    def _next_life(self, asked_for: Life | None = None) -> Life:
-        """The one that we have asked for, unless its number has turned out to be taken."""
-        last = self._voter.memory.lives.get(self._context.me, Life(0, 0))
-        return last if last == asked_for else Life(last.number + 1, self._context.random.getrandbits(32))
+    def _next_incarnation(self, asked_for: Incarnation | None = None) -> Incarnation:
+        """The incarnation that was asked for, unless its number has turned out to be taken."""
+        last = self._voter.memory.incarnations.get(self._context.me, Incarnation(0, 0))
+        return last if last == asked_for else Incarnation(last.number + 1, self._context.random.getrandbits(32))
 
-    def _correct_meter(self, life: Life) -> None:
-        """By what is known so far. A ceiling covers all lives before the one that asked for it, and that one's bulk."""
+    def _correct_meter(self, incarnation: Incarnation) -> None:
+        """A ceiling covers the bulk bytes of the incarnation that asked for it, and all bytes of earlier ones."""
         context, memory = self._context, self._voter.memory
-        covered = max(self._counted_life, memory.metered.get(context.me, 0) - 1)
-        forgotten_lives = max(0, life.number - 1 - covered)
-        self._counted_life = life.number - 1
-        context.account.ledger.catch_up(memory.ceilings.get(context.me, 0), forgotten_lives)
+        covered = max(self._counted_incarnation, memory.metered.get(context.me, 0) - 1)
+        forgotten_incarnations = max(0, incarnation.number - 1 - covered)
+        self._counted_incarnation = incarnation.number - 1
+        context.account.ledger.catch_up(memory.ceilings.get(context.me, 0), forgotten_incarnations)
         context.account.review()
 
-    async def _catch_up(self, life: Life) -> None:
+    async def _catch_up(self, incarnation: Incarnation) -> None:
         context = self._context
         retries = context.backoff(0.05)
-        while not await self._join(life):
-            life = self._next_life()
-            self._correct_meter(life)
+        while not await self._join(incarnation):
+            incarnation = self._next_incarnation()
+            self._correct_meter(incarnation)
             await retries.sleep()
-        self._correct_meter(life)
+        self._correct_meter(incarnation)
         with suppress(Refusal):  # a member that cannot write grants nothing, but can still use its peers' votes
             await self._voter.write(*context.members)
-        self._voter.life = self._counted_life = life.number
+        self._voter.incarnation = self._counted_incarnation = incarnation.number
         self._voter.changed.fire()
         self.caught_up.set()
-        context.emit("caught_up", life=life.number, bytes_spent=context.account.ledger.spent)
+        context.emit("caught_up", life=incarnation.number, bytes_spent=context.account.ledger.spent)
 
-    async def _join(self, life: Life) -> bool:
-        poll = Poll(self._context, Join(life), Purpose.UPKEEP)
+    async def _join(self, incarnation: Incarnation) -> bool:
+        poll = Poll(self._context, Join(incarnation), Purpose.UPKEEP)
         tally = poll.tally
         joined = await poll.run(
             lambda: tally.meets_every_majority() or (poll.is_exhausted() and tally.likely_meets_every_majority())
         )
         for vote in (*tally.votes.values(), poll.refusal):
             if vote and vote.memory:
-                self._voter.memory.absorb(vote.memory)
+                self._voter.memory.merge(vote.memory)
         self._voter.changed.fire()  # it may have learned decisions, even if it was refused
-        return joined and (self._set_clock(poll) or await self._join(life))  # the same life may ask twice
+        return joined and (self._set_clock(poll) or await self._join(incarnation))  # the same incarnation may ask twice
 
     def _set_clock(self, poll: Poll) -> bool:
         """Returns whether enough of the readings were fresh."""

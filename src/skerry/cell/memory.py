@@ -1,38 +1,38 @@
 """What one member remembers for its cell, and the rules by which that changes. No I/O.
 
-Everything here only grows: life numbers, byte ceilings, ballots. So taking in another member's memory is always safe,
-and a member that lost its own can rebuild it from others'.
+Everything here only grows: incarnation numbers, byte ceilings, ballots. So taking in another member's memory is always
+safe, and a member that lost its own can rebuild it from others'.
 """
 
 from msgspec.structs import replace
 
 from skerry.errors import RunFailed
 from skerry.formats.manifest import Decision
-from skerry.formats.messages import Ballot, Life, Memory, Slot
+from skerry.formats.messages import Ballot, Incarnation, Memory, Slot
 
 
-class Recollection:
+class CellMemory:
     def __init__(self) -> None:
-        self.lives: dict[int, Life] = {}
+        self.incarnations: dict[int, Incarnation] = {}
         self.ceilings: dict[int, int] = {}
         self.slots: dict[int, Slot] = {}
         self.metered: dict[int, int] = {}
 
     def snapshot(self) -> Memory:
-        return Memory(dict(self.lives), dict(self.ceilings), dict(self.slots), dict(self.metered))
+        return Memory(dict(self.incarnations), dict(self.ceilings), dict(self.slots), dict(self.metered))
 
     def about(self, site: int) -> Memory:
         """The part that concerns one site: the unit in which memory is written to disk."""
         return Memory(
-            {site: self.lives[site]} if site in self.lives else {},
+            {site: self.incarnations[site]} if site in self.incarnations else {},
             {site: self.ceilings[site]} if site in self.ceilings else {},
             {site: self.slots[site]} if site in self.slots else {},
             {site: self.metered[site]} if site in self.metered else {},
         )
 
-    def absorb(self, other: Memory) -> None:
-        for site, life in other.lives.items():
-            self.join(site, life)
+    def merge(self, other: Memory) -> None:
+        for site, incarnation in other.incarnations.items():
+            self.join(site, incarnation)
         for site, ceiling in other.ceilings.items():
             self.witness(site, ceiling, other.metered.get(site, 0))
         for site, theirs in other.slots.items():
@@ -46,16 +46,16 @@ class Recollection:
                 self.learn(theirs.decided)
 
     def restarts(self) -> dict[int, int]:
-        return {site: life.number for site, life in self.lives.items() if life.number > 1}
+        return {site: incarnation.number for site, incarnation in self.incarnations.items() if incarnation.number > 1}
 
-    def join(self, site: int, life: Life) -> bool:
-        """Grant each life number to one life only."""
-        if site not in self.lives or life.number > self.lives[site].number:
-            self.lives[site] = life
-        return self.lives[site] == life
+    def join(self, site: int, incarnation: Incarnation) -> bool:
+        """Grant each incarnation number to one incarnation only."""
+        if site not in self.incarnations or incarnation.number > self.incarnations[site].number:
+            self.incarnations[site] = incarnation
+        return self.incarnations[site] == incarnation
 
-    def witness(self, site: int, ceiling_bytes: int, life: int) -> None:
-        self.metered[site] = max(self.metered.get(site, 0), life)
+    def witness(self, site: int, ceiling_bytes: int, incarnation: int) -> None:
+        self.metered[site] = max(self.metered.get(site, 0), incarnation)
         self.ceilings[site] = max(self.ceilings.get(site, 0), ceiling_bytes)
 
     def slot(self, site: int) -> Slot:

@@ -1,4 +1,4 @@
-"""Putting one motion to the cell, for as long as it takes to get enough votes."""
+"""Putting one request to the cell, for as long as it takes to get enough votes."""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -6,7 +6,7 @@ from collections.abc import Callable
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.tally import Tally
-from skerry.cell.voter import Motion
+from skerry.cell.voter import VoteRequest
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.messages import Vote
 from skerry.waiting import Backoff, Signal, change, now
@@ -15,8 +15,8 @@ SPARE_VOTERS = 2
 
 
 class Poll:
-    def __init__(self, context: Context, motion: Motion, purpose: Purpose) -> None:
-        self._context, self._motion, self._purpose = context, motion, purpose
+    def __init__(self, context: Context, request: VoteRequest, purpose: Purpose) -> None:
+        self._context, self._request, self._purpose = context, request, purpose
         self._asking: set[int] = set()
         self._retry_at = dict.fromkeys(context.members, 0.0)
         self._retries: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, growth=1.5))
@@ -30,12 +30,12 @@ class Poll:
         """Every member has voted, or has had its chance to."""
         return len(self.tally.votes) == len(self._retry_at) or now() >= self._began + self._context.patience_s
 
-    async def run(self, enough: Callable[[], bool], *, thrifty: bool = False) -> bool:
-        """Returns False as soon as a member refuses. A thrifty poll asks few more than a majority, at first."""
+    async def run(self, enough: Callable[[], bool], *, narrow: bool = False) -> bool:
+        """Returns False as soon as a member refuses. A narrow poll asks few more than a majority, at first."""
         context = self._context
         seat = context.topology.seat_of(context.me)
-        members = context.peers.fast_first(rotated(context.members, seat))
-        widen_at = self._began + context.patience_s / 2 if thrifty else self._began
+        members = context.health.full_pace_first(rotated(context.members, seat))
+        widen_at = self._began + context.patience_s / 2 if narrow else self._began
         while not self.refusal and not enough():
             free = len(members) if now() >= widen_at else majority(len(members)) + SPARE_VOTERS
             moments = [widen_at, self._began + context.patience_s]
@@ -52,13 +52,13 @@ class Poll:
 
     async def _ask(self, member: int) -> None:
         context, asked_at = self._context, now()
-        vote = await context.peers.try_ask(member, self._motion, Vote, self._purpose)
+        vote = await context.peers.try_ask(member, self._request, Vote, self._purpose)
         self._asking.remove(member)
         if vote and vote.granted:
             self.tally.add(member, vote)
             if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
                 self.clock_offsets_s.append(vote.clock_unix_s - now())
-        elif vote and (vote.life or vote.memory):
+        elif vote and (vote.incarnation or vote.memory):
             self.refusal = vote
         if context.peers.is_up(member):  # otherwise its probes do the backing off
             self._retry_at[member] = now() + self._retries[member].delay_s()

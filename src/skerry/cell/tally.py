@@ -1,10 +1,10 @@
 """When is a set of votes enough? No I/O.
 
 A vote may arrive after the voter has lost the disk that held it. So every vote carries a crash vector, the newest
-life that the voter knows of each member, and a vote from an older life than any vector names is void (Michael et al.,
-DISC 2017). A new life first registers with enough members to meet every majority. Each majority then either answered
-before that, and the new life learned what it held, or after, and its vector voids the old life's vote. The same rule
-silences the older of two running copies of a site.
+incarnation that the voter knows of each member, and a vote from an older incarnation than any vector names is void
+(Michael et al., DISC 2017). A new incarnation first registers with enough members to meet every majority. Each majority
+then either answered before that, and the new incarnation learned what it held, or after, and its vector voids the old
+incarnation's vote. The same rule silences the older of two running copies of a site.
 """
 
 from collections.abc import Sequence
@@ -21,12 +21,12 @@ class Tally:
 
     def add(self, member: int, vote: Vote) -> None:
         self.votes[member] = vote
-        for site, life in vote.restarts.items():
-            self.newest[site] = max(self.newest.get(site, 1), life)
+        for site, incarnation in vote.restarts.items():
+            self.newest[site] = max(self.newest.get(site, 1), incarnation)
 
     def is_sound(self, member: int) -> bool:
-        """The member has voted, from a life that had caught up and is not known to be over."""
-        return member in self.votes and self.votes[member].life >= self.newest.get(member, 1)
+        """The member has voted, from an incarnation that had caught up and is not known to be over."""
+        return member in self.votes and self.votes[member].incarnation >= self.newest.get(member, 1)
 
     def sound(self) -> int:
         return sum(map(self.is_sound, self.votes))
@@ -44,7 +44,7 @@ class Tally:
         Without this, a cell could neither start nor restart as a whole: nobody has caught up yet. Members that have
         not may have lost their memory, so the quorum grows by one for each of them, up to that limit.
         """
-        doubtful = sum(vote.life == 0 for vote in self.votes.values())
+        doubtful = sum(vote.incarnation == 0 for vote in self.votes.values())
         return self.sound() + max(0, doubtful - lost_disks_survived(self._size)) >= self._blocking()
 
     def _blocking(self) -> int:

@@ -4,52 +4,52 @@ import msgspec
 
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
-from skerry.cell.memory import Recollection
+from skerry.cell.memory import CellMemory
 from skerry.formats.manifest import Decision
 from skerry.formats.messages import Accept, Join, Memory, Prepare, Vote, Witness
 from skerry.net.transport import Refusal
 from skerry.storage.disk import Disk
 from skerry.waiting import Signal, until
 
-Motion = Join | Witness | Prepare | Accept
+VoteRequest = Join | Witness | Prepare | Accept
 
 
 class Voter:
-    def __init__(self, context: Context, books: Disk, clock: RunClock) -> None:
-        self._context, self._books, self._clock = context, books, clock
-        self.memory = Recollection()
-        self.life = 0  # until the site has caught up
-        self.changed = Signal()  # of the life, or of a decision
+    def __init__(self, context: Context, control_db: Disk, clock: RunClock) -> None:
+        self._context, self._control_db, self._clock = context, control_db, clock
+        self.memory = CellMemory()
+        self.incarnation = 0  # until the site has caught up
+        self.changed = Signal()  # of the incarnation, or of a decision
 
     async def open(self) -> None:
-        for stored in await self._books.get([_key(site) for site in self._context.members]):
+        for stored in await self._control_db.get([_key(site) for site in self._context.members]):
             if stored:
-                self.memory.absorb(msgspec.msgpack.decode(stored, type=Memory))
+                self.memory.merge(msgspec.msgpack.decode(stored, type=Memory))
 
     async def wait_to_catch_up(self) -> bool:
-        """Briefly, and well within a caller's patience."""
-        return await until(lambda: self.life, self.changed, timeout_s=self._context.patience_s / 4)
+        """Wait only briefly, so that the caller does not time out."""
+        return await until(lambda: self.incarnation, self.changed, timeout_s=self._context.patience_s / 4)
 
-    async def vote(self, peer: int, motion: Motion) -> Vote:
-        if not isinstance(motion, Join) and not await self.wait_to_catch_up():
+    async def vote(self, peer: int, request: VoteRequest) -> Vote:
+        if not isinstance(request, Join) and not await self.wait_to_catch_up():
             return Vote(False, 0, {})
-        memory, life = self.memory, self.life
-        match motion:
+        memory, incarnation = self.memory, self.incarnation
+        match request:
             case Join():
-                site, granted = peer, memory.join(peer, motion.life)
-                vote = Vote(granted, life, memory.restarts(), memory=memory.snapshot())
+                site, granted = peer, memory.join(peer, request.incarnation)
+                vote = Vote(granted, incarnation, memory.restarts(), memory=memory.snapshot())
             case Witness():
                 site = peer
-                memory.witness(peer, motion.ceiling_bytes, motion.life)
-                vote = Vote(True, life, memory.restarts())
+                memory.witness(peer, request.ceiling_bytes, request.incarnation)
+                vote = Vote(True, incarnation, memory.restarts())
             case Prepare():
-                site, granted = motion.site, memory.prepare(motion.site, motion.ballot)
-                vote = Vote(granted, life, memory.restarts(), memory.slot(site))
+                site, granted = request.site, memory.prepare(request.site, request.ballot)
+                vote = Vote(granted, incarnation, memory.restarts(), memory.slot(site))
             case Accept():
-                site, granted = motion.value.site, memory.accept(motion.ballot, motion.value)
-                vote = Vote(granted, life, memory.restarts(), None if granted else memory.slot(site))
+                site, granted = request.value.site, memory.accept(request.ballot, request.value)
+                vote = Vote(granted, incarnation, memory.restarts(), None if granted else memory.slot(site))
         await self.write(site)
-        if isinstance(motion, Join | Witness):
+        if isinstance(request, Join | Witness):
             vote = msgspec.structs.replace(vote, clock_unix_s=self._clock.wall_clock())
         return vote
 
@@ -57,14 +57,14 @@ class Voter:
         return self.memory.slot(site).decided
 
     def learn(self, decision: Decision) -> None:
-        """In memory only: a decision can always be learned again."""
+        """Nothing is written, since a decision can always be learned again."""
         if self.decided(decision.site) != decision:
             self.memory.learn(decision)
             self.changed.fire()
 
     async def write(self, *sites: int) -> None:
         try:
-            await self._books.put({_key(site): msgspec.msgpack.encode(self.memory.about(site)) for site in sites})
+            await self._control_db.put({_key(site): msgspec.msgpack.encode(self.memory.about(site)) for site in sites})
         except OSError as error:
             raise Refusal(f"cannot write its disk: {error}") from error
 

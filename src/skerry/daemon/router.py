@@ -36,7 +36,7 @@ class Router:
             raise Refusal(f"malformed request: {error}") from error
         self._check_allowed(peer, request)
         self._peers.heard_from(peer)
-        self._member.sounding.heard_from(peer)
+        self._member.first_contact.heard_from(peer)
         try:
             answer = await self.answer(peer, request)
         except RunFailed as error:  # a transport would only tell the caller
@@ -53,7 +53,7 @@ class Router:
                 return
             case m.Gossip() if peer != OBSERVER:
                 return
-            case m.Prepare(site=site) | m.Canvass(site=site):
+            case m.Prepare(site=site) | m.AskOpinion(site=site):
                 concerned = [site]
             case m.Accept(value=value) | m.Learn(value=value):
                 concerned = [value.site]
@@ -76,7 +76,7 @@ class Router:
                 self._voter.learn(request.value)
             case m.Announce():
                 self._merge.hear(request)
-            case m.Canvass():
+            case m.AskOpinion():
                 return self._merge.decide.opinion(request.site)
             case m.Keep():
                 return await self._merge.copies.answer(request)
@@ -97,7 +97,7 @@ def _purpose(peer: int, request: m.Request) -> Purpose:
             return Purpose.GOSSIP
         case m.Keep() | m.Announce():
             return Purpose.STORE
-        case m.Prepare() | m.Accept() | m.Learn() | m.Canvass():
+        case m.Prepare() | m.Accept() | m.Learn() | m.AskOpinion():
             return Purpose.DECIDE
         case _:
             return Purpose.UPKEEP

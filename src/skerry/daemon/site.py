@@ -1,4 +1,4 @@
-"""One site: its protocols put together, its life from the start to the end of its lingering, and where it stands."""
+"""One site: its protocols put together, its course from the start to the end of its lingering, and its status."""
 
 import asyncio
 
@@ -38,8 +38,8 @@ class Site:
         self._merge = Merge(
             self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload
         )
-        self._reception = Router(self._context, self._voter, self._member, self._merge)
-        self.route = self._reception.route
+        self._router = Router(self._context, self._voter, self._member, self._merge)
+        self.route = self._router.route
         self.caught_up = self._member.caught_up
         self.finished = asyncio.Event()
         self.manifest: Manifest | None = None
@@ -50,7 +50,7 @@ class Site:
         self._host.emit("started")
         try:
             self._tasks.spawn(self.account.keep_reserving(self._context.backoff(0.25, growth=1.5)))
-            await self._host.transport.start(self.account, self._reception.receive)
+            await self._host.transport.start(self.account, self._router.receive)
             await race(self._live(), self._tasks.failure())
         finally:
             self._tasks.stop()
@@ -76,15 +76,15 @@ class Site:
             pieces_held=self._merge.pieces_held(),
             pieces=self.plan.merge.pieces,
             waiting=self._waiting(),
-            unreachable=self._context.names(self.peers.down_since),
+            unreachable=self._context.names(self.peers.health.down_since),
             model_digest=self.manifest.model_digest if self.manifest else None,
         )
 
     async def _answer_itself(self, peer: int, request: Request) -> object:
-        return await self._reception.answer(peer, request)
+        return await self._router.answer(peer, request)
 
     async def _live(self) -> None:
-        self.peers.greet(self.peers.standing, Purpose.UPKEEP)
+        self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())
@@ -95,7 +95,7 @@ class Site:
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
         self.account.report()
-        self.peers.greet(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
+        self.peers.share_standing(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
         await self._linger()
 
     async def _provide_for_latecomers(self) -> None:
@@ -126,7 +126,7 @@ class Site:
                 able_at = now()
             if self._host.transport.is_slow() or now() - able_at > self.plan.merge.grace_s:
                 self._host.emit("slow")
-                self.peers.step_back()
+                self.peers.hand_off_work()
 
     async def _log_waits(self) -> None:
         """Log whatever the site has been waiting for since the last look."""
@@ -158,7 +158,7 @@ class Site:
     def _waiting(self) -> tuple[Waiting, ...]:
         if self.finished.is_set():
             return ()
-        if not self._voter.life or not self._context.reaches_quorum():
+        if not self._voter.incarnation or not self._context.reaches_quorum():
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
                 return (Waiting("a new run, as its budget is spent", ()),)
             return (Waiting("a quorum of its cell", self._context.names_down(self._context.members)),)

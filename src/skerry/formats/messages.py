@@ -16,11 +16,11 @@ class Message(Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 class Ballot(NamedTuple):
-    """No two lives of any sites share one."""
+    """No two incarnations of any sites share one."""
 
     round: int
     site: int
-    life: int
+    incarnation: int
 
 
 class Slot(Message, frozen=True):
@@ -31,7 +31,7 @@ class Slot(Message, frozen=True):
     decided: Decision | None = None
 
 
-class Life(NamedTuple):
+class Incarnation(NamedTuple):
     """One run of a site's daemon. The nonce keeps two runs from claiming the same number."""
 
     number: int
@@ -41,18 +41,18 @@ class Life(NamedTuple):
 class Memory(Message, frozen=True):
     """All that one member remembers for its cell."""
 
-    lives: dict[int, Life]
+    incarnations: dict[int, Incarnation]
     ceilings: dict[int, int]
     slots: dict[int, Slot]
-    metered: dict[int, int] = {}  # the newest life of each member that has had a ceiling recorded
+    metered: dict[int, int] = {}  # the newest incarnation of each member that has had a ceiling recorded
 
 
 class Vote(Message, frozen=True):
     """The answer to `Join`, `Witness`, `Prepare` and `Accept`."""
 
     granted: bool
-    life: int  # the voter's; 0 while it has not caught up
-    restarts: dict[int, int]  # the crash vector: the newest life that it knows of each member, where above 1
+    incarnation: int  # the voter's; 0 while it has not caught up
+    restarts: dict[int, int]  # the crash vector: the newest incarnation that it knows of each member, where above 1
     slot: Slot | None = None
     clock_unix_s: float | None = None
     memory: Memory | None = None
@@ -64,7 +64,7 @@ class Standing(Message, frozen=True):
     finished: bool = False
     slow: bool = False  # its share of the work is better given to others
     late: bool = False  # and only because it has just come back: its link is sound
-    collecting: bool = False  # it will make all of its cell's sums: see `merge.keeping.thrift`
+    collecting: bool = False  # it will make all of its cell's sums: see `merge.keeping.send_policy`
 
 
 class Hello(Message, frozen=True, tag=0):
@@ -74,12 +74,12 @@ class Hello(Message, frozen=True, tag=0):
 
 
 class Join(Message, frozen=True, tag=1):
-    life: Life
+    incarnation: Incarnation
 
 
 class Witness(Message, frozen=True, tag=2):
     ceiling_bytes: Count
-    life: int = 0
+    incarnation: int = 0
 
 
 class Prepare(Message, frozen=True, tag=3):
@@ -105,12 +105,12 @@ class Announce(Message, frozen=True, tag=6):
     keepers: tuple[int, ...]
 
 
-class Canvass(Message, frozen=True, tag=7):
+class AskOpinion(Message, frozen=True, tag=7):
     site: int
 
 
 class Opinion(Message, frozen=True):
-    """The answer to `Canvass`: may this site be excluded?"""
+    """The answer to `AskOpinion`: may this site be excluded?"""
 
     decided: Decision | None
     overdue: bool
@@ -187,4 +187,4 @@ def urgency_of(request: "Request") -> Urgency:
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
 
 
-Request = Hello | Join | Witness | Prepare | Accept | Learn | Announce | Canvass | Keep | Pull | Gossip | Inspect
+Request = Hello | Join | Witness | Prepare | Accept | Learn | Announce | AskOpinion | Keep | Pull | Gossip | Inspect

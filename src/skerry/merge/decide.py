@@ -14,7 +14,7 @@ from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Decision, Exclusion
-from skerry.formats.messages import Canvass, Opinion
+from skerry.formats.messages import AskOpinion, Opinion
 from skerry.merge.keeping.copies import Copies
 from skerry.waiting import Signal, now, race, until
 
@@ -46,7 +46,7 @@ class Decide:
                 self._waited_s = 0
                 await until(context.reaches_quorum, context.peers.changed)
             if not self._waited_s:  # a site's silence counts only if we have been asking
-                context.peers.look_again()
+                context.peers.probe_again()
             if len(undecided) <= len(context.members) / 2:
                 self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
             tick_s = max(merge.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
@@ -65,10 +65,10 @@ class Decide:
         await race(self._inquire(site, since_cutoff_s), self._close(site))
 
     async def abstain(self, reason: str) -> None:
-        """Exclude ourselves, unless a keeper still has what an earlier life of ours froze."""
+        """Exclude ourselves, unless a keeper still has what an earlier incarnation of ours froze."""
         context = self._context
         retries = context.backoff(1, growth=1.5)
-        while _can_be_saved(await self._canvass(context.me)):
+        while _can_be_saved(await self._ask_members(context.me)):
             await retries.sleep()
         await self._member.propose(Exclusion(context.me, reason))
 
@@ -101,24 +101,24 @@ class Decide:
         retries = context.backoff(0.25, growth=1.5)
         while await until(lambda: self._why_overdue(site), self._ticked):
             reason = self._why_overdue(site)
-            opinions = await self._canvass(site)
+            opinions = await self._ask_members(site)
             agreed = sum(opinion.overdue for opinion in opinions) >= majority(len(context.members))
             if reason and agreed and not _can_be_saved(opinions):
                 await self._member.propose(Exclusion(site, reason))
             await retries.sleep()
 
-    async def _canvass(self, site: int) -> list[Opinion]:
+    async def _ask_members(self, site: int) -> list[Opinion]:
         members = filter(self._context.peers.is_up, self._context.members)
         return list(filter(None, await asyncio.gather(*(self._ask(member, site) for member in members))))
 
     async def _ask(self, member: int, site: int) -> Opinion | None:
-        opinion = await self._context.peers.try_ask(member, Canvass(site), Opinion, Purpose.DECIDE)
+        opinion = await self._context.peers.try_ask(member, AskOpinion(site), Opinion, Purpose.DECIDE)
         if opinion and opinion.decided:
             self._voter.learn(opinion.decided)
         return opinion
 
     def _why_overdue(self, site: int) -> str | None:
-        silent_s = min(self._waited_s, now() - self._context.peers.down_since.get(site, now()))
+        silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
         if silent_s >= self._context.plan.merge.grace_s:
             return "its cell could not reach it after the cutoff"
         return "it did not store its contribution in time" if self._is_late() else None

@@ -41,19 +41,19 @@ class Merge:
         self._voter, self._member, self._clock, self._learner, self._offload = voter, member, clock, learner, offload
         plan = context.plan
         self._codec = Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
-        self._shelf = shelf = PieceStore(context, disk)
+        self._piece_store = piece_store = PieceStore(context, disk)
         self._checking_clock = False
         self._untold: list[int] = []
-        self.copies = Copies(context, shelf, voter, offload)
-        self.store = Store(context, shelf, voter, member, self.copies, offload)
+        self.copies = Copies(context, piece_store, voter, offload)
+        self.store = Store(context, piece_store, voter, member, self.copies, offload)
         self.decide = Decide(context, voter, member, self.copies)
-        self.sum = Sum(context, shelf, self.copies, self._codec, offload)
-        self.spread = Spread(context, shelf, self.decide, self.sum)
-        self.server = Server(context, shelf, voter, self.copies, self._supply)
+        self.sum = Sum(context, piece_store, self.copies, self._codec, offload)
+        self.spread = Spread(context, piece_store, self.decide, self.sum)
+        self.server = Server(context, piece_store, voter, self.copies, self._fetcher)
         self.past_cutoff = asyncio.Event()
 
     async def open(self) -> None:
-        await self._shelf.open()
+        await self._piece_store.open()
 
     async def run(self) -> Manifest:
         """Returns once the final model is on disk."""
@@ -70,9 +70,9 @@ class Merge:
             await self._let_all_find_out()
             raise RunFailed("every site was excluded, so there is no model; each site's log says why")
         await self.sum.look_for_damage()
-        supply = self.spread.open_totals(decisions)
+        fetcher = self.spread.open_totals(decisions)
         self.server.opened.fire()
-        totals = await supply.obtain(range(context.plan.merge.pieces))
+        totals = await fetcher.obtain(range(context.plan.merge.pieces))
         for cell_sums in self.sum.by_cell.values():
             cell_sums.close()
         for copy in self.copies.by_series.values():
@@ -86,13 +86,13 @@ class Merge:
     def hear(self, notice: Announce) -> None:
         context, record = self._context, notice.record
         if not self._voter.decided(record.site):
-            self.copies.of(record).entrust(notice.keepers)
+            self.copies.of(record).set_keepers(notice.keepers)
             self.sum.prefetch(record, self.sum.own_pieces())
         if context.plan.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
             context.tasks.spawn(self._check_clock())
 
     def pieces_held(self) -> int:
-        return len(self._shelf.held[self.spread.totals.series]) if self.spread.totals else 0
+        return len(self._piece_store.held[self.spread.totals.series]) if self.spread.totals else 0
 
     def phase(self) -> Phase:
         if not self._voter.decided(self._context.me):
@@ -103,8 +103,8 @@ class Merge:
         context, waiting = self._context, self.out_of_reach()
         if any(not item.sites for item in waiting):
             waiting.append(Waiting("peers that answer, but lack the bytes or the pieces", ()))
-        if self._shelf.failure:
-            waiting.append(Waiting(f"its own disk ({self._shelf.failure})", ()))
+        if self._piece_store.failure:
+            waiting.append(Waiting(f"its own disk ({self._piece_store.failure})", ()))
         if silent := context.names_down(self.decide.undecided()):
             waiting.append(Waiting("its cell's decision on silent sites", silent))
         if awaited := self.sum.awaited():
@@ -118,27 +118,27 @@ class Merge:
     def out_of_reach(self) -> list[Waiting]:
         """What this site lacks and can get from nobody that it reaches."""
         context = self._context
-        supplies = [
-            (f"the contribution of {context.name(copy.record.site)}", copy.supply)
+        fetchers = [
+            (f"the contribution of {context.name(copy.record.site)}", copy.sum_fetcher)
             for copy in self.copies.by_series.values()
             if self._voter.decided(copy.record.site)
         ]
-        supplies += [(f"the sums of cell {cell}", supply) for cell, supply in self.sum.by_cell.items()]
-        supplies += [("other cells' decisions", self.spread.decisions)]
-        supplies += [("the finished sum", self.spread.totals)] if self.spread.totals else []
-        blocked = [(what, supply.blockers()) for what, supply in supplies]
+        fetchers += [(f"the sums of cell {cell}", fetcher) for cell, fetcher in self.sum.by_cell.items()]
+        fetchers += [("other cells' decisions", self.spread.decisions)]
+        fetchers += [("the finished sum", self.spread.totals)] if self.spread.totals else []
+        blocked = [(what, fetcher.blockers()) for what, fetcher in fetchers]
         return [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
 
-    def _supply(self, series: str) -> PieceFetcher | None:
-        supplies = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
-        return next((supply for supply in supplies if supply and supply.series == series), None)
+    def _fetcher(self, series: str) -> PieceFetcher | None:
+        fetchers = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
+        return next((fetcher for fetcher in fetchers if fetcher and fetcher.series == series), None)
 
     async def _let_all_find_out(self) -> None:
-        """That there is no model. A site that is away can learn it only while its cell is still there."""
+        """Wait until all know that there is no model. An absent site can learn that only from its cell."""
         peers, merge = self._context.peers, self._context.plan.merge
-        peers.greet(peers.standing, Purpose.UPKEEP)
+        peers.share_standing(peers.standing, Purpose.UPKEEP)
         await asyncio.sleep(merge.grace_s)
-        self._untold = list(peers.down_since)
+        self._untold = list(peers.health.down_since)
         if self._untold:
             await asyncio.sleep(merge.linger_s)
 
@@ -156,7 +156,7 @@ class Merge:
         context.account.ledger.start_merge()
         context.account.review()
         if self._clock.elapsed_s() > context.plan.cutoff_s + context.patience_s:
-            context.peers.step_back(late=True)  # others have taken over our work, and are further along with it
+            context.peers.hand_off_work(late=True)  # others have taken over our work, and are further along with it
         context.tasks.spawn(self.sum.take_over())
         await self.decide.keep_time()
 
@@ -172,7 +172,7 @@ class Merge:
         self.copies.settle(site)
         if isinstance(decision, Record):
             context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
-            if self._voter.life:
+            if self._voter.incarnation:
                 self.sum.prefetch(decision, self.sum.own_pieces())
             if site == context.me:
                 await self.store.collect_acknowledgements(decision)

@@ -1,4 +1,4 @@
-"""Answering pulls: from the shelf, and by fetching or making what a peer waits for."""
+"""Answering pulls: from the piece store, and by fetching or making what a peer waits for."""
 
 from collections.abc import Callable
 
@@ -31,15 +31,16 @@ class Server:
     def __init__(
         self,
         context: Context,
-        shelf: PieceStore,
+        piece_store: PieceStore,
         voter: Voter,
         copies: Copies,
-        supply: Callable[[str], PieceFetcher | None],
+        fetcher: Callable[[str], PieceFetcher | None],
     ) -> None:
-        """`supply` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
-        self._context, self._shelf, self._voter, self._copies, self._supply = context, shelf, voter, copies, supply
-        self._thrift = SendPolicy(context, copies.by_series)
-        self.opened = Signal()  # fire it when `supply` knows a new name, or when the site has finished
+        """`fetcher` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
+        self._context, self._piece_store, self._voter = context, piece_store, voter
+        self._copies, self._fetcher = copies, fetcher
+        self._policy = SendPolicy(context, copies.by_series)
+        self.opened = Signal()  # fire it when `fetcher` knows a new name, or when the site has finished
         self.last_served_at = float("-inf")
 
     async def answer(self, peer: int, request: Pull) -> Pieces:
@@ -50,8 +51,8 @@ class Server:
         if not self._is_willing(purpose) or not (purpose is Purpose.DECIDE or await self._voter.wait_to_catch_up()):
             return Pieces({}, False, context.peers.standing)
         coming = peer != OBSERVER and await self._wait_for(request)
-        pieces = shorten(await self._shelf.get(request.series, request.pieces), request.begun)
-        if pieces and purpose is not Purpose.DECIDE and not self._thrift.take(peer, request.series, pieces, purpose):
+        pieces = shorten(await self._piece_store.get(request.series, request.pieces), request.begun)
+        if pieces and purpose is not Purpose.DECIDE and not self._policy.take(peer, request.series, pieces, purpose):
             return Pieces({}, False, context.peers.standing)
         if pieces:
             self.last_served_at = now()
@@ -67,14 +68,14 @@ class Server:
         deadline = now() + request.hold_s
 
         def held() -> int:
-            return len(self._shelf.held.get(series, set()).intersection(request.pieces))
+            return len(self._piece_store.held.get(series, set()).intersection(request.pieces))
 
-        if held() == len(request.pieces) or context.peers.standing.finished or self._shelf.failure:
+        if held() == len(request.pieces) or context.peers.standing.finished or self._piece_store.failure:
             return False
         is_coming = self._expect_copy if series.startswith(COPY_PREFIX) else self._expect_named
         if not await is_coming(request):
             return False
-        arrived = self._shelf.changed[series]
+        arrived = self._piece_store.changed[series]
         if await until(held, arrived, timeout_s=deadline - now()):  # the rest may be close behind
             wait_s = min(deadline - now(), context.patience_s / 8)
             await until(lambda: held() == len(request.pieces), arrived, timeout_s=wait_s)
@@ -88,7 +89,7 @@ class Server:
 
         if request.keeping and not is_kept():  # it gets only what we are pulling anyway, to add
             copy = copies.by_series.get(request.series)
-            is_expected = bool(copy and all(map(copy.supply.expects, request.pieces)))
+            is_expected = bool(copy and all(map(copy.sum_fetcher.expects, request.pieces)))
             if request.urgency is Urgency.RESTORING or (copy and is_expected and not copy.is_decided()):
                 return is_expected
         if request.keeping:  # a fellow keeper may have been asked a moment before us
@@ -97,12 +98,12 @@ class Server:
         if not copy or not copy.is_arriving():
             return False
         # An owed piece comes straight from its site, which may be slow. Only a peer that we ask can close a circle.
-        copy.intake.want(request.pieces, owed=request.keeping or copy.comes_from_cell())
+        copy.keep_fetcher.want(request.pieces, owed=request.keeping or copy.comes_from_cell())
         return True
 
     async def _expect_named(self, request: Pull) -> bool:
         """A peer may learn a name before we do, from decisions that are on their way to us too."""
-        await until(lambda: self._supply(request.series), self.opened, timeout_s=request.hold_s)
-        if supply := self._supply(request.series):
-            supply.want(request.pieces, owed=True)
+        await until(lambda: self._fetcher(request.series), self.opened, timeout_s=request.hold_s)
+        if fetcher := self._fetcher(request.series):
+            fetcher.want(request.pieces, owed=True)
         return True

@@ -24,23 +24,24 @@ from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.sum import Sum
+from skerry.net.health import Pace
 from skerry.tensors.codec import Codec
 from skerry.tensors.state import state_digest
 
-SPARE_PASSERS = 4
+SPARE_FORWARDERS = 4
 
 
 class Spread:
-    def __init__(self, context: Context, shelf: PieceStore, decide: Decide, sums: Sum) -> None:
-        self._context, self._shelf, self._decide, self._sums = context, shelf, decide, sums
+    def __init__(self, context: Context, piece_store: PieceStore, decide: Decide, sums: Sum) -> None:
+        self._context, self._piece_store, self._decide, self._sums = context, piece_store, decide, sums
         self._cell = context.topology.cell_of(context.me)
         passed_on = range(context.plan.merge.pieces) if len(context.topology.cells) > 1 else ()
-        self._ranked = [self._rank_passers(piece) for piece in passed_on]
+        self._ranked = [self._rank_forwarders(piece) for piece in passed_on]
         self._busy: list[int] = []
         self.totals: PieceFetcher | None = None
         self.decisions = PieceFetcher(
             context,
-            shelf,
+            piece_store,
             DECISIONS,
             purpose=Purpose.DECIDE,
             piece_bytes=DECISION_BYTES * len(context.members),
@@ -56,7 +57,7 @@ class Spread:
         context, merge, series = self._context, self._context.plan.merge, totals_series(decisions)
         self.totals = PieceFetcher(
             context,
-            self._shelf,
+            self._piece_store,
             series,
             purpose=Purpose.SPREAD,
             piece_bytes=merge.total_bytes / merge.pieces,
@@ -69,22 +70,22 @@ class Spread:
 
     async def _relieve_stragglers(self, totals: PieceFetcher) -> None:
         self._busy = await self._sums.stragglers()
-        totals.turn_from(self._busy)
+        totals.move_from(self._busy)
 
     async def _list_own_decisions(self, _: list[int]) -> None:
         decisions = [await self._decide.decision(site) for site in self._context.members]
-        await self._shelf.put(DECISIONS, {self._cell: msgspec.msgpack.encode(decisions)})
+        await self._piece_store.put(DECISIONS, {self._cell: msgspec.msgpack.encode(decisions)})
 
     def _decisions_route(self, cell: int, _: bool) -> Iterator[int]:
         context = self._context
         seat = context.topology.seat_of(context.me)
         members = [context.me] if cell == self._cell else rotated(context.topology.cells[cell], seat)
-        return routes.via_finished(context, cell, context.peers.fast_first(members))
+        return routes.via_finished(context, cell, context.health.full_pace_first(members))
 
     def _totals_route(self, piece: int, owed: bool) -> Iterator[int]:
         context, home = self._context, self._context.topology.home(piece)
-        if not owed and (passers := self._passers(piece)) and not self._passes_on(piece):
-            yield passers[context.topology.seat_of(context.me) % len(passers)]
+        if not owed and (forwarders := self._forwarders(piece)) and not self._forwards(piece):
+            yield forwarders[context.topology.seat_of(context.me) % len(forwarders)]
         for worker in routes.workers(context, self._cell, piece, owed):
             if worker == context.me and home != self._cell:
                 yield from routes.workers(context, home, piece, owed)
@@ -92,21 +93,23 @@ class Spread:
                 yield worker
 
     def _totals_rank(self, piece: int, owed: bool) -> Urgency:
-        return Urgency.FORWARDING if self._passes_on(piece) else Urgency.ADDING if owed else Urgency.SPREADING
+        return Urgency.FORWARDING if self._forwards(piece) else Urgency.ADDING if owed else Urgency.SPREADING
 
-    def _passes_on(self, piece: int) -> bool:
+    def _forwards(self, piece: int) -> bool:
         me = self._context.me
         return (
-            bool(self._ranked) and me in self._ranked[piece] and me in (self._ranked[piece][0], *self._passers(piece))
+            bool(self._ranked)
+            and me in self._ranked[piece]
+            and me in (self._ranked[piece][0], *self._forwarders(piece))
         )
 
-    def _rank_passers(self, piece: int) -> list[int]:
+    def _rank_forwarders(self, piece: int) -> list[int]:
         """The first worker, the second, and its spares. Those differ for each of the pieces that one member passes."""
         topology = self._context.topology
         first, second, *others = topology.workers(self._cell, piece)
-        return [first, second, *rotated(others, piece // topology.columns * SPARE_PASSERS)[:SPARE_PASSERS]]
+        return [first, second, *rotated(others, piece // topology.columns * SPARE_FORWARDERS)[:SPARE_FORWARDERS]]
 
-    def _passers(self, piece: int) -> list[int]:
+    def _forwarders(self, piece: int) -> list[int]:
         """The members that pass a piece on to the rest of the cell. In a fleet of one cell, its maker does."""
         if not self._ranked:
             return []
@@ -114,8 +117,8 @@ class Spread:
         return [second] if self._is_free(second) else list(filter(self._is_free, spares))
 
     def _is_free(self, member: int) -> bool:
-        peers = self._context.peers
-        return peers.is_up(member) and not peers.has_slow_link(member) and member not in self._busy
+        health = self._context.health
+        return health.is_up(member) and health.pace(member) is not Pace.SLOW and member not in self._busy
 
 
 async def publish(

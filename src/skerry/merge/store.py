@@ -27,9 +27,9 @@ FROZEN = "frozen"  # a series whose one piece is the record of this site's contr
 
 class Store:
     def __init__(
-        self, context: Context, shelf: PieceStore, voter: Voter, member: Member, copies: Copies, offload: Offload
+        self, context: Context, piece_store: PieceStore, voter: Voter, member: Member, copies: Copies, offload: Offload
     ) -> None:
-        self._context, self._shelf, self._voter, self._member = context, shelf, voter, member
+        self._context, self._piece_store, self._voter, self._member = context, piece_store, voter, member
         self._copies, self._offload = copies, offload
         self.saved = False
 
@@ -69,14 +69,14 @@ class Store:
         await self._member.propose(msgspec.structs.replace(record, keepers=keepers))
 
     async def _until_damaged(self, record: Record) -> None:
-        supply, pieces = self._copies.of(record).supply, range(self._context.plan.merge.pieces)
-        await until(lambda: not supply.has(pieces), self._shelf.changed[supply.series])
+        fetcher, pieces = self._copies.of(record).sum_fetcher, range(self._context.plan.merge.pieces)
+        await until(lambda: not fetcher.has(pieces), self._piece_store.changed[fetcher.series])
 
     async def _frozen_earlier(self) -> Record | None:
-        for stored in (await self._shelf.get(FROZEN, [0])).values():
+        for stored in (await self._piece_store.get(FROZEN, [0])).values():
             record = msgspec.msgpack.decode(stored, type=Record)
             pieces = range(self._context.plan.merge.pieces)
-            if len(await self._shelf.get(copy_series(record.site, record.digest), pieces)) == len(pieces):
+            if len(await self._piece_store.get(copy_series(record.site, record.digest), pieces)) == len(pieces):
                 return record
         return None
 
@@ -92,6 +92,6 @@ class Store:
             raise NothingToContribute("its weights were not finite") from error
         digest = await self._offload(lambda: contribution_digest(pieces))
         record = Record(context.me, digest, trained.weight, trained.steps)
-        await self._shelf.put(copy_series(record.site, digest), dict(enumerate(pieces)))
-        await self._shelf.put(FROZEN, {0: msgspec.msgpack.encode(record)})
+        await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
+        await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})
         return record

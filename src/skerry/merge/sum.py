@@ -15,7 +15,7 @@ from skerry.formats.messages import Urgency
 from skerry.formats.series import cell_sum_series
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.copy import Copy
-from skerry.merge.keeping.send_policy import is_frugal
+from skerry.merge.keeping.send_policy import defers_repairs
 from skerry.merge.learner import Offload
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher
@@ -25,20 +25,23 @@ from skerry.waiting import change, now, until
 
 
 class Sum:
-    def __init__(self, context: Context, shelf: PieceStore, copies: Copies, codec: Codec, offload: Offload) -> None:
-        self._context, self._shelf, self._copies, self._codec, self._offload = context, shelf, copies, codec, offload
+    def __init__(
+        self, context: Context, piece_store: PieceStore, copies: Copies, codec: Codec, offload: Offload
+    ) -> None:
+        self._context, self._piece_store, self._copies = context, piece_store, copies
+        self._codec, self._offload = codec, offload
         self._cell = context.topology.cell_of(context.me)
         self._prefetched: dict[Copy, None] = {}  # a set that keeps its order
         self._awaited: list[set[int]] = []
         self.by_cell: dict[int, PieceFetcher] = {}
 
     def own_pieces(self) -> list[int]:
-        """Those that this site is the first to be asked for. A slow site leaves them to its substitutes."""
+        """The pieces that this site is the first to be asked for. A slow site leaves them to its substitutes."""
         if self._context.peers.finished:
             return []
         context, seat = self._context, self._context.topology.seat_of(self._context.me)
         columns, pieces = context.topology.columns, context.plan.merge.pieces
-        failed = () if is_frugal(context) else set(filterfalse(context.peers.is_working, context.members))
+        failed = () if defers_repairs(context) else set(filterfalse(context.health.is_working, context.members))
         seats = [s for s, site in enumerate(context.members[:columns]) if s == seat or site in failed]
         candidates = sorted(piece for s in seats for piece in range(s, pieces, columns))
         return [piece for piece in candidates if routes.first_worker(context, piece) == context.me]
@@ -52,7 +55,7 @@ class Sum:
         copy = self._copies.of(record)
         self._prefetched[copy] = None
         if not copy.keeping:
-            copy.supply.want(pieces)
+            copy.sum_fetcher.want(pieces)
 
     def open_cell(self, cell: int, decisions: Sequence[Decision]) -> None:
         """Given a cell's decisions, its sums have a name and can be asked for."""
@@ -60,7 +63,7 @@ class Sum:
         records = [decision for decision in decisions if isinstance(decision, Record)]
         self.by_cell[cell] = PieceFetcher(
             context,
-            self._shelf,
+            self._piece_store,
             cell_sum_series(cell, decisions),
             purpose=Purpose.SUM,
             piece_bytes=merge.total_bytes / merge.pieces,
@@ -74,8 +77,10 @@ class Sum:
         """Ask for what has rotted here before asking for totals, so that a last holder knows to save its bytes."""
         pieces = self.own_pieces()
         for copy in [copy for copy in self._prefetched if copy.keeping or copy.record.site == self._context.me]:
-            if copy.supply.has(pieces) and len(await self._shelf.get(copy.supply.series, pieces)) < len(pieces):
-                copy.supply.want(pieces)
+            if copy.sum_fetcher.has(pieces) and len(await self._piece_store.get(copy.sum_fetcher.series, pieces)) < len(
+                pieces
+            ):
+                copy.sum_fetcher.want(pieces)
 
     async def take_over(self) -> None:
         """Start on a failed member's pieces before anybody asks, and drop them if it returns. Runs until cancelled."""
@@ -83,8 +88,8 @@ class Sum:
         while await change(self._context.peers.changed):
             pieces, before = self.own_pieces(), pieces
             if pieces != before:
-                for supply in (*self.by_cell.values(), *(copy.supply for copy in self._prefetched)):
-                    supply.withdraw(set(before) - set(pieces))
+                for fetcher in (*self.by_cell.values(), *(copy.sum_fetcher for copy in self._prefetched)):
+                    fetcher.withdraw(set(before) - set(pieces))
                 for copy in self._prefetched:
                     self.prefetch(copy.record, pieces)
                 for cell in self.by_cell:
@@ -94,7 +99,7 @@ class Sum:
         """Wait until most members have sent us our pieces, and name those that still owe more than a whole slice."""
         context, looks = self._context, self._context.backoff(0.125, growth=1.05)
         while True:
-            owed = Counter(source for copy in self._prefetched for source in copy.supply.awaited_from())
+            owed = Counter(source for copy in self._prefetched for source in copy.sum_fetcher.awaited_from())
             if len(owed) <= len(context.members) / 4:
                 slice_pieces = context.plan.merge.pieces / context.topology.columns
                 return [member for member in context.members if owed[member] > slice_pieces]
@@ -118,26 +123,26 @@ class Sum:
     async def _add_contributions(self, records: list[Record], pieces: list[int]) -> None:
         context, weights = self._context, [record.weight for record in records]
         absent = {context.topology.workers(self._cell, piece)[0] for piece in pieces} - {context.me}
-        given_up = context.peers.down_since.keys() - {record.site for record in records}  # the cell has waited already
+        given_up = context.health.down_since.keys() - {record.site for record in records}  # the cell has waited already
         await self._give_time_to(absent - given_up)
         await self._add(
             self.by_cell[self._cell].series,
-            [self._copies.of(record).supply for record in records],
+            [self._copies.of(record).sum_fetcher for record in records],
             pieces,
             routes.slice_batch(context),
             lambda piece, addends: self._codec.add_parts(piece, addends, weights),
         )
 
     async def _give_time_to(self, absent: set[int]) -> None:
-        """A frugal site redoes the work of these members only once they have been gone for two grace periods."""
+        """While repairs are deferred, wait until these members have been gone for two grace periods."""
         if not absent:
             return
         context = self._context
-        gone_at = max(context.peers.down_since.get(member, now()) for member in absent)
+        gone_at = max(context.health.down_since.get(member, now()) for member in absent)
         left_s = gone_at + 2 * context.plan.merge.grace_s - now()
         self._awaited.append(absent)
         try:
-            await until(lambda: not is_frugal(context), context.peers.changed, timeout_s=left_s)
+            await until(lambda: not defers_repairs(context), context.peers.changed, timeout_s=left_s)
         finally:
             self._awaited.remove(absent)
 
@@ -149,8 +154,8 @@ class Sum:
         size: int,
         add: Callable[[int, list[bytes]], bytes],
     ) -> None:
-        for supply in addends:
-            supply.want(pieces)
+        for fetcher in addends:
+            fetcher.want(pieces)
 
         def add_batch(batch: list[int], rows: list[list[bytes]]) -> dict[int, bytes]:
             return {piece: add(piece, [row[place] for row in rows]) for place, piece in enumerate(batch)}
@@ -158,8 +163,8 @@ class Sum:
         try:
             for first in range(0, len(pieces), size):
                 batch = pieces[first : first + size]
-                rows = [await supply.obtain(batch) for supply in addends]
-                await self._shelf.put(series, await self._offload(partial(add_batch, batch, rows)))
+                rows = [await fetcher.obtain(batch) for fetcher in addends]
+                await self._piece_store.put(series, await self._offload(partial(add_batch, batch, rows)))
         finally:
-            for supply in addends:
-                supply.withdraw(pieces)
+            for fetcher in addends:
+                fetcher.withdraw(pieces)

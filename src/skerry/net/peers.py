@@ -1,11 +1,11 @@
-"""Typed calls to other sites, and what those calls have taught us about who is reachable, slow or finished.
+"""Typed calls to other sites. Their outcomes and the peers' standings drive `health`.
 
-There are no heartbeats. A peer counts as up until a call to it fails. It is then probed at growing intervals, and
-at once when we hear from it. Counting a healthy peer as down is costly, since others then redo its work.
+A peer that is down is probed at growing intervals, and at once when it calls this site. Counting a healthy peer as
+down is costly, since others then redo its work.
 """
 
 import asyncio
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache, partial
@@ -19,12 +19,12 @@ from skerry.budget.meter import OverBudget, Purpose
 from skerry.errors import BadInput
 from skerry.formats.messages import Hello, Join, Request, Standing, urgency_of
 from skerry.formats.plan import Plan
+from skerry.net.health import Health, Pace
 from skerry.net.transport import Interrupted, Parcel, Refusal, Replaced, Transport, Unreachable
 from skerry.waiting import Background, Backoff, Signal, now
 
 T = TypeVar("T")
-FLICKER_RETURNS = 3
-STEADY_PATIENCES = 4  # a peer that was up or down for this long is no longer just flickering
+STEADY_PATIENCES = 4  # a peer that was up or down for this long is not just flapping
 
 
 @cache
@@ -47,50 +47,24 @@ class Peers:
         self._transport, self._answer, self._tasks = transport, answer, tasks
         self._patience_s = plan.link.patience_s
         self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(self._patience_s / 8, random))
-        self._nudges: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
+        self._wakeups: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
         self._up_since: dict[int, float] = {}
         self.recovered_at = float("-inf")  # when an outage last ended
-        self._returns = deque([float("-inf")] * FLICKER_RETURNS, FLICKER_RETURNS)  # when members last came back
         self._next_sweep = self._sweep_gap_s = 0.0
         rates = [min(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
         usual = median(rates)
-        self._slow = {site for site in (me, *neighbours) if rates[site] < usual / 2}
-        self._late: set[int] = set()  # some of the slow
-        self._few = max(1, len(neighbours) // 4)
+        slow = [site for site in (me, *neighbours) if rates[site] < usual / 2]
+        self._members = next(cell for cell in plan.cells if me in cell)
+        self.health = Health(self._members, len(neighbours), slow, plan.merge.grace_s)
         self.finished: list[int] = []
         self.collecting: set[int] = set()
-        self.down_since: dict[int, float] = {}
-        self.standing = Standing(slow=me in self._slow)  # our own
+        self.standing = Standing(slow=me in slow)  # our own
         self.changed = Signal()
-        self._members = next(cell for cell in plan.cells if me in cell)
-        # Until these are set, calls other than `Join` wait: see `cell.sounding`.
+        # Until these are set, calls other than `Join` wait: see `cell.first_contact`.
         self.may_call_members, self.may_call_others = asyncio.Event(), asyncio.Event()
 
     def is_up(self, peer: int) -> bool:
-        return peer not in self.down_since
-
-    @property
-    def flickered_at(self) -> float:
-        """Since then, members of the cell have come back several times."""
-        return self._returns[0]
-
-    def is_late(self, site: int) -> bool:
-        """It has restarted since the cutoff."""
-        return site in self._late
-
-    def is_slow(self, site: int) -> bool:
-        """Worth working around. When many are slow, the others could not carry their share."""
-        return site in self._slow and (len(self._slow) <= self._few or self.has_slow_link(site))
-
-    def has_slow_link(self, site: int) -> bool:
-        """Counted apart from the late, or a few restarts would hide it."""
-        return site in self._slow and site not in self._late and len(self._slow) - len(self._late) <= self._few
-
-    def is_working(self, site: int) -> bool:
-        return self.is_up(site) and not self.is_slow(site)
-
-    def fast_first(self, sites: Iterable[int]) -> list[int]:
-        return sorted(sites, key=self.is_slow) if self._slow else list(sites)
+        return peer not in self.health.down_since
 
     @overload
     async def ask(
@@ -142,25 +116,20 @@ class Peers:
             if peer != self._me and self.is_up(peer):
                 self._tasks.spawn(self.try_ask(peer, notice, object, purpose))
 
-    def greet(self, standing: Standing, purpose: Purpose) -> None:
+    def share_standing(self, standing: Standing, purpose: Purpose) -> None:
         """Trade standings with all neighbours that are up."""
         self.standing = standing
         self.note(self._me, msgspec.structs.replace(standing, finished=False))
         for peer in filter(self.is_up, self._neighbours):
             self._tasks.spawn(self._hello(peer, purpose))
 
-    def step_back(self, *, late: bool = False) -> None:
+    def hand_off_work(self, *, late: bool = False) -> None:
         """Tell the neighbours to give our share of the merge's work to others."""
         late = late and not self.standing.slow
-        self.greet(msgspec.structs.replace(self.standing, slow=True, late=late), Purpose.STORE)
+        self.share_standing(msgspec.structs.replace(self.standing, slow=True, late=late), Purpose.STORE)
 
     def note(self, peer: int, standing: Standing) -> None:
-        news = standing.slow and peer not in self._slow
-        if news:
-            self._slow.add(peer)
-        if standing.slow and standing.late != (peer in self._late):
-            self._late ^= {peer}
-            news = True
+        news = standing.slow and self.health.note_pace(peer, Pace.LATE if standing.late else Pace.SLOW)
         if standing.collecting != (peer in self.collecting):
             self.collecting ^= {peer}
             news = True
@@ -171,15 +140,15 @@ class Peers:
             self.changed.fire()
 
     def heard_from(self, peer: int) -> None:
-        """It can reach us. Only a probe shows whether we can reach it."""
+        """The peer can reach this site. Only a probe shows whether this site can reach the peer."""
         if not self.is_up(peer):
-            self._nudges[peer].set()
+            self._wakeups[peer].set()
 
-    def look_again(self) -> None:
-        """Probe those that are down as if they had only just failed, however long the intervals had grown."""
-        for peer in self.down_since:
+    def probe_again(self) -> None:
+        """Probe the peers that are down as if they had only just failed, however long the intervals had grown."""
+        for peer in self.health.down_since:
             self._retries[peer].reset()
-            self._nudges[peer].set()
+            self._wakeups[peer].set()
 
     async def _call(
         self, peer: int, parcel: Parcel, hold_s: float, expect_bytes: int, arrived: bytearray | None
@@ -202,11 +171,11 @@ class Peers:
 
     def _lost(self, peer: int) -> None:
         if self.is_up(peer):
-            self.down_since[peer] = now()
+            self.health.mark_down(peer, now())
             if now() - self._up_since.get(peer, now()) > STEADY_PATIENCES * self._patience_s:
                 self._retries[peer].reset()
-            if peer not in self._nudges:
-                self._nudges[peer] = asyncio.Event()
+            if peer not in self._wakeups:
+                self._wakeups[peer] = asyncio.Event()
                 self._tasks.spawn(self._probe(peer))
             self.changed.fire()
 
@@ -214,35 +183,33 @@ class Peers:
         if self.is_up(peer):
             self._up_since.setdefault(peer, now())
             return
-        was_cut_off = len(self.down_since) > len(self._neighbours) / 3
-        outage_s = now() - self.down_since.pop(peer)
+        was_cut_off = len(self.health.down_since) > len(self._neighbours) / 3
+        outage_s = self.health.mark_up(peer, now())
         self._up_since[peer] = now()
-        if peer in self._members:
-            self._returns.append(now())
-        self._nudges[peer].set()
+        self._wakeups[peer].set()
         self.changed.fire()
         if (was_cut_off or outage_s > self._patience_s) and now() >= self._next_sweep:
             if now() - self._next_sweep > self._sweep_gap_s:
                 self._sweep_gap_s = 0.0
-            self._sweep_gap_s = max(2 * self._sweep_gap_s, self._patience_s + outage_s / 8)  # in case a peer flickers
+            self._sweep_gap_s = max(2 * self._sweep_gap_s, self._patience_s + outage_s / 8)  # in case a peer flaps
             self._next_sweep = now() + self._sweep_gap_s
             self._sweep(presume_up=was_cut_off)
 
     def _sweep(self, *, presume_up: bool) -> None:
         """Whatever cut one peer off may have cut off others. If it was many, the fault was probably our own."""
         self.recovered_at = now()
-        for peer in list(self.down_since):
-            self._nudges[peer].set()
+        for peer in list(self.health.down_since):
+            self._wakeups[peer].set()
             if presume_up:
-                del self.down_since[peer]
+                self.health.presume_up(peer)
                 self._tasks.spawn(self._hello(peer, Purpose.UPKEEP))
 
     async def _probe(self, peer: int) -> None:
-        nudge = self._nudges[peer]
+        wakeup = self._wakeups[peer]
         while not self.is_up(peer):
             with suppress(TimeoutError):
-                await asyncio.wait_for(nudge.wait(), self._retries[peer].delay_s())
-            nudge.clear()
+                await asyncio.wait_for(wakeup.wait(), self._retries[peer].delay_s())
+            wakeup.clear()
             if not self.is_up(peer):
                 await self._hello(peer, Purpose.UPKEEP)
-        del self._nudges[peer]
+        del self._wakeups[peer]

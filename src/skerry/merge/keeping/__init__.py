@@ -1,7 +1,7 @@
 """Contributions on their keepers' disks.
 
-placement   choosing a contribution's keepers
-copies      being a keeper
-copy        one contribution's holders, and whom to ask for each piece
-thrift      what a holder's last bytes are kept for
+placement     choosing a contribution's keepers
+copies        being a keeper
+copy          one contribution's holders, and whom to ask for each piece
+send_policy   what a holder's last bytes are kept for
 """

@@ -1,6 +1,6 @@
 """What a keeper does: it takes on copies of its cell's contributions, fetches and checks them, and acknowledges them.
 
-It takes on only what it can afford to serve, and reports a decision only once that is on its disk.
+A keeper takes on only what it can afford to serve, and reports a decision only once that is on its disk.
 """
 
 import math
@@ -26,15 +26,15 @@ def nearly_whole(plan: Plan) -> int:
 
 
 class Copies:
-    def __init__(self, context: Context, shelf: PieceStore, voter: Voter, offload: Offload) -> None:
-        self._context, self._shelf, self._voter, self._offload = context, shelf, voter, offload
+    def __init__(self, context: Context, piece_store: PieceStore, voter: Voter, offload: Offload) -> None:
+        self._context, self._piece_store, self._voter, self._offload = context, piece_store, voter, offload
         self.by_series: dict[str, Copy] = {}
         self.changed = Signal()
 
     def of(self, record: Record) -> Copy:
         series = copy_series(record.site, record.digest)
         if series not in self.by_series:
-            self.by_series[series] = Copy(self._context, self._shelf, record)
+            self.by_series[series] = Copy(self._context, self._piece_store, record)
             self.changed.fire()
         return self.by_series[series]
 
@@ -43,7 +43,7 @@ class Copies:
 
     def third_of(self, site: int) -> bytes | None:
         kept = (copy for copy in self.by_series.values() if copy.record.site == site and copy.keeping)
-        return next((c.record.digest for c in kept if c.own_third() and c.intake.has(c.own_third())), None)
+        return next((c.record.digest for c in kept if c.own_third() and c.keep_fetcher.has(c.own_third())), None)
 
     def settle(self, site: int) -> None:
         """Act on a slot's decision: drop what lost, and restore our copy if we are named as a holder."""
@@ -55,7 +55,7 @@ class Copies:
                 copy.close()
         if winner and isinstance(decision, Record):
             winner.record = decision
-            winner.entrust(decision.keepers)
+            winner.set_keepers(decision.keepers)
             if self._context.me in decision.keepers and not self._context.peers.finished:
                 self._keep(winner)
 
@@ -75,11 +75,15 @@ class Copies:
         if not copy.keeping and not self._has_room_for(copy):
             return Kept(willing=False)
         copy.announced |= request.announced
-        copy.entrust(request.keepers)
+        copy.set_keepers(request.keepers)
         self._keep(copy)
-        held, nearly = self._shelf.held[copy.supply.series], nearly_whole(context.plan)
+        held, nearly = self._piece_store.held[copy.sum_fetcher.series], nearly_whole(context.plan)
         if len(held) < nearly:
-            await until(lambda: len(held) >= nearly, self._shelf.changed[copy.supply.series], timeout_s=request.hold_s)
+            await until(
+                lambda: len(held) >= nearly,
+                self._piece_store.changed[copy.sum_fetcher.series],
+                timeout_s=request.hold_s,
+            )
         else:
             await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
         decision = voter.decided(record.site)
@@ -89,10 +93,10 @@ class Copies:
 
     def _has_room_for(self, copy: Copy) -> bool:
         context, merge = self._context, self._context.plan.merge
-        if copy.supply.has(range(merge.pieces)):
+        if copy.sum_fetcher.has(range(merge.pieces)):
             return True
         needed_bytes = merge.contribution_bytes + merge.total_bytes  # to serve it, and to do our part in the spread
-        return copy.supply.is_open() and context.account.affords(needed_bytes, Purpose.STORE, bulk=True)
+        return copy.sum_fetcher.is_open() and context.account.affords(needed_bytes, Purpose.STORE, bulk=True)
 
     def _keep(self, copy: Copy) -> None:
         if not copy.keeping or (copy.keeping.done() and not copy.is_whole()):
@@ -100,12 +104,12 @@ class Copies:
             self.changed.fire()
 
     async def _fetch(self, copy: Copy) -> None:
-        plan, supply = self._context.plan, copy.intake
+        plan, fetcher = self._context.plan, copy.keep_fetcher
         if (third := copy.own_third()) and not copy.is_decided():  # it comes first, to get it off its site
-            supply.want(third)
+            fetcher.want(third)
             head_start_s = plan.merge.store_s / KEEPERS - 3 * plan.link.round_trip_s
-            await until(lambda: supply.has(third), self._shelf.changed[supply.series], timeout_s=head_start_s)
-        pieces = await supply.obtain(range(plan.merge.pieces))
+            await until(lambda: fetcher.has(third), self._piece_store.changed[fetcher.series], timeout_s=head_start_s)
+        pieces = await fetcher.obtain(range(plan.merge.pieces))
         if await self._offload(lambda: contribution_digest(pieces)) != copy.record.digest:
             raise RunFailed(f"the copy of {self._context.name(copy.record.site)} does not match its digest")
         copy.checked = True
@@ -116,4 +120,4 @@ class Copies:
         if copy.keeping:
             copy.keeping.cancel()
             copy.keeping = None
-            copy.intake.abandon()
+            copy.keep_fetcher.abandon()

@@ -22,35 +22,38 @@ from skerry.formats.series import copy_series
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.pieces.routes import eligible_keepers, first_worker, slice_batch
+from skerry.net.health import Pace
 
 
 class Copy:
-    def __init__(self, context: Context, shelf: PieceStore, record: Record) -> None:
+    def __init__(self, context: Context, piece_store: PieceStore, record: Record) -> None:
         self._context = context
         self.record = record
         self.relays = tuple(context.topology.keepers(record.site)[:KEEPERS])  # a substitute is too far behind to be one
         self.keepers = record.keepers or self.relays
         self.keeping: asyncio.Task[object] | None = None
-        self.checked = False  # against the digest
-        self.announced = False  # so the cell is pulling its pieces
+        self.checked = False  # whether the pieces matched the digest
+        self.announced = False  # whether the cell has been told to pull its pieces
         self.sent: list[tuple[int, Purpose, list[int]]] = []  # to whom, what for, and which pieces
         self.lost_by: set[int] = set()
         self._routed_for: object = None  # a keeper is asked again and again, and routing every piece is costly
         series, merge = copy_series(record.site, record.digest), context.plan.merge
-        supply = partial(PieceFetcher, context, shelf, series, piece_bytes=merge.contribution_bytes / merge.pieces)
-        # Two, because a holder that is short of bytes turns down a keeper in order to serve the sum.
-        self.supply = supply(purpose=Purpose.SUM, route=self._adding_route, batch=slice_batch(context))
-        self.intake = supply(purpose=Purpose.STORE, route=self._keeping_route, rank=self._keeping_rank)
+        fetcher = partial(
+            PieceFetcher, context, piece_store, series, piece_bytes=merge.contribution_bytes / merge.pieces
+        )
+        # There are two fetchers, because a holder that is short of bytes serves the sum before a keeper.
+        self.sum_fetcher = fetcher(purpose=Purpose.SUM, route=self._adding_route, batch=slice_batch(context))
+        self.keep_fetcher = fetcher(purpose=Purpose.STORE, route=self._keeping_route, rank=self._keeping_rank)
 
-    def entrust(self, keepers: tuple[int, ...]) -> None:
+    def set_keepers(self, keepers: tuple[int, ...]) -> None:
         self.keepers = keepers
-        if self._routed_for != (grounds := (keepers, self.announced, self.is_decided())):
-            self._routed_for = grounds
-            self.supply.reroute()
-            self.intake.reroute()
+        if self._routed_for != (inputs := (keepers, self.announced, self.is_decided())):
+            self._routed_for = inputs
+            self.sum_fetcher.reroute()
+            self.keep_fetcher.reroute()
 
     def is_whole(self) -> bool:
-        return self.checked and self.supply.has(range(self._context.plan.merge.pieces))
+        return self.checked and self.sum_fetcher.has(range(self._context.plan.merge.pieces))
 
     def own_third(self) -> range:
         """The pieces that this site gets from their source and passes on, if it is one of the first three keepers."""
@@ -61,7 +64,7 @@ class Copy:
         """Whether a peer does well to wait for pieces here: we can get them from nearer their source."""
         me, site = self._context.me, self.record.site
         sources = [site] if me in self.relays else [site, *self._original_keepers()]
-        return bool(self.keeping) and site != me and any(map(self.intake.can_use, sources))
+        return bool(self.keeping) and site != me and any(map(self.keep_fetcher.can_use, sources))
 
     def is_decided(self) -> bool:
         return bool(self.record.keepers)
@@ -72,11 +75,11 @@ class Copy:
 
     def is_orphan(self) -> bool:
         """Whether all of it is here, and those who held it first are out of reach or have lost it."""
-        if any(map(self._context.peers.is_up, self.fellows())):
+        if any(map(self._context.peers.is_up, self.other_holders())):
             return False
-        return self.supply.is_open() and self.supply.has(range(self._context.plan.merge.pieces))
+        return self.sum_fetcher.is_open() and self.sum_fetcher.has(range(self._context.plan.merge.pieces))
 
-    def fellows(self) -> set[int]:
+    def other_holders(self) -> set[int]:
         """The others that held it first, and are not known to have lost it."""
         return {self.record.site, *self._original_keepers()} - {self._context.me} - self.lost_by
 
@@ -94,15 +97,15 @@ class Copy:
         return pieces
 
     def close(self) -> None:
-        self.supply.close()
-        self.intake.close()
+        self.sum_fetcher.close()
+        self.keep_fetcher.close()
 
     def _adding_route(self, piece: int, _: bool) -> Iterator[int]:
         originals, substitutes = self._original_keepers(), self._substitutes()
         holders = [self.record.site, *rotated(originals, piece), *rotated(substitutes, piece)]
         if len(substitutes) > len(originals) and piece % self._context.topology.columns % 2:
             holders.insert(0, substitutes[0])  # the decision waited for its copy, and the group's last two are busy
-        return self._with_spares(sorted(holders, key=self._context.peers.has_slow_link))
+        return self._with_spares(sorted(holders, key=lambda holder: self._context.health.pace(holder) is Pace.SLOW))
 
     def _keeping_route(self, piece: int, owed: bool) -> Iterator[int]:
         context, substitutes = self._context, rotated(self._substitutes(), piece)
@@ -119,7 +122,7 @@ class Copy:
 
     def _relay(self, piece: int) -> int:
         """The keeper that gets a piece from its site. The others share a failed one's third."""
-        working = list(filter(self._context.peers.is_working, self._original_keepers()))
+        working = list(filter(self._context.health.is_working, self._original_keepers()))
         if (usual := self.relays[piece % KEEPERS]) in working:
             return usual
         return working[piece // KEEPERS % len(working)] if working else self.record.site
@@ -131,7 +134,7 @@ class Copy:
         return [keeper for keeper in self.keepers if keeper in self.relays]
 
     def _with_spares(self, holders: list[int]) -> Iterator[int]:
-        """Lazily, because a route is looked at for every piece at every change, and rarely beyond its first site."""
+        """The route is lazy, because it is read for every piece at every change, and rarely beyond its first site."""
         me = self._context.me
         yield from (holder for holder in holders if holder != me)
         if self.is_decided():

@@ -21,6 +21,7 @@ from skerry.formats.messages import Announce, Keep, Kept
 from skerry.merge.keeping.copies import Copies, nearly_whole
 from skerry.merge.keeping.send_policy import RESTORING_RESERVE, billed_bytes, spare_bytes
 from skerry.merge.pieces.routes import eligible_keepers
+from skerry.net.health import CellState, Pace
 from skerry.waiting import Backoff, Signal, now, race, until
 
 
@@ -39,7 +40,7 @@ class Placement:
         self._done: list[int] = []
         self._unwilling: set[int] = set()
         self._replaced = False  # a keeper, part-way through
-        is_late = context.peers.standing.late and context.peers.is_slow(context.me)  # the cell is well ahead of us
+        is_late = context.peers.standing.late and context.health.pace(context.me) is not Pace.FULL
         self._announced, self._due = decided, now() + (0 if is_late else context.plan.merge.store_s)
         self._changed = Signal()
 
@@ -53,7 +54,7 @@ class Placement:
             dropped = [keeper for keeper in asked if keeper not in keepers]
             context.peers.tell(dropped, Keep(self._record, self._decided, keepers, 0), Purpose.STORE)
             self._asked.update(keepers)
-            asked, self._replaced = keepers, self._replaced or not all(map(context.peers.is_working, dropped))
+            asked, self._replaced = keepers, self._replaced or not all(map(context.health.is_working, dropped))
             enough = until(self._is_enough, self._changed)
             await race(self._ask_all(keepers), self._choice_differs(keepers), enough, self._forgive(keepers, retries))
             if self._choose() != keepers or not (set(keepers) <= set(self._done) or self._is_enough()):
@@ -61,7 +62,7 @@ class Placement:
             if len(keepers) == KEEPERS or self._is_enough():
                 return keepers
             if await self._choice_differs(keepers, timeout_s=wait_s):
-                continue  # the next wait is no longer, or a keeper that flickers would put off its substitute for ever
+                continue  # the next wait is no longer, or a keeper that flaps would put off its substitute for ever
             if not context.reaches_quorum():
                 await until(context.reaches_quorum, context.peers.changed)
                 retries.reset()
@@ -101,7 +102,7 @@ class Placement:
 
     def _may_replace(self) -> bool:
         context = self._context
-        if not ((context.is_settled() and not context.is_flickering()) or now() < self._free_until):
+        if not (context.cell_state() is CellState.STEADY or now() < self._free_until):
             return False
         if self._record.site != context.me or (not self._decided and len(self._able(self._asked)) < KEEPERS - 1):
             return True
@@ -130,7 +131,7 @@ class Placement:
 
     def _rank(self, keeper: int) -> tuple[bool, bool, bool, int]:
         """A keeper that has restarted still has its pieces, and so is taken back."""
-        is_slow = self._context.peers.has_slow_link(keeper)
+        is_slow = self._context.health.pace(keeper) is Pace.SLOW
         return keeper not in self._done, keeper not in self._record.keepers, is_slow, -self._progress(keeper)
 
     def _progress(self, keeper: int) -> int:
@@ -147,7 +148,8 @@ class Placement:
         """Where two will do for the decision, a substitute or a restarted keeper gets its copy afterwards."""
         if self._decided or not self._replaced or self._record.site != self._context.me or len(keepers) < KEEPERS:
             return False
-        behind = [k for k in reversed(keepers) if k not in self._candidates[:KEEPERS] or self._context.peers.is_slow(k)]
+        usual, pace = self._candidates[:KEEPERS], self._context.health.pace
+        behind = [other for other in reversed(keepers) if other not in usual or pace(other) is not Pace.FULL]
         return keeper == min(behind, key=self._progress, default=None)
 
     async def _ask(self, keeper: int, keepers: tuple[int, ...]) -> None:

@@ -18,11 +18,12 @@ from skerry.cell.context import Context
 from skerry.formats.plan import Plan
 from skerry.merge.keeping.copy import Copy
 from skerry.merge.pieces import routes
+from skerry.net.health import CellState
 from skerry.net.packets import Packets
 from skerry.waiting import now
 
 CALLS_SHARE = 0.045  # of the payload: requests, grants, tranches and TLS
-FRUGAL_SHARE = 0.4  # of the merge's bytes; about what is left of them after a merge without faults
+SHORT_SHARE = 0.4  # of the merge's bytes; about what is left of them after a merge without faults
 # What is left for whatever goes wrong next, in contributions:
 ORPHAN_RESERVE = 0.5  # once the orphans have been sent
 RESTORING_RESERVE = 1.25  # once one more copy has been made
@@ -32,10 +33,11 @@ def billed_bytes(plan: Plan, payload_bytes: float) -> float:
     return payload_bytes * (1 + CALLS_SHARE + Packets(plan.link.packet_overhead_bytes).two_way_share)
 
 
-def is_frugal(context: Context) -> bool:
+def defers_repairs(context: Context) -> bool:
     """Bytes are short and many members are down. Most will be back, so their work is not redone at once."""
-    is_short = context.account.ledger.bulk_room < FRUGAL_SHARE * context.plan.budget.merge_bytes
-    return context.is_flickering() or (is_short and not context.is_settled())
+    is_short = context.account.ledger.bulk_room < SHORT_SHARE * context.plan.budget.merge_bytes
+    state = context.cell_state()
+    return state is CellState.FLAPPING or (is_short and state is CellState.DEGRADED)
 
 
 def spare_bytes(context: Context, copies: Iterable[Copy]) -> float:
@@ -88,14 +90,16 @@ class SendPolicy:
         if peer == asked_for.record.site:
             for copy in self._copies.values():
                 copy.note_loss(peer)
-        elif peer in asked_for.fellows():
+        elif peer in asked_for.other_holders():
             asked_for.note_loss(peer)
 
     def _consider_collecting(self, asked_for: Copy, room_bytes: float) -> None:
         """Not while failures look brief. A site that is cut off sees orphans everywhere."""
         context = self._context
         if not (
-            asked_for.is_orphan() and context.reaches_quorum() and (asked_for.lost_by or not context.is_flickering())
+            asked_for.is_orphan()
+            and context.reaches_quorum()
+            and (asked_for.lost_by or context.cell_state() is not CellState.FLAPPING)
         ):
             return
         if routes.collectors(context, context.topology.cell_of(context.me)):
@@ -109,7 +113,7 @@ class SendPolicy:
         reserve_bytes = self._reserve_bytes if asked_for.lost_by else 0  # those that are only down may be back
         if collecting_bytes < room_bytes < sending_bytes + reserve_bytes and collecting_bytes < sending_bytes:
             context.emit("collecting")
-            context.peers.greet(replace(context.peers.standing, collecting=True), Purpose.SUM)
+            context.peers.share_standing(replace(context.peers.standing, collecting=True), Purpose.SUM)
 
     def _has_held_back_in_vain(self) -> bool:
         """The pieces that we save our bytes for may have been added already, from another holder."""

@@ -1,4 +1,4 @@
-"""Getting the pieces of one series onto the shelf, from whoever has them. Every transfer of the merge is one of these.
+"""Getting the pieces of one series from whoever has them. Every transfer of the merge goes through a fetcher.
 
 Each piece has a route: the sites to try, in order. The first that is up and has not lately turned us down is asked,
 and may hold the request while it gets the piece itself. Where the route reaches this site, it makes the piece. Pieces
@@ -26,7 +26,7 @@ from skerry.waiting import Background, Backoff, Signal, change, now, until
 
 Route = Callable[[int, bool], Iterable[int]]  # takes a piece, and whether it is owed
 Rank = Callable[[int, bool], Urgency]  # takes the same
-Make = Callable[[list[int]], Coroutine[None, None, None]]  # puts the pieces on the shelf
+Make = Callable[[list[int]], Coroutine[None, None, None]]  # puts the pieces in the piece store
 
 PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip
 LONG_HOLD_PATIENCES = 4
@@ -34,7 +34,7 @@ TROUBLED_BATCH_SHARE = 0.125
 
 
 @dataclass
-class _Flight:
+class _Transfer:
     source: int  # this site itself, for pieces that it is making
     urgency: Urgency
     pieces: list[int]
@@ -46,7 +46,7 @@ class PieceFetcher:
     def __init__(
         self,
         context: Context,
-        shelf: PieceStore,
+        piece_store: PieceStore,
         series: str,
         *,
         purpose: Purpose,
@@ -56,12 +56,12 @@ class PieceFetcher:
         make: Make | None = None,
         batch: int | None = None,
     ) -> None:
-        self._context, self._shelf, self._route, self._rank, self._make = context, shelf, route, rank, make
+        self._context, self._piece_store, self._route, self._rank, self._make = context, piece_store, route, rank, make
         self._piece_bytes, self._batch = piece_bytes, batch or context.plan.merge.batch_bytes / piece_bytes
-        self._held = shelf.held[series]
+        self._held = piece_store.held[series]
         self._wanted: dict[int, bool] = {}  # whether each is owed
         self._routed: dict[int, tuple[int | None, Urgency]] = {}  # each piece's source, until something changes
-        self._flights: list[_Flight] = []
+        self._transfers: list[_Transfer] = []
         self._stuck: list[int] = []  # pieces that had no source at the last look
         self._refused_until: dict[int, float] = {}
         stalled_s = context.plan.merge.store_s + context.plan.merge.grace_s
@@ -69,7 +69,7 @@ class PieceFetcher:
         self._recovered_at = context.peers.recovered_at
         self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, 1.3, stalled_s))
         self._idle: set[int] = set()  # sources that have turned us down, or had nothing yet: one pull is enough
-        self._pumping = False
+        self._running = False
         self._changed = Signal()
         self._tasks = Background(context.tasks)
         self.series, self.purpose = series, purpose
@@ -80,18 +80,18 @@ class PieceFetcher:
                 self._wanted[piece] = owed
                 self._routed.pop(piece, None)
                 self._changed.fire()
-        if self._wanted and not self._pumping:
-            self._pumping = True
-            self._tasks.spawn(self._pump())
+        if self._wanted and not self._running:
+            self._running = True
+            self._tasks.spawn(self._run())
 
     async def obtain(self, pieces: Sequence[int]) -> list[bytes]:
         def has_or_was_withdrawn() -> bool:
             missing = set(pieces) - self._held
             return not missing or not missing <= self._wanted.keys()
 
-        while len(found := await self._shelf.get(self.series, pieces if self.has(pieces) else ())) < len(pieces):
+        while len(found := await self._piece_store.get(self.series, pieces if self.has(pieces) else ())) < len(pieces):
             self.want(pieces)
-            await until(has_or_was_withdrawn, self._shelf.changed[self.series], self._changed)
+            await until(has_or_was_withdrawn, self._piece_store.changed[self.series], self._changed)
         return [found[piece] for piece in pieces]
 
     def has(self, pieces: Iterable[int]) -> bool:
@@ -106,8 +106,8 @@ class PieceFetcher:
 
     def abandon(self) -> None:
         self._wanted.clear()
-        for flight in self._flights:
-            flight.task.cancel()
+        for transfer in self._transfers:
+            transfer.task.cancel()
         self.reroute()
 
     def reroute(self) -> None:
@@ -128,11 +128,11 @@ class PieceFetcher:
         """The source of each piece that is still missing."""
         return [self._placed(piece)[0] for piece in self._wanted if piece not in self._held]
 
-    def turn_from(self, sources: Container[int]) -> None:
-        """Call it when routes have changed so as to spare these sites."""
-        for flight in self._flights:
-            if flight.source in sources and self._source(flight.pieces[0]) != flight.source:
-                flight.task.cancel()
+    def move_from(self, sources: Container[int]) -> None:
+        """Call this when routes have changed so as to spare these sites."""
+        for transfer in self._transfers:
+            if transfer.source in sources and self._source(transfer.pieces[0]) != transfer.source:
+                transfer.task.cancel()
         self.reroute()
 
     def expects(self, piece: int) -> bool:
@@ -152,33 +152,33 @@ class PieceFetcher:
             self._routed[piece] = self._source(piece), self._rank(piece, self._wanted[piece])
         return self._routed[piece]
 
-    async def _pump(self) -> None:
+    async def _run(self) -> None:
         needs_quorum = self.purpose in (Purpose.STORE, Purpose.SUM)  # the result may be fetched after the cell has gone
         await self._context.account.first_tranche(None if needs_quorum else self._context.patience_s)
-        peers, grounds = self._context.peers, None
+        peers, inputs = self._context.peers, None
         while True:
             for piece in self._held.intersection(self._wanted):
                 del self._wanted[piece]
             expiry = min((moment for moment in self._refused_until.values() if moment > now()), default=None)
-            if grounds != (grounds := (peers.changed.times_fired, expiry)):
+            if inputs != (inputs := (peers.changed.times_fired, expiry)):
                 self._routed.clear()
             self._dispatch()
             if not self._wanted:
                 break
             await change(self._changed, peers.changed, deadline=expiry)
-        self._pumping = False
+        self._running = False
 
     def _dispatch(self) -> None:
         context = self._context
         if self._recovered_at != context.peers.recovered_at:
             self._recovered_at = context.peers.recovered_at
             self._start_afresh()
-        for flight in filter(self._is_misplaced, self._flights):
-            flight.task.cancel()
-        flying = {piece for flight in self._flights for piece in flight.pieces}
+        for transfer in filter(self._is_misplaced, self._transfers):
+            transfer.task.cancel()
+        under_way = {piece for transfer in self._transfers for piece in transfer.pieces}
         queues: dict[tuple[int | None, Urgency], list[int]] = defaultdict(list)
         for piece in self._wanted:
-            if piece not in flying:
+            if piece not in under_way:
                 queues[self._routed.get(piece) or self._placed(piece)].append(piece)
         self._stuck = []
         for (source, urgency), queue in queues.items():
@@ -188,7 +188,7 @@ class PieceFetcher:
                 assert self._make
                 self._launch(source, urgency, queue, self._make(queue))
             else:
-                busy = sum(flight.source == source and flight.urgency <= urgency for flight in self._flights)
+                busy = sum(transfer.source == source and transfer.urgency <= urgency for transfer in self._transfers)
                 free = (1 if source in self._idle else PULLS_PER_SOURCE) - busy
                 for _, batch in zip(range(free), self._batches(queue), strict=False):
                     hold_s = round(self._holds[source].delay_s(), 3)
@@ -199,35 +199,35 @@ class PieceFetcher:
         self._refused_until.clear()
         self._refusals.clear()
         self._holds.clear()
-        for flight in self._flights:
-            if flight.hold_s > LONG_HOLD_PATIENCES * self._context.patience_s:
-                flight.task.cancel()
+        for transfer in self._transfers:
+            if transfer.hold_s > LONG_HOLD_PATIENCES * self._context.patience_s:
+                transfer.task.cancel()
 
-    def _is_misplaced(self, flight: _Flight) -> bool:
+    def _is_misplaced(self, transfer: _Transfer) -> bool:
         """Whether the pieces are better had from elsewhere by now."""
-        if flight.source == self._context.me:
-            missing = (piece for piece in flight.pieces if piece not in self._held)
-            return any(piece not in self._wanted or self._source(piece) != flight.source for piece in missing)
-        has_failed = not self._context.peers.is_working(flight.source)
-        return has_failed and self._source(flight.pieces[0]) not in (flight.source, None)
+        if transfer.source == self._context.me:
+            missing = (piece for piece in transfer.pieces if piece not in self._held)
+            return any(piece not in self._wanted or self._source(piece) != transfer.source for piece in missing)
+        has_failed = not self._context.health.is_working(transfer.source)
+        return has_failed and self._source(transfer.pieces[0]) not in (transfer.source, None)
 
     def _batches(self, pieces: list[int]) -> Iterator[list[int]]:
-        """Smaller after a restart and in troubled times, since a crash loses what has arrived of every batch."""
+        """Batches shrink after a restart and while many are absent, since a crash loses every unfinished batch."""
         context = self._context
-        share = 1 if context.is_settled() and not context.peers.standing.late else TROUBLED_BATCH_SHARE
+        share = TROUBLED_BATCH_SHARE if context.health.has_many_absent() or context.peers.standing.late else 1
         size = max(1, int(share * self._batch))
         return (pieces[first : first + size] for first in range(0, len(pieces), size))
 
     def _launch(
         self, source: int, urgency: Urgency, pieces: list[int], work: Coroutine[None, None, None], hold_s: float = 0
     ) -> None:
-        def land(_: object) -> None:
-            self._flights.remove(flight)
+        def ended(_: object) -> None:
+            self._transfers.remove(transfer)
             self._changed.fire()
 
-        flight = _Flight(source, urgency, pieces, self._tasks.spawn(work), hold_s)
-        flight.task.add_done_callback(land)
-        self._flights.append(flight)
+        transfer = _Transfer(source, urgency, pieces, self._tasks.spawn(work), hold_s)
+        transfer.task.add_done_callback(ended)
+        self._transfers.append(transfer)
 
     async def _pull(self, source: int, urgency: Urgency, pieces: list[int], hold_s: float) -> None:
         peers = self._context.peers
@@ -244,7 +244,7 @@ class PieceFetcher:
             self._idle.discard(source)
             self._holds[source].reset()
             self._refusals[source].reset()
-            await self._shelf.put(self.series, answer.pieces)
+            await self._piece_store.put(self.series, answer.pieces)
         elif not answer.coming or any(map(self.can_use, peers.finished)):  # why wait, if a peer has everything?
             self._pass_over(source)
         else:
@@ -252,7 +252,7 @@ class PieceFetcher:
 
     async def _ask(self, source: int, urgency: Urgency, pieces: list[int], hold_s: float) -> Pieces:
         """Keeps what has arrived if the call fails or is cancelled, and leaves it out of the next."""
-        begun, arrived = self._shelf.begun[self.series], bytearray()
+        begun, arrived = self._piece_store.begun[self.series], bytearray()
         known = {piece: begun[piece] for piece in pieces if piece in begun}
         described = {piece: resume.describe(data) for piece, data in known.items()}
         request = Pull(self.series, pieces, hold_s, self.purpose is Purpose.STORE, urgency, described)

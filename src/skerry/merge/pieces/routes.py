@@ -15,7 +15,7 @@ def workers(context: Context, cell: int, piece: int, owed: bool) -> list[int]:
     ranked = context.topology.workers(cell, piece)
     if owed and context.me in ranked:
         ranked = ranked[: ranked.index(context.me) + 1]
-    return context.peers.fast_first(ranked)
+    return context.health.full_pace_first(ranked)
 
 
 def collectors(context: Context, cell: int) -> list[int]:
@@ -43,7 +43,7 @@ def via_finished(context: Context, piece: int, route: Iterable[int]) -> Iterator
     usual = next(rest)
     if usual != context.me:
         yield usual
-    yield from context.peers.fast_first(rotated(context.peers.finished, piece))
+    yield from context.health.full_pace_first(rotated(context.peers.finished, piece))
     if usual == context.me:
         yield usual
     yield from rest

@@ -1,0 +1,98 @@
+"""What this site believes about each neighbour, and about its cell as a whole. No I/O, and no clock of its own.
+
+A site is up or down, and it has a pace. Calls move the first, and the site's own word moves the second:
+
+    up --a call fails--> down --a call succeeds--> up
+
+    FULL --"I restarted after the cutoff"--> LATE
+    FULL --"my link is slow"---------------> SLOW        LATE <--its latest word--> SLOW
+
+Invariants:
+- Every site starts up, and only a failed call takes it down. There are no heartbeats.
+- A site is *working* exactly if it is up and at full pace. The merge gives work to working sites first.
+- No site returns to full pace by its own word, because its work has been handed to others by then.
+- At most a quarter of the neighbours count as below full pace for each cause. The rest could not carry the work of
+  more, so all then count as at full pace. Slow links are counted by themselves, so that restarts cannot hide one.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Sequence
+from enum import Enum, auto
+
+FLAPPING_RETURNS = 3
+FLAPPING_GRACES = 4  # the returns fall within this many grace periods
+
+
+class Pace(Enum):
+    FULL = auto()
+    LATE = auto()  # it restarted after the cutoff, so it is behind the others, but its link is sound
+    SLOW = auto()  # its link carries less than half of the usual rate
+
+
+class CellState(Enum):
+    """Outside `STEADY`, most members that are down will soon be back, so repairs would probably be wasted."""
+
+    STEADY = auto()
+    DEGRADED = auto()  # more than a quarter of the members are down or late
+    FLAPPING = auto()  # members keep dropping out and coming back
+
+
+class Health:
+    def __init__(self, members: Sequence[int], neighbours: int, slow: Iterable[int], grace_s: float) -> None:
+        """`slow` are the sites whose planned links are slow."""
+        self._members = members
+        self._most_behind = max(1, neighbours // 4)
+        self._flapping_s = FLAPPING_GRACES * grace_s
+        self._reported = dict.fromkeys(slow, Pace.SLOW)  # only those below full pace
+        self._paces: dict[int, Pace] = {}  # those of them that count as such
+        self._returned_at = deque([-math.inf] * FLAPPING_RETURNS, FLAPPING_RETURNS)
+        self.down_since: dict[int, float] = {}
+        self._limit_paces()
+
+    def is_up(self, site: int) -> bool:
+        return site not in self.down_since
+
+    def pace(self, site: int) -> Pace:
+        return self._paces.get(site, Pace.FULL)
+
+    def is_working(self, site: int) -> bool:
+        return site not in self.down_since and site not in self._paces
+
+    def full_pace_first(self, sites: Iterable[int]) -> list[int]:
+        return sorted(sites, key=self._paces.__contains__) if self._paces else list(sites)
+
+    def cell_state(self, now_s: float) -> CellState:
+        if now_s - self._returned_at[0] < self._flapping_s:
+            return CellState.FLAPPING
+        return CellState.DEGRADED if self.has_many_absent() else CellState.STEADY
+
+    def has_many_absent(self) -> bool:
+        absent = sum(site in self.down_since or self._reported.get(site) is Pace.LATE for site in self._members)
+        return absent > max(1, len(self._members) // 4)
+
+    def mark_down(self, site: int, now_s: float) -> None:
+        assert self.is_up(site)
+        self.down_since[site] = now_s
+
+    def mark_up(self, site: int, now_s: float) -> float:
+        """Returns how long the site was down."""
+        if site in self._members:
+            self._returned_at.append(now_s)
+        return now_s - self.down_since.pop(site)
+
+    def presume_up(self, site: int) -> None:
+        """Forget a failure that was probably this site's own. The cell has not flapped."""
+        del self.down_since[site]
+
+    def note_pace(self, site: int, pace: Pace) -> bool:
+        """Take a site's own word. Returns whether that was news."""
+        if pace is Pace.FULL or pace is self._reported.get(site):
+            return False
+        self._reported[site] = pace
+        self._limit_paces()
+        return True
+
+    def _limit_paces(self) -> None:
+        slow = {site: pace for site, pace in self._reported.items() if pace is Pace.SLOW}
+        self._paces = next(dict(paces) for paces in (self._reported, slow, {}) if len(paces) <= self._most_behind)
