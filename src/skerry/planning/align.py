@@ -1,4 +1,4 @@
-"""How aligning spends its bytes, and how much of a budget it should get. journal/budget-split.md has the measurements."""
+"""How aligning spends its bytes, and how much of a budget it should get. See journal/budget-split.md."""
 
 import math
 

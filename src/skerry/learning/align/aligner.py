@@ -184,6 +184,6 @@ class Aligner:
             self._tensors[name].copy_(values)
 
     def _set_modes(self) -> None:
-        """Dropout stays on. A module with buffers keeps them fixed, so passes tune the very function that is shipped."""
+        """Dropout stays on. A module with buffers keeps them fixed, so passes tune the function that is shipped."""
         for module in self._model.modules():
             module.training = next(module.buffers(recurse=False), None) is None
