@@ -53,7 +53,7 @@ def add(addends: Sequence[bytes], room_bytes: int, seed: int) -> bytes:
     if len(parts) == 1 and len(alone := max(addends, key=len)) <= room_bytes:
         return alone
     weights, values = np.array([part.weight for part in parts]), np.stack([part.rounded for part in parts])
-    exact = np.sum([part.exact for part in parts], axis=0, dtype=np.float64)
+    exact = np.stack([part.exact for part in parts]).clip(-_LARGEST, _LARGEST).sum(axis=0)
     return encode(Addend(float(weights.sum()), exact, _volumes(weights, values) @ values), room_bytes, seed)
 
 
@@ -91,7 +91,7 @@ def _volumes(weights: NDArray[np.float64], values: Values) -> Values:
     volumes, loudest = np.ones(len(norms), np.float32), int(norms.argmax())
     others = np.arange(len(norms)) != loudest
     if norms[others].any():
-        usual = max(norms[others].sum(), weights[loudest] * (norms / weights)[others].max())
+        usual = max(float(norms[others].sum()), float(weights[loudest] * (norms / weights)[others].max()))
         volumes[loudest] = min(1.0, LOUDEST * usual / norms[loudest])
     return volumes
 
@@ -99,7 +99,7 @@ def _volumes(weights: NDArray[np.float64], values: Values) -> Values:
 def _fit(values: Values, room_bytes: int, dither: Values) -> tuple[float, int, bytes]:
     """The spacing, width and body of a grid that nearly fills the room. Each bit of spacing costs a bit a value."""
     sizes = np.abs(values)
-    peak, moved = float(sizes.max(initial=0)), np.count_nonzero(sizes)
+    peak, moved = float(sizes.max(initial=0)), int(np.count_nonzero(sizes))
     best = 0.0, 0, b""
     if peak < 1 / _LARGEST:
         return best
@@ -115,7 +115,7 @@ def _fit(values: Values, room_bytes: int, dither: Values) -> tuple[float, int, b
             if len(body) >= _FULL * room_bytes or spacing <= finest * 1.001:
                 break
         excess_bits = 8 * (len(body) - room_bytes * (1 + _FULL) / 2)
-        bits = excess_bits / max(1, min(moved, 2 * np.count_nonzero(multiples)))
+        bits = excess_bits / max(1, min(moved, 2 * int(np.count_nonzero(multiples))))
         spacing *= 2 ** min(4.0, max(bits, 0.02 * 2**tries if tries >= _TRIES else -math.inf, -4.0))
         if tries > 4 * _FINEST_BITS:
             break

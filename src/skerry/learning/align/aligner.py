@@ -167,7 +167,7 @@ class Aligner:
         elif gain > 0 if judges else self._loss_before is None:
             self._best_pass, self._best = self.round - 1, {n: w.clone() for n, w in self._weights.items()}
             self._gain += gain / judges if judges else 0
-        parts = torch.from_numpy(means.rounded).split(sizes)
+        parts = torch.split(torch.from_numpy(means.rounded), sizes)
         for (name, sketch), part in zip(self._sketches.items(), parts, strict=True):
             total = part.to(sketch.remainder.device) * self._scales[name]
             self._weights[name].grad = sketch.expand(total).view_as(self._weights[name])

@@ -70,7 +70,7 @@ class LowRank(Sketch):
 
     def expand(self, total: Tensor) -> Tensor:
         sizes = [self._left.numel(), self._right.numel()]
-        along_right, along_left = (part.view(self._rank, -1).T for part in total.split(sizes))
+        along_right, along_left = (part.view(self._rank, -1).T for part in torch.split(total, sizes))
         gradient = torch.cat([along_right, self._left], 1) @ torch.cat([self._right, along_left], 1).T
         self._left, self._right = self._basis(along_right), self._basis(along_left)
         return gradient
