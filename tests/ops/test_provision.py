@@ -1,4 +1,3 @@
-import json
 import shutil
 import time
 
@@ -6,7 +5,7 @@ import pytest
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
-from tests.ops.projects import SITES, skerry, skerry_json
+from tests.ops.projects import SITES, Project, skerry, skerry_json
 
 
 def key_of(project, name):
@@ -20,13 +19,6 @@ def begin(project, name="north"):
         (bundle.state_dir / "votes").write_text(bundle.plan.name)
         bundle.final_path.write_text(bundle.plan.name)
     return bundle
-
-
-def forget_request(project):
-    """As releases up to 0.2.0 recorded a run."""
-    (path,) = project.folder.glob("authority/runs/*.json")
-    record = json.loads(path.read_text())
-    path.write_text(json.dumps({key: record[key] for key in ("plan", "delay_s")}))
 
 
 def move_off_this_machine(project):
@@ -71,30 +63,42 @@ def test_provisioning_again_gives_the_same_plan_and_keys(project, monkeypatch):
     assert key_of(project, "north") == key
 
 
-def test_a_run_of_the_first_release_keeps_its_plan_without_a_core(project, monkeypatch):
-    project.set(budget="5 models")
-    with monkeypatch.context() as first_release:
-        first_release.setattr("skerry.planning.gossip.CORE_BYTES_A_VALUE", 1e-9)  # no model is too wide
-        project.provision()
-    forget_request(project)
-    plan = begin(project).plan
-    project.provision("--replace", "north")
-    assert project.bundle("north").plan == plan
-    project.set(name="next")
+@pytest.mark.parametrize("lost", ["authority", "authority/authority.json"])
+def test_a_lost_authority_is_never_founded_anew(project, lost):
     project.provision()
-    assert project.bundle("north").plan.gossip.core_values
+    key = key_of(project, "north")
+    (project.folder / lost).rename(project.folder / "backup")
+    assert "Restore" in project.provision(status=2)
+    assert key_of(project, "north") == key and not (project.folder / lost).exists()
+    (project.folder / "backup").rename(project.folder / lost)
+    project.provision()
+    assert key_of(project, "north") == key
 
 
-@pytest.mark.parametrize("has_request", [True, False])
-def test_a_run_keeps_its_plan_under_another_planner(project, monkeypatch, has_request):
+def test_another_fleets_bundles_are_never_overwritten(project, tmp_path):
+    project.provision()
+    key, other = key_of(project, "north"), Project(tmp_path / "other")
+    other.provision()
+    assert "another authority" in skerry("provision", other.fleet, "--out", project.out, status=2)
+    assert key_of(project, "north") == key
+
+
+def test_an_old_backup_of_the_authority_revives_no_retired_key(project):
+    project.provision()
+    authority = project.folder / "authority/authority.json"
+    backup = authority.read_bytes()
+    project.provision("--replace", "north")
+    key = key_of(project, "north")
+    authority.write_bytes(backup)
+    project.provision()
+    assert key_of(project, "north") == key
+
+
+def test_a_run_keeps_its_plan_under_another_planner(project, monkeypatch):
     move_off_this_machine(project)
     with monkeypatch.context() as earlier_release:
         earlier_release.setattr("skerry.planning.gossip.MOST_ROUNDS", 7)
-        if not has_request:
-            earlier_release.setattr("skerry.fleet.config.VPN_OVERHEAD_BYTES", 0)
         project.provision()
-    if not has_request:
-        forget_request(project)
     plan = begin(project).plan
     assert plan.gossip.rounds == 7
     for _ in range(2):
@@ -102,16 +106,13 @@ def test_a_run_keeps_its_plan_under_another_planner(project, monkeypatch, has_re
         assert project.bundle("north").plan == plan
 
 
-@pytest.mark.parametrize("has_request", [True, False])
 @pytest.mark.parametrize(
     "change",
     [{"linger": "2 h"}, {"steps": 9}, {"up": "7 Mbit/s"}, {"round_trip": "1 ms"}, {"packet_overhead": "60 B"}],
     ids=str,
 )
-def test_a_changed_fleet_gets_a_new_plan(project, change, has_request):
+def test_a_changed_fleet_gets_a_new_plan(project, change):
     project.provision()
-    if not has_request:
-        forget_request(project)
     project.set(**change)
     assert "The plan has changed" in project.provision()
 

@@ -1,8 +1,6 @@
-import json
 
 import pytest
 
-from skerry.errors import BadInput
 from skerry.fleet.state_owner import Occupant, check_occupant, record_occupant
 
 RECORDS = "occupant.json", "state/occupant.json"
@@ -18,13 +16,6 @@ def test_no_flipped_bit_or_cut_in_one_record_changes_whose_the_state_is(tmp_path
         (tmp_path / record).write_bytes(damaged)
         assert check_occupant(tmp_path, NORTH) is None
         assert check_occupant(tmp_path, Occupant("second", "other", "north")) == NORTH
-
-
-def test_the_single_record_of_the_first_release_still_counts(tmp_path):
-    (tmp_path / "occupant.json").write_text(json.dumps({"run": "first", "plan": "digest", "site": "north"}))
-    assert check_occupant(tmp_path, NORTH) is None
-    with pytest.raises(BadInput, match='state of "north"'):
-        check_occupant(tmp_path, Occupant("first", "digest", "east"))
 
 
 @pytest.mark.parametrize(("damaged", "kept_at"), [(RECORDS[:1], "."), (RECORDS[1:], "."), (RECORDS, "earlier/*")])

@@ -31,7 +31,7 @@ class Occupant(Struct, frozen=True):
 
 
 class _Checked(Struct):
-    checksum: str | None = None  # the first release wrote none
+    checksum: str
 
 
 def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
@@ -70,4 +70,4 @@ def _read(path: Path) -> Occupant | None:
         occupant, checked = msgspec.json.decode(text, type=Occupant), msgspec.json.decode(text, type=_Checked)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError):
         return None
-    return occupant if checked.checksum in (None, occupant.checksum) else None
+    return occupant if checked.checksum == occupant.checksum else None

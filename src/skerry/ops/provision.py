@@ -25,7 +25,14 @@ from skerry.fleet.schema import suggest
 from skerry.fleet.state_owner import Occupant, check_occupant
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
-from skerry.ops.run_records import AUTHORITY_DIR, authority_folder, pinned_plan, record_run, recorded_plan
+from skerry.ops.run_records import (
+    AUTHORITY_DIR,
+    authority_folder,
+    open_authority,
+    pinned_plan,
+    record_run,
+    recorded_plan,
+)
 from skerry.ops.task_files import collect_task_files
 
 UNIT_FILE = "skerry.service"
@@ -61,7 +68,7 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, extras, fleet.metrics, salvages)
     bundles.check()
 
-    authority = Authority(authority_folder(fleet))
+    authority = open_authority(fleet, out)
     for name in replaced:
         authority.replace(name)
     record_run(fleet, plan)

@@ -1,17 +1,18 @@
 """What stays ashore beside the fleet file: the authority's key, and the plan of each run that was provisioned."""
 
-import math
 from dataclasses import replace
 from pathlib import Path
 
 import msgspec
-from msgspec import UNSET, Struct
+from msgspec import Struct
 
+from skerry.errors import BadInput
+from skerry.fleet.bundle import IDENTITY_DIR, SITES_DIR
 from skerry.fleet.config import Fleet, Start
 from skerry.formats.documents import read_json
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
-from skerry.planning.gossip import gossip_bytes
+from skerry.net.tls.identity import AUTHORITY_FILE, FLEET_FILE, Authority
 from skerry.planning.planner import make_plan
 from skerry.planning.request import PlanRequest, request_of
 from skerry.storage.files import write_atomically
@@ -22,7 +23,7 @@ AUTHORITY_DIR = "authority"
 class _Provisioned(Struct):
     plan: Plan
     delay_s: float | None
-    request: PlanRequest | None = None  # releases up to 0.2.0 kept none
+    request: PlanRequest
 
 
 def authority_folder(fleet: Fleet) -> Path:
@@ -30,10 +31,29 @@ def authority_folder(fleet: Fleet) -> Path:
     return fleet.path.parent / AUTHORITY_DIR
 
 
+def open_authority(fleet: Fleet, out: Path) -> Authority:
+    """Founds one only for a new fleet. Keys from a second authority would be refused by every site of the first."""
+    folder = authority_folder(fleet)
+    issued = [
+        path.parent for place in ("*", f"{SITES_DIR}/*") for path in out.glob(f"{place}/{IDENTITY_DIR}/{FLEET_FILE}")
+    ]
+    traces = [identity.parent for identity in issued] + list(folder.glob("runs/*.json"))
+    if traces and not (folder / AUTHORITY_FILE).exists():
+        raise BadInput(
+            f"{traces[0]} shows that this fleet has an authority, but {folder / AUTHORITY_FILE} is missing. Restore "
+            f"{folder} from your backup. To found a new fleet, whose keys no present site accepts, "
+            "move that folder away and choose an empty --out"
+        )
+    authority = Authority(folder)
+    if foreign := [identity.parent for identity in issued if not authority.recognises(identity)]:
+        raise BadInput(
+            f"--out: {foreign[0]} has keys from another authority than {folder}. "
+            "Put that fleet's authority there, or choose an empty --out"
+        )
+    return authority
+
+
 def record_run(fleet: Fleet, plan: Plan) -> None:
-    earlier = _read(fleet)
-    if earlier and earlier.plan == plan and not earlier.request:
-        return  # today's request, with today's defaults, may not be the one that it was planned for
     request = replace(request_of(fleet, plan.layout, plan.initial_digest, plan.parent), start_unix_s=plan.start_unix_s)
     write_atomically(_path(fleet), msgspec.json.encode(_Provisioned(plan, fleet.run.start.delay_s, request)))
     (authority_folder(fleet) / ".gitignore").write_text("*\n")
@@ -55,36 +75,8 @@ def pinned_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str |
         return make_plan(fleet, layout, initial_digest, parent)
     if delay_s is not None and delay_s == record.delay_s:
         fleet = replace(fleet, run=fleet.run.model_copy(update={"start": Start(record.plan.start_unix_s, delay_s)}))
-    request = request_of(fleet, layout, initial_digest, parent)
-    if record.request:
-        is_unchanged = request == record.request
-    else:  # from when no VPN was assumed
-        is_unchanged = _could_be_for(
-            request if fleet.states_overhead else replace(request, packet_overhead_bytes=0), record.plan
-        )
+    is_unchanged = request_of(fleet, layout, initial_digest, parent) == record.request
     return record.plan if is_unchanged else make_plan(fleet, layout, initial_digest, parent)
-
-
-def _could_be_for(request: PlanRequest, plan: Plan) -> bool:
-    """For a record without its request. The plan does not tell which of its choices were the planner's."""
-    link, training, gossip, merge = plan.link, plan.training, plan.gossip, plan.merge
-    repeated = "name", "seed", "start_unix_s", "duration_s", "sites", "cells", "layout", "initial_digest", "parent"
-    chosen = (
-        (request.precision, merge.bits or "lossless"),
-        (request.checkpoint_every_s, training.checkpoint_every_s),
-        (request.grace_s, merge.grace_s),
-        (request.linger_s, merge.linger_s),
-    )
-    return (
-        all(getattr(request, name) == getattr(plan, name) for name in repeated)
-        and (request.round_trip_s, request.congestion) == (link.round_trip_s, link.congestion)
-        and request.packet_overhead_bytes == link.packet_overhead_bytes
-        and (request.steps, request.batch_size) == (training.steps, training.batch_size)
-        and all(asked in (None, planned) for asked, planned in chosen)
-        and gossip.method in (request.gossip_method, "none")
-        and (gossip.core_values is UNSET or bool(gossip.core_values) == request.gossip_core)
-        and gossip_bytes(gossip, link.packet_overhead_bytes) <= (request.gossip_bytes or math.inf)
-    )
 
 
 def _read(fleet: Fleet) -> _Provisioned | None:

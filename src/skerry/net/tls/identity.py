@@ -31,7 +31,7 @@ FIRST_GENERATION = 1
 
 AUTHORITY_FILE = "authority.json"
 KEY_FILE = "key.pem"
-_FLEET_FILE = "fleet.json"
+FLEET_FILE = "fleet.json"
 
 _Secret = Annotated[bytes, Meta(min_length=32, max_length=32)]
 _Stored = TypeVar("_Stored")
@@ -74,6 +74,19 @@ class Authority:
         self._file.generations[name] = self.generation(name) + 1
         self._save()
 
+    def recognises(self, folder: Path) -> bool:
+        """Whether this authority issued the identity in `folder`.
+
+        If so, it learns of the keys that the identity knows to be retired, in case it is itself an older backup.
+        """
+        fleet = _read(folder / FLEET_FILE, _FleetFile, "delete it, and provision again")
+        if fleet.knock_key != self._derive("knock"):
+            return False
+        if newer := {name: number for name, number in fleet.generations.items() if number > self.generation(name)}:
+            self._file.generations |= newer
+            self._save()
+        return True
+
     def issue(self, name: str, folder: Path) -> None:
         """Write the identity of a site, or of `OBSERVER_NAME`, into a folder of its own."""
         generation = str(self.generation(name))
@@ -89,7 +102,7 @@ class Authority:
         authority_pem = self._certificate.public_bytes(Encoding.PEM).decode()
         fleet = _FleetFile(name, authority_pem, self._derive("knock"), self._file.generations)
         _write_private(folder / KEY_FILE, key_pem + certificate.public_bytes(Encoding.PEM))
-        _write_private(folder / _FLEET_FILE, msgspec.json.encode(fleet))
+        _write_private(folder / FLEET_FILE, msgspec.json.encode(fleet))
 
     def _draft(self, subject: x509.Name, key: Ed25519PrivateKey) -> x509.CertificateBuilder:
         return x509.CertificateBuilder(
@@ -121,7 +134,7 @@ class Identity:
     @classmethod
     def load(cls, folder: Path) -> Self:
         fix = "copy the bundle to this machine again"
-        fleet = _read(folder / _FLEET_FILE, _FleetFile, fix)
+        fleet = _read(folder / FLEET_FILE, _FleetFile, fix)
         dialling, listening = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         listening.num_tickets = 0
         for context in dialling, listening:

@@ -1,0 +1,120 @@
+"""Makes an archive of what one release stores, so that every later release can be tested against it.
+
+Run it with that release's skerry installed: `python tests/stored/make.py tests/stored/RELEASE.tar.xz`.
+The archive holds one small run of five sites, copied at three moments:
+
+    training/   stopped halfway through training; one site was killed, and the others got SIGTERM
+    merge/      killed with three contributions decided, one frozen, and the fifth site away since before the cutoff
+    finished/   after the end, with the fetched folder in result/
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+SITES = ("north", "east", "south", "centre", "west")
+SKERRY = (sys.executable, "-m", "skerry")
+
+FLEET = """
+[run]
+name = "stored"
+task = "task.py"
+start = "in 10 s"
+duration = "90 s"
+budget = "4 MB"
+
+[training]
+steps = 1024
+batch_size = 32
+
+[link]
+up = "8 Mbit/s"
+down = "8 Mbit/s"
+round_trip = "50 ms"
+
+[gossip]
+budget = "60 kB"
+
+[merge]
+precision = "8 bits"
+grace = "40 s"
+linger = "1 h"
+
+[sites]
+file = "sites.csv"
+"""
+
+WIDE_MODEL = "nn.Linear(FEATURES, 256), nn.ReLU(), nn.Linear(256, 128), nn.ReLU(), nn.Linear(128, CLASSES)"
+SMALL_MODEL = "nn.Linear(FEATURES, 64), nn.BatchNorm1d(64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 6)"
+
+
+def write_project():
+    subprocess.run([*SKERRY, "init", "."], check=True)
+    Path("fleet.toml").write_text(FLEET)
+    rows = (f"{name},127.0.0.1:{17401 + index}\n" for index, name in enumerate(SITES))
+    Path("sites.csv").write_text("name,address\n" + "".join(rows))
+    Path("task.py").write_text(Path("task.py").read_text().replace(WIDE_MODEL, SMALL_MODEL))
+    subprocess.run([*SKERRY, "provision", "fleet.toml", "--out", "bundles"], check=True)
+
+
+def start(*names):
+    return [subprocess.Popen([*SKERRY, "node", f"bundles/sites/{name}"], start_new_session=True) for name in names]
+
+
+def stop(nodes, *, kill):
+    for node in nodes:
+        os.killpg(node.pid, signal.SIGKILL) if kill else node.terminate()
+    for node in nodes:
+        node.wait()
+
+
+def wait_for(condition, names):
+    paths = [Path(f"bundles/sites/{name}/status.json") for name in names]
+    while not all(path.exists() and condition(json.loads(path.read_text())) for path in paths):
+        time.sleep(0.2)
+
+
+def keep(moment):
+    shutil.copytree(".", Path("..", moment), ignore=shutil.ignore_patterns("*.sock", "__pycache__"))
+
+
+def run():
+    nodes = start(*SITES)
+    wait_for(lambda status: status["trainer"]["steps"] > 500, SITES)
+    stop(nodes[:1], kill=True)
+    stop(nodes[1:], kill=False)
+    keep("training")
+
+    nodes = start(*SITES[:4])
+    wait_for(lambda status: status["site"]["outcome"] == "contributed", SITES[:3])
+    stop(nodes, kill=True)
+    keep("merge")
+
+    nodes = start(*SITES)
+    wait_for(lambda status: status["score"], SITES)
+    subprocess.run([*SKERRY, "fetch", "bundles/observer", "--out", "result", "--audit", "2"], check=True)
+    stop(nodes, kill=False)
+    keep("finished")
+
+
+def main(archive):
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "live").mkdir()
+        os.chdir(Path(folder, "live"))
+        write_project()
+        run()
+        os.chdir(folder)
+        with tarfile.open(archive, "w:xz", preset=9) as tar:
+            for moment in ("training", "merge", "finished"):
+                tar.add(moment)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]).absolute())
