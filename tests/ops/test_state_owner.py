@@ -1,4 +1,3 @@
-
 import pytest
 
 from skerry.fleet.state_owner import Occupant, check_occupant, record_occupant
