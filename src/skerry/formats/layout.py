@@ -4,6 +4,8 @@ import math
 
 from msgspec import Struct
 
+from skerry.formats.structure import Probe, Structure
+
 
 class TensorSpec(Struct, frozen=True):
     name: str
@@ -11,10 +13,19 @@ class TensorSpec(Struct, frozen=True):
     dtype: str  # NumPy's name for it: "float32", "bfloat16", "int64", "bool"
     trainable: bool = True  # False for buffers and frozen parameters
     aliases: tuple[str, ...] = ()  # other names of the same tied tensor, which is sent once
+    core: tuple[int, int] | None = None  # only this many of its first rows and columns move; None stands for all
+    changes: bool = False  # it is not trainable, and yet training is known to change it
 
     @property
     def size(self) -> int:
         return math.prod(self.shape)
+
+    @property
+    def moving(self) -> int:
+        """How many of its values training is expected to change."""
+        if not (self.trainable or self.changes):
+            return 0
+        return self.size if self.core is None else math.prod((*self.core, *self.shape[2:]))
 
     @property
     def is_float(self) -> bool:
@@ -23,10 +34,18 @@ class TensorSpec(Struct, frozen=True):
 
 class Layout(Struct, frozen=True):
     tensors: tuple[TensorSpec, ...]
+    structure: Structure | None = None  # None in a version 1 plan, and where tracing failed
+    untraced: str = ""  # why tracing failed
+    probe: Probe | None = None
 
     @property
     def size(self) -> int:
         return sum(tensor.size for tensor in self.tensors)
+
+    @property
+    def trained(self) -> int:
+        """How many weights train: the core, if the plan has one."""
+        return sum(tensor.moving for tensor in self.tensors if tensor.trainable)
 
     @property
     def model_bytes(self) -> int:
