@@ -9,6 +9,7 @@ from torch import Tensor
 
 from skerry.data.batches import Data
 from skerry.errors import BadInput
+from skerry.learning.simulate.aligning import align
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.training import average, train_or_load
@@ -31,6 +32,9 @@ def run(trial: Trial) -> Figures:
         own = scores(setup, fleet.each_shard(_first_state)[0], heldout, "site_")
         gossip = _gossip_figures(fleet)
         merged = scores(setup, average(fleet), heldout)
+        if trial.align.models:
+            plain, aligning = {f"plain_{name}": value for name, value in merged.items()}, align(fleet)
+            merged = scores(setup, average(fleet), heldout) | plain | aligning
     return merged | own | gossip | {"s": round(time.monotonic() - began_s)}
 
 

@@ -17,7 +17,7 @@ from skerry.tasks.model import initial_model, layout_of
 Count = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
-NOT_TRAINING = ("workers", "device", "cache")  # the fields of a trial that leave the sites' trained models as they are
+NOT_TRAINING = ("workers", "device", "cache", "align")  # these fields leave the sites' trained models as they are
 
 
 class Faults(Struct, frozen=True, forbid_unknown_fields=True):
@@ -25,6 +25,14 @@ class Faults(Struct, frozen=True, forbid_unknown_fields=True):
     down: Share = 0.0  # of sites, which are switched off from 30% to 70% of the run
     cut_off: Share = 0.0  # of sites, which train on alone over that time
     wiped: Share = 0.0  # of sites, which lose their disks at 60% of the run
+
+
+class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
+    models: Annotated[float, Meta(ge=0)] = 0.0  # what a site may send of addends and totals; 0 gives the plain average
+    most_passes: Count = 1024
+    slices: Count = 1  # of each pass
+    late: Share = 0.0  # of addends, which miss their pass
+    dead: Share = 0.0  # of sites, which die halfway through the passes
 
 
 class Trial(Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,6 +50,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     rate: float = 1e-3  # of AdamW or SGD
     own_loop: bool = False  # train as a user's own loop does, without the recipe
     faults: Faults = Faults()
+    align: Aligning = Aligning()
     workers: Count = 1  # processes that share the sites; the result does not depend on their number
     device: str = "cpu"
     cache: str = ""  # a folder that keeps trained sites for later trials; empty it when the code changes
