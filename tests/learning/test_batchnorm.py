@@ -3,6 +3,7 @@ import copy
 import numpy as np
 import pytest
 import torch
+from msgspec import msgpack
 from torch import nn
 
 from skerry.learning.coding import BadTurn
@@ -18,6 +19,10 @@ CENTRES = 2 * torch.randn(4, 4, 6, generator=torch.Generator().manual_seed(1))
 @pytest.fixture(autouse=True)
 def seeded():
     torch.manual_seed(0)
+
+
+def by_layer(norms, room_bytes=1e6, random=None):
+    return msgpack.decode(norms.encode(room_bytes, random or np.random.default_rng(0)))
 
 
 def build():
@@ -54,9 +59,9 @@ def test_the_gradients_of_sites_with_one_class_each_add_up_to_that_of_one_pooled
     for step in range(300):
         ours = sum(gradient(model, *rows(label, 256)) for label, model in enumerate(models)) / 4
         for a, b in ((0, 1), (2, 3)) if step % 2 else ((0, 2), (1, 3)):
-            told = sites[a].tell(1e6, random), sites[b].tell(1e6, random)
-            sites[a].hear(told[1], 0.5)
-            sites[b].hear(told[0], 0.5)
+            encoded = sites[a].encode(1e6, random), sites[b].encode(1e6, random)
+            sites[a].merge(encoded[1], 0.5)
+            sites[b].merge(encoded[0], 0.5)
     pooled = gradient(plain, *everyone(4096))
     by_own_batches = sum(gradient(plain, *rows(label, 256)) for label in range(4)) / 4
     assert (ours - pooled).norm() < 0.2 * pooled.norm()
@@ -94,7 +99,7 @@ def test_a_norm_that_does_not_directly_follow_its_layer_keeps_to_its_batch(betwe
     model = copy.deepcopy(plain)
     norms = FleetNorms(model)
     assert torch.equal(model(features), plain(features))
-    assert norms.tell(1e6, np.random.default_rng(0)) == [b""]
+    assert by_layer(norms) == [b""]
 
 
 @pytest.mark.parametrize("fault", [float("nan"), float("inf"), 1e15])
@@ -124,22 +129,22 @@ def test_a_resumed_site_goes_on_exactly_and_one_that_rolled_back_starts_over():
     resumed_norms.load_state_dict(unflatten(flatten(norms.state_dict())))
     assert torch.equal(gradient(resumed, *batch), gradient(model, *batch))
     model.load_state_dict(resumed.state_dict())
-    assert norms.tell(1e6, np.random.default_rng(0)) == [b"", b""]
+    assert by_layer(norms) == [b"", b""]
 
 
-def test_news_keeps_to_its_room_on_average():
+def test_the_statistics_keep_to_their_room_on_average():
     model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 4000), nn.BatchNorm1d(4000))
     norms, random = FleetNorms(model), np.random.default_rng(0)
     model(torch.randn(32, 8)).pow(3).sum().backward()
-    told = [norms.tell(1000, random) for _ in range(500)]
-    assert all(narrow for narrow, _ in told)
-    assert 500 < np.mean([len(narrow + wide) for narrow, wide in told]) < 1250
+    encoded = [by_layer(norms, 1000, random) for _ in range(500)]
+    assert all(narrow for narrow, _ in encoded)
+    assert 500 < np.mean([len(narrow + wide) for narrow, wide in encoded]) < 1250
 
 
-def test_news_that_is_cut_short_is_refused():
+def test_statistics_that_are_cut_short_are_refused():
     _, norms = settled()
     with pytest.raises(BadTurn):
-        norms.hear([news[:-3] for news in norms.tell(1e6, np.random.default_rng(0))], 0.5)
+        norms.merge(msgpack.encode([each[:-3] for each in by_layer(norms)]), 0.5)
 
 
 def test_a_layer_that_works_in_place_after_a_norm_without_gains_changes_no_gradient():

@@ -97,13 +97,13 @@ def test_the_default_loss_falls_for_each_form_of_output(model, features, labels,
 
 
 def pooled(counts):
-    priors = [ClassPrior(torch.tensor(each), len(each), len(counts)) for each in counts]
+    priors = [ClassPrior(torch.tensor(each), len(each), len(counts), 0.5) for each in counts]
     random = np.random.default_rng(0)
     for _ in range(40 * len(priors)):
         a, b = random.choice(priors, 2, replace=False)
-        told = a.tell(1000, random), b.tell(1000, random)
-        a.hear(told[1])
-        b.hear(told[0])
+        encoded = a.encode(1000, random), b.encode(1000, random)
+        a.merge(encoded[1], 0.5)
+        b.merge(encoded[0], 0.5)
     return priors
 
 
@@ -127,17 +127,9 @@ def test_a_row_competes_with_the_classes_that_its_own_never_meets_and_with_no_ot
 
 
 def test_a_prior_of_very_many_classes_tells_no_pairs_and_skips_ignored_labels():
-    prior = ClassPrior(torch.ones(50_000), 50_000, 4)
-    assert len(prior.tell(1e9, np.random.default_rng(0))) < 5 * 50_000
+    prior = ClassPrior(torch.ones(50_000), 50_000, 4, 0.5)
+    assert len(prior.encode(1e9, np.random.default_rng(0))) < 5 * 50_000
     assert prior.shift(torch.tensor([7, -100])).isfinite().all()
-
-
-def test_a_checkpoint_without_meetings_resumes():
-    model, counts = mlp(), torch.tensor([4, 4])
-    recipe, resumed = Recipe(model, counts), Recipe(model, counts)
-    recipe.step(rows([0, 1], 8), 0.0)
-    resumed.load_state_dict({key: recipe.state_dict()[key] for key in ("numbers", "means")})
-    assert np.isfinite(resumed.step(rows([0, 1], 8), 0.1))
 
 
 def steps_taken(sizes):
@@ -160,7 +152,7 @@ def test_the_rate_falls_only_when_a_few_gradients_dwarf_the_rest():
 
 def test_a_site_slows_down_on_hearing_of_uneven_steps_and_still_after_a_restart():
     (calm, lengths), (uneven, _) = steps_taken([1.0] * 1000), steps_taken(([10.0] + [0.01] * 9) * 100)
-    calm.hear(uneven.tell(1000, np.random.default_rng(0)), 0.5)
+    calm.merge(uneven.encode(1000, np.random.default_rng(0)), 0.5)
     model = nn.Linear(4, 4, bias=False)
     nn.init.ones_(model.weight)
     resumed, model.weight.grad = FleetSGD(model), torch.ones(4, 4)

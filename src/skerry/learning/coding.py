@@ -59,13 +59,13 @@ def unpack(data: bytes, shapes: Sequence[tuple[int, ...]]) -> list[Values]:
 
 def floats(data: bytes, count: int, most: float = 3e38) -> Values:
     if len(data) != 4 * count or not (np.abs(values := np.frombuffer(data, np.float32)) <= most).all():
-        raise BadTurn("it holds the wrong number of values, or one that is not finite")
+        raise BadTurn("the turn holds the wrong number of values, or one that is not finite")
     return values
 
 
 def check_length(arrays: Sequence[Values], longest: float) -> None:
     if not math.hypot(*(typical(values) * math.sqrt(values.size) for values in arrays)) <= longest:
-        raise BadTurn("its weights are too far from this site's to be sound")
+        raise BadTurn("the peer's weights are too far from this site's to be sound")
 
 
 class Measurement:
@@ -125,7 +125,7 @@ def _inflate(data: bytes, count: int) -> bytes:
     try:
         symbols = zlib.decompressobj(wbits=-15).decompress(data, count + 1)
     except zlib.error as error:
-        raise BadTurn(f"its values cannot be read: {error}") from error
+        raise BadTurn(f"the turn's values cannot be read: {error}") from error
     if len(symbols) != count:
-        raise BadTurn("it holds the wrong number of values")
+        raise BadTurn("the turn holds the wrong number of values")
     return symbols

@@ -9,20 +9,16 @@ from typing import Any
 
 import numpy as np
 import torch
-from msgspec.msgpack import encode
 from torch import Tensor, nn
 from torch.nn.functional import cross_entropy, mse_loss
 
-from skerry.learning import coding
+from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
+from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.tasks.scoring import class_axis
 
-WARM_UP_STEPS = 50
-TAIL = 0.15  # the last share of the run, over which the rate falls to nothing
-LONG_RUN_STEPS = 8192  # past this many, the default rate falls with the square root of their number
-CLIP = 4.0  # for a task's own optimizer: the largest gradient, in recent typical ones
 CLIP_MEMORY_STEPS = 50
 
 BuildOptimizer = Callable[[Iterable[nn.Parameter]], torch.optim.Optimizer]
@@ -43,45 +39,50 @@ class Recipe:
         loss: Loss | None = None,
         sites: int = 1,
         pretrained: bool = False,
+        settings: LearningSettings = DEFAULT_LEARNING,
     ) -> None:
-        self._model, self._label_counts, self._sites = model, label_counts, sites
+        self._model, self._sites, self._settings = model, sites, settings
+        self._label_counts = label_counts if settings.class_prior else None
         self._loss = loss or self._default_loss
         self._parameters = [p for p in model.parameters() if p.requires_grad]
         self.optimizer = (
-            build_optimizer(self._parameters) if build_optimizer else FleetSGD(model, pretrained=pretrained)
+            build_optimizer(self._parameters)
+            if build_optimizer
+            else FleetSGD(model, pretrained=pretrained, settings=settings)
         )
         self._rates = [float(group["lr"]) for group in self.optimizer.param_groups]
         self._steps, self._first_progress, self._typical_norm = 0, 0.0, 0.0
-        self._norms = FleetNorms(model)
+        self._norms = FleetNorms(model if settings.fleet_batchnorm else nn.Identity())
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
 
     def step(self, batch: Any, progress: float) -> float:
-        """Train on one batch, and return its loss. A batch whose gradient is not finite changes nothing."""
-        self._steps += 1
-        fade = min(1.0, self._steps / WARM_UP_STEPS, max(0.0, 1 - progress) / TAIL)
-        if self._steps == 1:
-            self._first_progress = progress
-        elif isinstance(self.optimizer, FleetSGD):
-            pace = max(0.0, progress - self._first_progress) / (self._steps - 1)
-            fade *= math.sqrt(min(1.0, pace * LONG_RUN_STEPS))
-        for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
-            group["lr"] = rate * fade
-        loss = self._loss(self._model, batch)
+        """Train on one batch, and return its loss."""
+        loss = self.loss(batch)
         torch.autograd.backward(loss)
-        if isinstance(self.optimizer, FleetSGD) or self._clip():
-            self.optimizer.step()
-        self.optimizer.zero_grad()
+        self.update(progress)
         return loss.item()
 
-    def tell(self, room_bytes: float, random: np.random.Generator) -> bytes:
-        norms = self._norms.tell(room_bytes, random)
-        return encode((norms, self._prior.tell(room_bytes, random) if self._prior else b""))
+    def loss(self, batch: Any) -> Tensor:
+        return self._loss(self._model, batch)
 
-    def hear(self, told: bytes, pull: float) -> None:
-        norms, classes = coding.decode(told, tuple[list[bytes], bytes])
-        self._norms.hear(norms, pull)
-        if self._prior:
-            self._prior.hear(classes)
+    def update(self, progress: float) -> bool:
+        """Step by the gradients, and clear them. Returns False, with the weights unchanged, unless all are finite."""
+        self._steps += 1
+        share = self._rate_share(progress)
+        for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
+            group["lr"] = rate * share
+        if isinstance(self.optimizer, FleetSGD):
+            is_finite = self.optimizer.step_if_finite()
+        elif is_finite := self._clip():
+            self.optimizer.step()
+        self.optimizer.zero_grad()
+        return is_finite
+
+    def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
+        return encode_all([self._norms, self._prior], room_bytes, random)
+
+    def merge(self, encoded: bytes, pull: float) -> None:
+        merge_all([self._norms, self._prior], encoded, pull)
 
     def state_dict(self) -> dict[str, Any]:
         """All but the optimizer's state."""
@@ -95,10 +96,25 @@ class Recipe:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._steps, self._first_progress, self._typical_norm = state["numbers"]
-        self._norms.load_state_dict(state.get("norms", []))
+        self._norms.load_state_dict(state["norms"])
         if state["means"] is not None and self._label_counts is not None:
-            self._prior = ClassPrior(self._label_counts, len(state["means"]) - 2, self._sites)
-            self._prior.means, self._prior.meetings = state["means"], state.get("meetings", self._prior.meetings)
+            self._prior = self._new_prior(self._label_counts, len(state["means"]) - 2)
+            self._prior.means, self._prior.meetings = state["means"], state["meetings"]
+
+    def _new_prior(self, label_counts: Tensor, classes: int) -> ClassPrior:
+        return ClassPrior(label_counts, classes, self._sites, self._settings.strangers_blend)
+
+    def _rate_share(self, progress: float) -> float:
+        settings = self._settings
+        share = min(1.0, self._steps / max(settings.warm_up_steps, 1))
+        if settings.tail:
+            share = min(share, max(0.0, 1 - progress) / settings.tail)
+        if self._steps == 1:
+            self._first_progress = progress
+        elif isinstance(self.optimizer, FleetSGD) and settings.long_run_steps:
+            pace = max(0.0, progress - self._first_progress) / (self._steps - 1)
+            share *= math.sqrt(min(1.0, pace * settings.long_run_steps))
+        return share
 
     def _clip(self) -> bool:
         """Returns whether the gradient is finite."""
@@ -107,7 +123,7 @@ class Recipe:
         norm = float(np.linalg.norm([float(torch.linalg.vector_norm(v, dtype=torch.float64)) for v in values]))
         if not np.isfinite(norm):
             return False
-        allowed = min(norm, CLIP * self._typical_norm or norm)
+        allowed = min(norm, self._settings.largest_gradient * self._typical_norm or norm)
         self._typical_norm += (allowed - self._typical_norm) / min(self._steps, CLIP_MEMORY_STEPS)
         if allowed < norm:
             for gradient in gradients:
@@ -121,6 +137,6 @@ class Recipe:
             return mse_loss(outputs, labels.float().view_as(outputs))
         outputs, labels = outputs.movedim(axis, -1).flatten(0, -2), labels.flatten().long()
         if self._label_counts is not None:
-            self._prior = self._prior or ClassPrior(self._label_counts, outputs.shape[-1], self._sites)
+            self._prior = self._prior or self._new_prior(self._label_counts, outputs.shape[-1])
             outputs = outputs + self._prior.shift(labels)
         return cross_entropy(outputs, labels)

@@ -3,6 +3,7 @@
 import math
 import random
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -28,6 +29,16 @@ ACROSS_EVERY = 3  # in one round out of this many, sites meet their counterparts
 CATCH_UP_PARTS = 8  # a site that is behind fetches the model in this many parts, each from any peer
 
 
+class Turn(NamedTuple):
+    """What a method's exchange can use."""
+
+    most_bytes_a_value: float
+    can_shrink: bool  # whether the exchange fits itself to fewer bytes
+
+
+TURNS: dict[Method, Turn] = {"sketch": Turn(0.5, can_shrink=True), "whole": Turn(4, can_shrink=False)}
+
+
 def plan_gossip(
     layout: Layout,
     method: Method,
@@ -43,8 +54,10 @@ def plan_gossip(
     """The best schedule whose `gossip_bytes` fit in the allowance, and whose exchanges fit in the training time."""
     trained = [tensor for tensor in layout.tensors if tensor.trainable and tensor.size]
     values, extra_bytes = sum(tensor.size for tensor in trained), GREETING_BYTES + TENSOR_BYTES * len(trained)
-    most_bytes = extra_bytes + (4 * values if method == "whole" else values // 2)
-    least_bytes = most_bytes if method == "whole" else min(max(LEAST_ROUND_BYTES, 2 * extra_bytes), most_bytes)
+    if (turn := TURNS.get(method)) is None or not values:
+        return GossipPlan()
+    most_bytes = extra_bytes + int(turn.most_bytes_a_value * values)
+    least_bytes = min(max(LEAST_ROUND_BYTES, 2 * extra_bytes), most_bytes) if turn.can_shrink else most_bytes
 
     allowance_bytes = min(allowance_bytes, int(training_s * up_bytes_s / 3))  # the two sides take turns
     wire_share, fixed_bytes = _wire_share(packet_overhead_bytes), _fixed_bytes(packet_overhead_bytes)
@@ -55,12 +68,12 @@ def plan_gossip(
         int(waiting_s / (MESSAGES * round_trip_s + LEAST_ROUND_S)),
         int(allowance_bytes / (least_bytes * wire_share + fixed_bytes)),
     )
-    if method == "none" or rounds < 1 or not values:
+    if rounds < 1:
         return GossipPlan()
     round_bytes = min(most_bytes, int((allowance_bytes / rounds - fixed_bytes) / wire_share))
     core_values = rounds * round_bytes // CORE_BYTES_A_VALUE
     plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values)
-    is_wide = method == "sketch" and core_values < values
+    is_wide = turn.can_shrink and core_values < values
     return replace(plan, core_values=core_values if core else 0) if is_wide else plan
 
 

@@ -1,8 +1,6 @@
-"""Sparse gossip, in two halves.
+"""The trainer's half of gossip. The daemon's half only relays turns, when `planning.gossip` says so.
 
-In the daemon, without torch, the `courier` carries turns between trainers as the `schedule` says.
-
-In the trainer, the `mixer` takes the turns. It sees the model's `core` as `blocks`, shares its bytes among them by an
-`allotment`, and finds differences by a `sketch` in the few bits of `coding`. Between exchanges it tracks the `drift`
-and adds the pushes of `steering`. A site that is far behind must first `catch_up`.
+The `mixer` takes a site's turns. It sees the model's core as `blocks`, and one of the `methods` finds how they differ
+from the peer's. Between exchanges the mixer tracks the `drift` and takes an `outer_step`. A site that is far behind
+must first `catch_up`.
 """

@@ -1,6 +1,7 @@
 """A model's weights as the matrices that gossip works on, wherever they live and whatever their type."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -48,6 +49,15 @@ class Block:
         parts = torch.split(move.reshape(-1), [tensor.numel() for tensor in tensors])
         for tensor, part in zip(tensors, parts, strict=True):
             tensor.add_(part.view(tensor.shape), alpha=times)
+
+
+class Difference(NamedTuple):
+    """`left`, transposed, times `right`. Without `left`, just `right`."""
+
+    block: Block
+    left: Values | None
+    right: Values
+    regularity: Values  # for each direction, from 0 to 1: how sure it is to come up again in the next rounds
 
 
 def blocks_of(model: nn.Module, core: Core) -> list[Block]:

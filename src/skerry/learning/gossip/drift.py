@@ -7,17 +7,30 @@ have nothing in common.
 
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import torch
 
 from skerry.learning.gossip.blocks import Block
-from skerry.learning.gossip.sketch import Estimate
 
 CALM, HIGH = 0.7, 1.0
 ALARMING, SETTLED_PROGRESS = 0.8, 0.25
 LOOK_EVERY = 8  # exchanges between looks at how far the weights have travelled
 SMALLEST_GUESS = 0.01  # of one block's gap, against the largest
+MEMORY = 0.6  # the weight of an estimate's past against its latest exchange
+
+
+@dataclass
+class Estimate:
+    """What a site remembers of one block from its exchanges."""
+
+    gap: float = 0.0  # the typical difference from a peer, in one value
+    found: float = 0.5  # the gap along a sketch's basis, against what it would be if the basis held all of it
+
+    def note(self, gap: float, found: float) -> None:
+        self.gap = self.gap**MEMORY * gap ** (1 - MEMORY) if self.gap else gap
+        self.found = self.found**MEMORY * min(max(found, 0.05), 2) ** (1 - MEMORY)
 
 
 class Drift:

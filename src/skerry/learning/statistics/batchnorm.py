@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.msgpack import encode
 from torch import Tensor, nn
 
 from skerry.learning import coding
@@ -24,7 +25,7 @@ from skerry.tasks.batchnorm import BatchNorm, is_standard
 MEMORY_STEPS = 50
 VARIANCE_MEMORY_STEPS = 10
 FORGETTING = 4  # until then, a batch counts for this many of those before it
-LEAK = 0.02  # of the fleet's variance towards the site's, at each hearing, so that lost turns leave no lasting error
+LEAK = 0.02  # of the fleet's variance towards the site's, at each exchange, so that lost turns leave no lasting error
 LEAST_VARIANCE = 0.25  # of the fleet, against the site's
 LOUDEST = 30.0  # a batch with more than this many times the fleet's variance is scaled down to that
 FINENESS = 1 / 16  # of the usual rounding, whose errors would add up over the exchanges
@@ -40,17 +41,17 @@ class FleetNorms:
             FleetNorm(layer, norm) for layer, norm in pairs if isinstance(layer, Layer) and is_standard(norm)
         ]
 
-    def tell(self, room_bytes: float, random: np.random.Generator) -> list[bytes]:
-        """Narrow layers are told every time, and wide ones as often as the rest of the room allows."""
+    def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
+        """Narrow layers are sent every time, and wide ones as often as the rest of the room allows."""
         chances = {}
-        for place, norm in enumerate(sorted(self._norms, key=lambda norm: norm.news_bytes)):
-            chances[norm] = min(1.0, room_bytes / (len(self._norms) - place) / norm.news_bytes)
-            room_bytes -= chances[norm] * norm.news_bytes
-        return [norm.tell() if random.random() < chances[norm] else b"" for norm in self._norms]
+        for place, norm in enumerate(sorted(self._norms, key=lambda norm: norm.encoded_bytes)):
+            chances[norm] = min(1.0, room_bytes / (len(self._norms) - place) / norm.encoded_bytes)
+            room_bytes -= chances[norm] * norm.encoded_bytes
+        return encode([norm.encode() if random.random() < chances[norm] else b"" for norm in self._norms])
 
-    def hear(self, told: list[bytes], pull: float) -> None:
-        for norm, news in zip(self._norms, told, strict=False):
-            norm.hear(news, pull)
+    def merge(self, encoded: bytes, pull: float) -> None:
+        for norm, theirs in zip(self._norms, coding.decode(encoded, list[bytes]), strict=False):
+            norm.merge(theirs, pull)
 
     def state_dict(self) -> list[dict[str, Any]]:
         return [norm.state_dict() for norm in self._norms]
@@ -75,12 +76,12 @@ class FleetNorm:
         self._layer, self._norm, self._plain_forward = layer, norm, norm.forward
         self._passed: tuple[Tensor, Tensor, int] | None = None  # the layer's input, and its output at which version
         self._start_over()
-        self.news_bytes = sum(map(len, self._shared())) * BITS / 8
+        self.encoded_bytes = sum(map(len, self._shared())) * BITS / 8
         layer.register_forward_hook(self._see)
         norm.register_load_state_dict_post_hook(self._start_over)  # type: ignore[no-untyped-call]
         norm.forward = self._forward  # type: ignore[method-assign]
 
-    def tell(self) -> bytes:
+    def encode(self) -> bytes:
         if not self._steps:
             return b""
         means = [each.cpu().numpy() for each in self._shared()]
@@ -88,12 +89,12 @@ class FleetNorm:
         spreads = [each - middle for each, middle in zip(means, middles, strict=True)]
         return middles.tobytes() + coding.pack(spreads, FINENESS)
 
-    def hear(self, told: bytes, pull: float) -> None:
-        if not (told and self._steps):
+    def merge(self, encoded: bytes, pull: float) -> None:
+        if not (encoded and self._steps):
             return
         shapes = [tuple(each.shape) for each in self._shared()]
-        middles = coding.floats(told[: 4 * len(shapes)], len(shapes), most=1e30)
-        means = zip(middles, coding.unpack(told[middles.nbytes :], shapes), strict=True)
+        middles = coding.floats(encoded[: 4 * len(shapes)], len(shapes), most=1e30)
+        means = zip(middles, coding.unpack(encoded[middles.nbytes :], shapes), strict=True)
         inputs, logs, *slopes = (torch.from_numpy(middle + spread).to(self._inputs) for middle, spread in means)
         self._inputs, self._slopes = self._inputs.lerp(inputs, pull), self._slopes.lerp(torch.stack(slopes), pull)
         self._variance = _blend(self._variance, logs.exp(), pull).lerp(self._own_variance, LEAK)

@@ -17,10 +17,9 @@ from torch import Tensor
 from skerry.learning import coding
 
 BLEND = 0.005  # of the fleet's mix into the site's
-STRANGERS_BLEND = 0.5  # the same for a row's strangers, against the site's rows of its class
 ACQUAINTED = 0.02  # two classes are half strangers if they meet this often, against a fleet without skew
 MOST_PAIRED_CLASSES = 64  # among more, all count as strangers
-MEETINGS_SHARE = 0.2  # of the room for news
+MEETINGS_SHARE = 0.2  # of the statistic's room
 CHANCE = 2.0  # how many times the unevenness that chance gives on average is put down to chance
 
 
@@ -30,23 +29,23 @@ class ClassPrior:
     `meetings` does so for each pair of classes, a class with itself included: their rows multiplied, over all rows.
     """
 
-    def __init__(self, label_counts: Tensor, classes: int, sites: int) -> None:
+    def __init__(self, label_counts: Tensor, classes: int, sites: int, strangers_blend: float) -> None:
         self._counts = counts = np.zeros(classes, np.float32)
         counts[: len(label_counts)] = label_counts.cpu().numpy()
-        self._sites = sites
+        self._sites, self._strangers_blend = sites, strangers_blend
         self._pairs = first, second = np.triu_indices(classes if classes <= MOST_PAIRED_CLASSES else 0)
         self.means: coding.Values = np.append(counts, [counts @ counts, counts.sum() ** 2]).astype(np.float32)
         self.meetings: coding.Values = counts[first] * counts[second] / max(counts.sum(), 1)
 
-    def tell(self, room_bytes: float, random: np.random.Generator) -> bytes:
+    def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
         luck = random.random()
         if luck * self.means.nbytes >= room_bytes:
             return b""
         has_room = luck * self.meetings.nbytes < MEETINGS_SHARE * room_bytes
         return self.means.tobytes() + (self.meetings.tobytes() if has_room else b"")
 
-    def hear(self, told: bytes) -> None:
-        means, meetings = told[: self.means.nbytes], told[self.means.nbytes :]
+    def merge(self, encoded: bytes, pull: float) -> None:
+        means, meetings = encoded[: self.means.nbytes], encoded[self.means.nbytes :]
         self.means, self.meetings = _average(self.means, means), _average(self.meetings, meetings)
 
     def shift(self, labels: Tensor) -> Tensor:
@@ -56,7 +55,7 @@ class ClassPrior:
         counts = self.means[:-2].astype(np.float64)
         fleet = (counts + 1 / self._sites) / (counts.sum() + len(counts) / self._sites)
         own = self._counts + (BLEND * self._counts.sum() + 1) * fleet
-        strangers = STRANGERS_BLEND * self._counts[present, None] * self._strangeness(present, fleet)
+        strangers = self._strangers_blend * self._counts[present, None] * self._strangeness(present, fleet)
         target = self._target(fleet)
         parts = (own / target, strangers, fleet / target)
         return torch.addcmul(*(torch.from_numpy(part).float().to(labels.device) for part in parts)).log()[places]
@@ -85,5 +84,5 @@ class ClassPrior:
         return max(float(self.means[:-2].sum()), 1)
 
 
-def _average(ours: coding.Values, told: bytes) -> coding.Values:
-    return (ours + np.abs(coding.floats(told, len(ours), most=1e37))) / 2 if told else ours
+def _average(ours: coding.Values, encoded: bytes) -> coding.Values:
+    return (ours + np.abs(coding.floats(encoded, len(ours), most=1e37))) / 2 if encoded else ours

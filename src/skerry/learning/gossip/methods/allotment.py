@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from skerry.learning.gossip.blocks import Block
-from skerry.learning.gossip.sketch import Share, rank_bytes, whole_rank
+from skerry.learning.gossip.methods.power_iteration import Share, rank_bytes, whole_rank
 
 LEAST_DRIFT = 1e-3  # so that a block that seems settled is still looked at
 

@@ -14,7 +14,6 @@ the fleet as a whole, and neither can training that goes on between the turns. S
 
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -22,13 +21,13 @@ from msgspec import Meta, Struct
 
 from skerry.learning import coding
 from skerry.learning.coding import BadTurn, Measurement, Values, typical
-from skerry.learning.gossip.blocks import Block
+from skerry.learning.gossip.blocks import Block, Difference
+from skerry.learning.gossip.drift import Estimate
 
 GAUGE_VALUES = 24
 OUT_OF_REACH = 3.0  # the factor by which expected gaps grow when the real ones were beyond them
 LEAST_SCALE, MOST_SCALE = 0.01, 6.0  # of the real difference along L, against the expected one
 RESOLUTION = 1e-5  # of a measurement in float32
-MEMORY = 0.6  # the weight of an estimate's past against its latest exchange
 VALUE_BYTES = (coding.FOLDED_BITS + coding.ROUNDED_BITS) / 16  # on average over the two roles
 
 
@@ -57,27 +56,6 @@ class Along(Struct, array_like=True):
     folded: bytes
 
 
-class Difference(NamedTuple):
-    """`left`, transposed, times `right`. Without `left`, just `right`."""
-
-    block: Block
-    left: Values | None
-    right: Values
-    regularity: Values  # for each direction, from 0 to 1: how sure it is to come up again in the next rounds
-
-
-@dataclass
-class Estimate:
-    """What a site remembers of one block from its exchanges."""
-
-    gap: float = 0.0  # the typical difference from a peer, in one value
-    found: float = 0.5  # how large that is along L, against what it would be if L held all of it
-
-    def note(self, gap: float, found: float) -> None:
-        self.gap = self.gap**MEMORY * gap ** (1 - MEMORY) if self.gap else gap
-        self.found = self.found**MEMORY * min(max(found, 0.05), 2) ** (1 - MEMORY)
-
-
 def whole_rank(block: Block) -> int:
     """From this rank on, sending every value is no dearer."""
     return math.ceil(block.size / (block.rows + block.columns)) if block.rows > 1 else 1
@@ -92,7 +70,7 @@ class Sketch:
 
     def __init__(self, blocks: Sequence[Block], estimates: Sequence[Estimate], shares: list[Share], seed: int) -> None:
         if len(shares) != len(blocks) or not any(share.rank for share in shares):
-            raise BadTurn("it sketches another model")
+            raise BadTurn("the peer sketches another model")
         self._shares, self._seed = shares, seed
         self._parts = [_Part(*each) for each in zip(blocks, estimates, shares, strict=True) if each[-1].rank]
 

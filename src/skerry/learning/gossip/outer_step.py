@@ -1,8 +1,8 @@
 """Two pushes that a site adds to its own steps. They cost no bytes, and work under any optimizer.
 
-**Correction.** A site's own data pulls it away from the fleet in a steady direction, and exchanges keep pulling it
-back. So it sums the moves that exchanges make, and repeats a small share k of that sum every round, until the pulls
-are no longer needed. Moves cancel between the two sites of an exchange, so the corrections add up to nothing.
+**Drift correction.** A site's own data pulls it away from the fleet in a steady direction, and exchanges keep
+pulling it back. So it sums the moves that exchanges make, and repeats a small share k of that sum every round, until
+the pulls are no longer needed. Moves cancel between the two sites of an exchange, so the corrections add up to nothing.
 
 **Momentum.** What a site's steps have in common with the fleet's survives the exchanges, and the rest does not. So a
 site repeats a share b of its net movement over the last t rounds, which speeds the fleet up by 1 / (1 - b).
@@ -19,22 +19,20 @@ from typing import Any
 import numpy as np
 import torch
 
-from skerry.learning.gossip.blocks import Block, add_product
-from skerry.learning.gossip.sketch import Difference
+from skerry.formats.learning import LearningSettings
+from skerry.learning.gossip.blocks import Block, Difference, add_product
 
-CORRECTION = 14.0  # k, times the run's rounds
-MOST_CORRECTION = 0.08
+MOST_CORRECTION = 0.08  # k
 CORRECTION_LEAK = 0.1  # as a share of k, so that a lost turn or a dead site leaves no lasting push
-MOMENTUM = 0.5  # b
-SPAN = 1 / 32  # t, as a share of the run
 LEAST_SPAN_ROUNDS = 4
 EVERY_STEPS, EVERY_ROUNDS = 4, 0.1  # pushes come no closer together than either
 
 
-class Steering:
-    def __init__(self, blocks: Sequence[Block], rounds: int) -> None:
-        self._rounds, self._span_rounds = rounds, max(LEAST_SPAN_ROUNDS, SPAN * rounds)
-        self._share = min(MOST_CORRECTION, CORRECTION / max(rounds, 1))
+class OuterStep:
+    def __init__(self, blocks: Sequence[Block], rounds: int, settings: LearningSettings) -> None:
+        self._rounds, self._span_rounds = rounds, max(LEAST_SPAN_ROUNDS, settings.momentum_span * rounds)
+        self._share = min(MOST_CORRECTION, settings.drift_correction / max(rounds, 1))
+        self._momentum = settings.momentum
         self._corrections = {block: torch.zeros_like(block.matrix()) for block in blocks}
         self._anchors = {block: block.matrix().clone() for block in blocks}  # trailing averages of the weights
         self._steps, self._progress, self._peak_rate = 0, 0.0, 0.0
@@ -63,7 +61,7 @@ class Steering:
         for block, correction in self._corrections.items():
             movement = block.matrix() - self._anchors[block]
             self._anchors[block].add_(movement, alpha=rounds / self._span_rounds)
-            push = movement.mul_(trust * MOMENTUM / self._span_rounds).add_(correction, alpha=self._share)
+            push = movement.mul_(trust * self._momentum / self._span_rounds).add_(correction, alpha=self._share)
             block.add(push, rounds * fade)
             correction.mul_(1 - CORRECTION_LEAK * self._share * rounds)
 

@@ -1,0 +1,38 @@
+"""The part of a plan that says how sites learn. The learning simulator sweeps any field as `learning.NAME=...`."""
+
+from msgspec import Struct
+
+
+class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """Zero switches a rule off, as does a boost of 1. Each rule is explained in its module of `skerry.learning`."""
+
+    # The default optimizer
+    rate: float = 0.52  # the length of a typical step over all matrices, each against its initial spectral norm
+    damped_directions: int = 12  # of each matrix's inputs
+    damping: float = 0.02  # a direction that holds this share of the gradients is halved
+    longest_step: float = 3.0  # in typical steps
+    calm: float = 1.5  # past this mean square of the steps' lengths, the rate falls in proportion
+    vector_scale: float = 0.004  # stands in for the spectral norm in each bias or gain
+    table_boost: float = 0.25  # of an embedding table's steps
+    table_decay: float = 0.003
+    normalised_boost: float = 2.0  # of the steps of a layer whose output is normalised
+    normalised_decay: float = 0.006
+
+    # The recipe
+    warm_up_steps: int = 50
+    tail: float = 0.15  # the last share of the run, over which the rate falls to nothing
+    long_run_steps: int = 8192  # past this many, the default rate falls with the square root of their number
+    largest_gradient: float = 4.0  # for a task's own optimizer, in recent typical ones
+    class_prior: bool = True
+    strangers_blend: float = 0.5  # of the classes that a row's own never meets, into its site's mix
+    fleet_batchnorm: bool = True
+
+    # Gossip
+    inertia: float = 0.5  # a site resists a pull in proportion to its rows to this power
+    drift_correction: float = 14.0  # the share of past pulls that is repeated in each round, times the run's rounds
+    momentum: float = 0.5
+    momentum_span: float = 1 / 32  # of the run
+
+
+DEFAULT_LEARNING = LearningSettings()
+VERSION_1_LEARNING = LearningSettings()  # what a plan without settings means

@@ -1,0 +1,32 @@
+"""One step of the default optimizer, as it passes along the chain of transforms."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from torch import Tensor
+
+StateOf = Callable[[Tensor], dict[str, Any]]  # gives a weight's entry in the optimizer's state, which checkpoints hold
+
+
+@dataclass(slots=True)
+class Update:
+    """The weight's core will move against `direction`, by the step's rate times `size`."""
+
+    weight: Tensor
+    direction: Tensor  # begins as the core's gradient, which is finite; a transform may change it in place
+    square: float  # the product of the gradient and the direction
+    size: float = 1.0
+
+
+@dataclass(slots=True)
+class Step:
+    updates: list[Update]
+    rate: float
+    length: float = 1.0  # against a typical step of the fleet
+
+
+class Transform(Protocol):
+    """A transform that is also a `SharedStatistic` takes part in gossip's exchanges."""
+
+    def apply(self, step: Step) -> None: ...
