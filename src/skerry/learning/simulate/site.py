@@ -80,9 +80,13 @@ class Site:
         self.recipe: Recipe | OwnLoop = (
             OwnLoop(self.setup, self.model, (build_optimizer or self._build_optimizer)(self.model.parameters()))
             if trial.own_loop
-            else Recipe(self.model, label_counts(self.data), build_optimizer, task.loss, trial.sites)
+            else Recipe(
+                self.model, label_counts(self.data), build_optimizer, task.loss, trial.sites, settings=trial.learning
+            )
         )
-        self.mixer = Mixer(self.setup.gossip, trial.seed, self.model, self.recipe.optimizer, self.rows, [self.recipe])
+        self.mixer = Mixer(
+            self.setup.gossip, trial.seed, self.model, self.recipe.optimizer, self.rows, [self.recipe], trial.learning
+        )
         self.mixer.resume(progress)
 
     def _build_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:

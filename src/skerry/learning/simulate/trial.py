@@ -10,6 +10,7 @@ from torch import nn
 
 from skerry.fleet.cells import Cells, deal
 from skerry.formats.gossip import GossipPlan
+from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_model, layout_of
@@ -49,6 +50,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     optimizer: Literal["task", "adamw", "sgd"] = "task"  # the task's own, or else the default one
     rate: float = 1e-3  # of AdamW or SGD
     own_loop: bool = False  # train as a user's own loop does, without the recipe
+    learning: LearningSettings = DEFAULT_LEARNING
     faults: Faults = Faults()
     align: Aligning = Aligning()
     workers: Count = 1  # processes that share the sites; the result does not depend on their number
