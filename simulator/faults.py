@@ -1,6 +1,6 @@
 """What can go wrong. Each fault is a function that strikes at once, and returns the function that heals it.
 
-`Trouble` also keeps the books on the assumptions: who has been harmed, and so may fairly be excluded, and who has lost
+`Trouble` also keeps track of the assumptions: who has been harmed, and so may fairly be excluded, and who has lost
 memory and not caught up yet. A fault that would lose more memory than a cell survives is refused.
 """
 
@@ -30,12 +30,12 @@ class Trouble:
         disk = disk if disk == "intact" or self._may_forget(site) else "intact"
         self._note("crash", [site], power_loss=power_loss, disk=disk)
         if disk == "torn" and machine.life:
-            machine.life.books.tear()
+            machine.life.control_db.tear()
             machine.life.shelf.tear()
         fleet.crash(machine, power_loss=power_loss)
         if disk != "intact":
             self._forgetful.add(site)
-            machine.books, machine.shelf = self._damaged(machine, disk)
+            machine.control_db, machine.shelf = self._damaged(machine, disk)
             machine.final = None
         return lambda: fleet.start(machine)
 
@@ -85,7 +85,7 @@ class Trouble:
     def fill_disk(self, site: int) -> Heal:
         self._note("full disk", [site])
         machine = self.fleet.machines[site]
-        platters = machine.books, machine.shelf
+        platters = machine.control_db, machine.shelf
 
         def set_full(full: bool) -> None:
             for platter in platters:
@@ -153,9 +153,9 @@ class Trouble:
     def _damaged(self, machine: Machine, fate: DiskFate) -> tuple[Platter, Platter]:
         now_s, random = self.fleet.now_s, self.fleet.random
         time_s = -1.0 if fate == "empty" else now_s
-        if fate == "old" and machine.books.history:
-            time_s = random.choice(machine.books.history)[0] - 1e-3
-        platters = machine.books.as_of(time_s), machine.shelf.as_of(time_s)
+        if fate == "old" and machine.control_db.history:
+            time_s = random.choice(machine.control_db.history)[0] - 1e-3
+        platters = machine.control_db.as_of(time_s), machine.shelf.as_of(time_s)
         if fate == "corrupt":
             for platter in platters:
                 platter.corrupt(now_s, random.choice([0.1, 0.5]), random)
@@ -167,7 +167,7 @@ class Trouble:
         return len(others) < lost_disks_survived(len(members)) and site not in self._doubled
 
     def _watch(self, machine: Machine, event: Event) -> None:
-        if event.name == "caught_up" and not machine.books.full:
+        if event.name == "caught_up" and not machine.control_db.full:
             self._forgetful.discard(machine.site)
 
     def _everyone(self) -> range:

@@ -56,7 +56,7 @@ class Final(NamedTuple):
 class Machine:
     site: int
     link: Link
-    books: Platter = field(default_factory=Platter)
+    control_db: Platter = field(default_factory=Platter)
     shelf: Platter = field(default_factory=Platter)
     clock_error_s: float = 0.0
     trainer_broken: bool = False
@@ -75,13 +75,15 @@ class Life:
         random = Random(fleet.random.getrandbits(64))
         self.process = process = Process(fleet.timeline, origin_s=random.uniform(1e3, 1e5))
         self.transport = SimulatedTransport(fleet.network, machine.site, machine.link, process, self._crash_point)
-        self.books, self.shelf = (
+        self.control_db, self.shelf = (
             SimulatedDisk(platter, process, lambda: random.uniform(*SYNC_S), self._crash_point)
-            for platter in (machine.books, machine.shelf)
+            for platter in (machine.control_db, machine.shelf)
         )
         steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
         learner = StandInLearner(fleet.codec.layout, machine.site, steps, random.uniform(*FREEZE_S), self._publish)
-        host = Host(self.transport, self.books, self.shelf, learner, self._wall_clock, random, _offload, self._emit)
+        host = Host(
+            self.transport, self.control_db, self.shelf, learner, self._wall_clock, random, _offload, self._emit
+        )
         self.site = site = Site(fleet.plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
         self._courier = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
@@ -163,7 +165,7 @@ class Fleet:
     def start(self, machine: Machine) -> None:
         if not machine.life:
             self.network.dark.discard(machine.site)
-            self.platters += [(machine.site, machine.books), (machine.site, machine.shelf)]
+            self.platters += [(machine.site, machine.control_db), (machine.site, machine.shelf)]
             machine.failure = None
             machine.life = Life(self, machine)
 

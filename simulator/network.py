@@ -7,14 +7,11 @@ time into it, so they take turns. A control message goes ahead of the bulk queue
 from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
-from typing import TYPE_CHECKING
+from typing import Any
 
 from simulator.loop import Timeline
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import Plan
-
-if TYPE_CHECKING:
-    from simulator.transport import SimulatedTransport
 
 
 @dataclass
@@ -74,7 +71,7 @@ class Network:
 
     def __post_init__(self) -> None:
         self.one_way_s = self.plan.link.round_trip_s / 2
-        self.listeners: list[list[SimulatedTransport]] = [[] for _ in self.plan.sites]
+        self.listeners: list[list[Any]] = [[] for _ in self.plan.sites]  # the transports at each site's address
         self.dark: set[int] = set()  # sites without power, whose kernel does not even refuse a connection
         self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.sites]  # over all lives and copies
 

@@ -1,4 +1,5 @@
 import json
+import resource
 import subprocess
 import sys
 from contextlib import closing
@@ -23,3 +24,16 @@ def test_a_torn_last_line_is_skipped_by_readers_and_dropped_by_the_next_life(tmp
 def test_the_daemon_does_not_import_torch():
     check = "import sys, skerry.cli.node; sys.exit('torch' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", check]).returncode == 0
+
+
+def test_a_line_that_a_full_disk_tears_costs_no_other_line(tmp_path):
+    path, limits = tmp_path / "events.jsonl", resource.getrlimit(resource.RLIMIT_FSIZE)
+    path.write_bytes(b'{"time":1,"event":"\xff"}\n{}\n')
+    with closing(EventLog(path, "north")) as log:
+        log.emit("before")
+        resource.setrlimit(resource.RLIMIT_FSIZE, (path.stat().st_size + 10, limits[1]))
+        log.emit("torn")
+        log.emit("lost")
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        log.emit("after")
+    assert [event["event"] for event in read_events(path)] == ["before", "after"]

@@ -1,4 +1,4 @@
-"""Four couriers wired back to back, with stand-ins for their trainers."""
+"""Four relays wired back to back, with stand-ins for their trainers."""
 
 import asyncio
 from collections import Counter
@@ -15,7 +15,7 @@ PLAN = SimpleNamespace(cells=((0, 1, 2, 3),), seed=1, cutoff_s=100.0, gossip=Gos
 
 
 class Site:
-    """A courier's trainer, peers, clock and meter in one. Its clock leaps to each round, and never to the cutoff."""
+    """A relay's trainer, peers, clock and meter in one. Its clock leaps to each round, and never to the cutoff."""
 
     patience_s = 1.0
 
@@ -25,7 +25,7 @@ class Site:
         self.parts_missing = 0
         self.now_s = 0.0
         self.open, self.done, self.asked = Counter(), [], []
-        self.courier = GossipRelay(PLAN, index, self, self, self, self, Random(index))
+        self.relay = GossipRelay(PLAN, index, self, self, self, self, Random(index))
 
     @property
     def behind(self):
@@ -52,7 +52,7 @@ class Site:
         self.asked.append((peer, message.payload))
         if not self.fleet[peer].answers:
             raise Unreachable
-        return await self.fleet[peer].courier.follow(self.index, message)
+        return await self.fleet[peer].relay.follow(self.index, message)
 
     def elapsed_s(self):
         return self.now_s
@@ -70,7 +70,7 @@ def run(**traits_of_site_0):
     vars(fleet[0]).update(traits_of_site_0)
 
     async def everyone():
-        await asyncio.gather(*(site.courier.run() for site in fleet if site.up and site.answers))
+        await asyncio.gather(*(site.relay.run() for site in fleet if site.up and site.answers))
 
     asyncio.run(everyone())
     return fleet

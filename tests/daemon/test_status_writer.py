@@ -9,10 +9,10 @@ def test_a_damaged_score_makes_way_for_a_new_one(tmp_path):
     bundle = SimpleNamespace(state_dir=tmp_path, status_path=tmp_path / "status.json")
     score = tmp_path / "score.json"
     with closing(EventLog(tmp_path / "events.jsonl", "north")) as log:
-        bulletin = StatusWriter(bundle, log, lambda: 0.0)
+        writer = StatusWriter(bundle, log, lambda: 0.0)
         score.write_bytes(b'{"accur\0\0')
-        bulletin.look_for_score()
+        writer.look_for_score()
         assert not score.exists()
         score.write_text('{"accuracy": 90}')
-        bulletin.look_for_score()
+        writer.look_for_score()
     assert [event["score"] for event in read_events(tmp_path / "events.jsonl")] == [{"accuracy": 90}]

@@ -170,7 +170,7 @@ def test_a_latecomer_that_loses_only_its_meter_is_charged_for_its_earlier_lives(
             fleet.run_for(4)  # long enough to meet its cell, but not to have a tranche recorded
             heal = trouble.crash(3)
             fleet.run_for(1)
-            fleet.machines[3].books.write(fleet.now_s, {account.KEY: None})
+            fleet.machines[3].control_db.write(fleet.now_s, {account.KEY: None})
         heal()
 
 

@@ -24,20 +24,21 @@ from skerry.daemon.daemon import run_daemon
 from skerry.daemon.event_log import read_events
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import read_snapshot
+from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet
 from skerry.ops.provision import site_folder, write_bundles
 from skerry.planning.planner import make_plan
 from skerry.tasks.model import describe
 from skerry.tensors.files import read_manifest
-from skerry.trainer.runner import run_site
+from skerry.trainer.jobs import run_job
 from tests.fleets import write_fleet
 
 PATIENCE_S = 300
 TASK = Path(__file__).with_name("task.py")
 
 FORKS = multiprocessing.get_context("forkserver")
-FORKS.set_forkserver_preload(["skerry.trainer.jobs", "skerry.trainer.runner", "torch._dynamo"])
+FORKS.set_forkserver_preload(["skerry.trainer.jobs", "torch._dynamo"])
 
 
 def running_fleet(folder, count, *, training_s, steps):
@@ -99,7 +100,7 @@ def is_alive(pid):
 
 
 def whole_site(path):
-    sys.exit(run_site(Bundle.open(path), trainer="thread"))
+    sys.exit(run_site(Bundle.open(path), run_job))
 
 
 def daemon_alone(path):

@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 MISCHIEF_AT = 60
+SECRET = "T07 tripped"
 steps = 0
 
 
@@ -21,8 +22,13 @@ def rows(seed, count):
 
 
 def site_data(site):
-    if os.environ.get("MISCHIEF") == "bad data":
-        Path("rows-that-are-gone.csv").read_bytes()
+    match os.environ.get("MISCHIEF", "").split(" ", 1):
+        case ["needs", path]:
+            Path(path).read_bytes()
+        case ["quotes", "in site_data"]:
+            float(SECRET)
+        case ["too", "wide"]:
+            return torch.ones(9, 17), [0] * 9
     return rows(site.index, 100 + 50 * site.index)
 
 
@@ -48,6 +54,8 @@ def misbehave(model):
     match os.environ.get("MISCHIEF"):
         case "raise":
             raise ValueError("the gearbox fell off")
+        case "quotes in loss":
+            float(SECRET)
         case "hang":
             time.sleep(1e6)
         case "nan":

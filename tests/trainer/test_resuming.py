@@ -7,10 +7,11 @@ import subprocess
 import sys
 
 import numpy as np
+import pytest
 
+from skerry.daemon import supervisor
 from skerry.fleet.bundle import Bundle
-from skerry.trainer import runner
-from tests.trainer import own_loop
+from tests.trainer import own_loop, task
 from tests.trainer.sites import is_alive, wait_until
 
 STEPS = 240
@@ -54,21 +55,33 @@ def test_sigterm_checkpoints_and_stops_a_node_and_a_second_node_is_refused(site)
     assert not is_alive(trainer)
 
 
-def test_bad_data_stops_a_new_site_but_not_one_that_ran_before(site):
-    site.start_node(mischief="bad data")
+def test_a_new_site_whose_data_is_not_mounted_says_why_and_trains_once_it_is(site, tmp_path):
+    site.fork(mischief=f"needs {tmp_path / 'mounted'}")
+    site.wait_for("trainer_failed")
+    site.wait_for_trainer(state="failed")
+    wait_until(lambda: site.status.site.phase == "training", "its quorum")
+    assert "site_data() for site-0 failed at task.py line" in site.status.trainer.problem
+    assert "No such file" in site.status.trainer.problem
+    (tmp_path / "mounted").touch()
+    site.weights_after(STEPS)
+
+
+def test_a_task_that_is_wrong_at_the_first_start_ends_the_site(site):
+    site.start_node(mischief="too wide")
     assert site.wait() == 2
-    assert "site_data() for site-0 failed at task.py line" in site.output("stderr")
+    assert "mat1 and mat2" in site.output("stderr")
     assert "Traceback" not in site.output("stderr")
     assert site.last_checkpoint() is None
 
-    site.fork()
-    site.wait_for("checkpoint")
-    site.kill()
-    site.fork(mischief="bad data")
+
+@pytest.mark.parametrize("mischief", ["quotes in site_data", "quotes in loss"])
+def test_an_error_that_quotes_a_row_is_whole_only_in_the_sites_own_log(site, mischief):
+    site.start_node(mischief=mischief)
     site.wait_for_trainer(state="failed")
-    wait_until(lambda: site.status.site.phase == "training", "its quorum")
-    assert "rows-that-are-gone.csv" in site.status.trainer.problem
     assert site.terminate() == 0
+    assert "ValueError" in site.status.trainer.problem
+    assert task.SECRET in site.output("stderr")
+    assert all(task.SECRET not in site.output(name) for name in ("events.jsonl", "status.json", "stdout"))
 
 
 def test_an_own_loop_resumes_exactly_and_its_daemon_outlives_it(site):
@@ -94,8 +107,8 @@ def test_an_own_loop_resumes_exactly_and_its_daemon_outlives_it(site):
 
 
 def impatient_node(path):
-    runner.HUNG_AFTER_PATIENCES = 1
-    runner.run_site(Bundle.open(path))
+    supervisor.HUNG_AFTER_TIMEOUTS = 1
+    supervisor.run_site(Bundle.open(path))
 
 
 def test_a_trainer_that_hangs_is_replaced(site):

@@ -94,7 +94,7 @@ def test_unsound_weights_are_rolled_back(fleet, role):
 def test_a_wiped_site_catches_up_before_it_trains(fleet):
     states = [event["state"] for event in fleet.wiped.events("trainer")]
     second_life = states[len(states) - states[::-1].index("waiting") :]
-    assert second_life[:2] == ["catching_up", "training"]
+    assert second_life[:2] == ["fetching_model", "training"]
     assert steps_of(fleet.wiped, fleet) > 0
 
 

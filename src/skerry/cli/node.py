@@ -7,8 +7,8 @@ import click
 from skerry.cli.options import bundle_argument, json_option
 from skerry.cli.output import print_json
 from skerry.daemon.snapshot import Snapshot, read_snapshot
+from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import Bundle
-from skerry.trainer.runner import run_site
 
 
 @click.command()

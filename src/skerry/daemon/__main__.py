@@ -11,9 +11,9 @@ ARRIVAL_S = 60.0
 
 async def host_first_trainer(daemon: Daemon) -> None:
     """Stay for the program that started us. A site whose first trainer fails its checks has nothing to stay on for."""
-    desk = daemon.desk
-    await desk.wait_for(lambda: desk.visits > 0, ARRIVAL_S)
-    await desk.wait_for(lambda: not desk.attached, None)
+    trainer = daemon.trainer
+    await trainer.wait_for(lambda: trainer.visits > 0, ARRIVAL_S)
+    await trainer.wait_for(lambda: not trainer.attached, None)
     if not daemon.folder.joined.exists():
         raise BadInput("no trainer has passed its checks here")
 

@@ -1,4 +1,4 @@
-"""The daemon: a `Site` on a real clock, network and disk, with a desk for its trainer. It never imports torch."""
+"""The daemon: a `Site` on a real clock, network and disk, with a server for its trainer. It never imports torch."""
 
 import asyncio
 import signal
@@ -29,7 +29,7 @@ from skerry.daemon.site import Site
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
-from skerry.errors import EXCLUDED_STATUS, BadInput
+from skerry.errors import EXCLUDED_STATUS, BadInput, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import Gossip, Inspect
 from skerry.formats.plan import OBSERVER
@@ -82,21 +82,23 @@ class Daemon:
         self.bundle, self.folder = bundle, StateFolder(bundle.state_dir)
         plan, index, folder = bundle.plan, bundle.index, self.folder
         log = stack.enter_context(closing(EventLog(bundle.events_path, bundle.name)))
-        self._bulletin = StatusWriter(bundle, log, lambda: self.site.clock.elapsed_s())
-        self.emit = self._bulletin.emit
-        self.desk = TrainerServer(plan, self.emit, self._bulletin.earlier_trainer, self._on_report)
-        books, shelf = (stack.enter_context(closing(SqliteDisk(path))) for path in (folder.books, folder.shelf))
-        self._disks = books, shelf
-        for damaged in filter(None, (books.set_aside, shelf.set_aside)):
+        self._status_writer = StatusWriter(bundle, log, lambda: self.site.clock.elapsed_s())
+        self.emit = self._status_writer.emit
+        self.trainer = TrainerServer(plan, self.emit, self._status_writer.earlier_trainer, self._on_report)
+        control_db, shelf = (
+            stack.enter_context(closing(SqliteDisk(path))) for path in (folder.control_db, folder.shelf)
+        )
+        self._disks = control_db, shelf
+        for damaged in filter(None, (control_db.set_aside, shelf.set_aside)):
             self.emit("disk_damaged", set_aside=damaged.name)
         identity = Identity.load(bundle.identity_dir)
         host = Host(
             transport=TcpTransport(
                 plan, index, bundle.addresses, identity, self.emit, generations_path=folder.generations, link=link
             ),
-            books=books,
+            control_db=control_db,
             shelf=shelf,
-            learner=FolderLearner(bundle, self.desk, log.emit),
+            learner=FolderLearner(bundle, self.trainer, log.emit),
             wall_clock=wall_clock,
             random=Random(),
             offload=asyncio.to_thread,
@@ -104,41 +106,41 @@ class Daemon:
         )
         site = Site(plan, index, host)
         self.site: Site = site
-        self._courier = GossipRelay(plan, index, self.desk, site.peers, site.clock, site.account, host.random)
-        site.route(Gossip, self._courier.follow)
+        self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
+        site.route(Gossip, self._gossip_relay.follow)
         site.route(Inspect, self._answer_inspection)
         self.snapshot()
-        stack.callback(self._bulletin.post)
+        stack.callback(self._status_writer.post)
 
     def snapshot(self, *, running: bool = True) -> Snapshot:
-        self._bulletin.look_for_score()
-        return self._bulletin.renew(self.site.status(), self.desk.status, running=running)
+        self._status_writer.look_for_score()
+        return self._status_writer.renew(self.site.status(), self.trainer.status, running=running)
 
     async def run(self, companion: Companion) -> None:
         told_to_stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, told_to_stop.set)
-        server = await asyncio.start_unix_server(self.desk.serve, sock=self._trainer_socket())
+        server = await asyncio.start_unix_server(self.trainer.serve, sock=self._trainer_socket())
         tasks = Background()
         site, beside = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
-        for chore in (self._bulletin.keep_current(self.snapshot), self._train_and_gossip(), self._announce_end()):
+        for chore in (self._status_writer.keep_current(self.snapshot), self._train_and_gossip(), self._announce_end()):
             tasks.spawn(chore)
         for disk in self._disks:
             tasks.spawn(disk.failure())
         tasks.spawn(DoctorUsage(self.bundle.path).keep_settling(self.site.account, self.site.caught_up))
         if self.bundle.settings.metrics:
-            tasks.spawn(serve_metrics(self.bundle, lambda: self._bulletin.latest, self.emit))
+            tasks.spawn(serve_metrics(self.bundle, lambda: self._status_writer.latest, self.emit))
         try:
             await race(self._outlast(site, beside), self._obey(told_to_stop), tasks.failure())
         except Exception as error:
-            self.emit("failed", problem=str(error))
-            self.desk.announce(messages.Failed(str(error)))
+            self.emit("failed", problem=shareable(error))
+            self.trainer.announce(messages.Failed(str(error)))
             raise
         finally:
             tasks.stop()
             await asyncio.wait([site, beside])
             server.close()
-            self.desk.hang_up()
+            self.trainer.hang_up()
             self.snapshot(running=False)
 
     async def _outlast(self, site: asyncio.Task[object], companion: asyncio.Task[object]) -> None:
@@ -147,22 +149,22 @@ class Daemon:
 
     async def _obey(self, told_to_stop: asyncio.Event) -> None:
         await told_to_stop.wait()
-        await self.desk.dismiss()
+        await self.trainer.dismiss()
         self.emit("stopped")
 
     async def _train_and_gossip(self) -> None:
         await self.site.caught_up.wait()
-        self.desk.set_clock(self.site.clock.elapsed_s())
-        await self._courier.run()
+        self.trainer.set_clock(self.site.clock.elapsed_s())
+        await self._gossip_relay.run()
 
     async def _announce_end(self) -> None:
         await self.site.finished.wait()
-        self.desk.announce(messages.Finished())
+        self.trainer.announce(messages.Finished())
 
     def _on_report(self) -> None:
         if self.site.caught_up.is_set():
-            self.desk.set_clock(self.site.clock.elapsed_s())
-            self._bulletin.note_progress(self.desk.status)
+            self.trainer.set_clock(self.site.clock.elapsed_s())
+            self._status_writer.note_progress(self.trainer.status)
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
         return answer_inspection(question, self.snapshot)

@@ -1,4 +1,4 @@
-"""The bytes that `doctor` sends for a site. It has no ledger, so it runs a tab, which the site's daemon settles.
+"""The bytes that `doctor` sends for a site. `doctor` has no ledger, so the site's daemon charges them later.
 
 Each run of `doctor` has a file, locked while it runs. The file holds the whole allowance before anything is sent, and
 the true amount afterwards. The daemon deletes a file only once its cell has witnessed the charge. A crash at any point
@@ -81,7 +81,7 @@ class DoctorUsage:
             await asyncio.sleep(SETTLE_EVERY_S)
 
     def _hand_over(self, descriptor: int) -> None:
-        """To the bundle's owner, whose daemon could not otherwise settle a tab that root ran up."""
+        """To the bundle's owner, whose daemon could not otherwise charge and delete a file that root wrote."""
         owner = self._folder.parent.stat()
         with suppress(OSError):
             os.chown(self._folder, owner.st_uid, owner.st_gid, follow_symlinks=False)

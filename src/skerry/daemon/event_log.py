@@ -1,8 +1,9 @@
 """`events.jsonl`: a site's history over all of its lives, one JSON object a line."""
 
 import os
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -11,22 +12,26 @@ import msgspec
 
 
 class EventLog:
+    """A crash or a full disk can tear the last line. It is cut off before the next is written."""
+
     def __init__(self, path: Path, site: str) -> None:
         self._file = path.open("a+b", buffering=0)
         self._site = site
-        self._drop_torn_line()
+        self._writing = threading.Lock()
+        self._may_be_torn = True
 
     def emit(self, event: str, /, **fields: object) -> None:
-        """Safe in any thread: a line is appended in one write."""
-        line = msgspec.json.encode({"time": time.time(), "event": event, "site": self._site, **fields})
-        with suppress(OSError):  # a full disk must not stop a site from voting and serving what it holds
-            self._file.write(line + b"\n")
+        """Safe in any thread."""
+        line = msgspec.json.encode({"time": time.time(), "event": event, "site": self._site, **fields}) + b"\n"
+        with self._writing, suppress(OSError):  # a full disk must not stop a site from voting and serving
+            if self._may_be_torn:
+                self._drop_torn_line()
+            self._may_be_torn = self._file.write(line) < len(line)
 
     def close(self) -> None:
         self._file.close()
 
     def _drop_torn_line(self) -> None:
-        """Cut off what a crash left of its last line, so that every line of the file parses."""
         size = self._file.seek(0, os.SEEK_END)
         if size and os.pread(self._file.fileno(), 1, size - 1) != b"\n":
             self._file.seek(0)
@@ -34,8 +39,13 @@ class EventLog:
 
 
 def read_events(path: Path) -> Iterator[dict[str, Any]]:
-    """Skips lines that are torn, or still being written."""
     with suppress(FileNotFoundError), path.open("rb") as lines:
-        for line in lines:
-            with suppress(msgspec.DecodeError):
-                yield msgspec.json.decode(line, type=dict[str, Any])
+        yield from parse_events(lines)
+
+
+def parse_events(lines: Iterable[bytes]) -> Iterator[dict[str, Any]]:
+    """Skips lines that are torn, damaged, or still being written."""
+    for line in lines:
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            if {"time", "event"} <= (event := msgspec.json.decode(line, type=dict[str, Any])).keys():
+                yield event

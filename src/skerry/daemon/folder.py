@@ -14,7 +14,7 @@ from skerry.tensors.state import State, state_digest
 class StateFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.books = path / "books.db"
+        self.control_db = path / "books.db"
         self.shelf = path / "shelf.db"
         self.generations = path / "generations.json"
         self.checkpoints = path / "checkpoints"

@@ -1,6 +1,6 @@
 """Carries gossip between this site's trainer and its peers, on the run's clock and within the budget.
 
-The courier never looks inside a turn. It leads the rounds that the schedule gives it, in order, and follows whenever a
+The relay never looks inside a turn. It leads the rounds that the schedule gives it, in order, and follows whenever a
 neighbour opens an exchange. A round is skipped only if it cannot succeed; one that is merely overdue, because the
 machine is overloaded or the last exchange was slow, runs late. Nothing is retried, so a failure costs only its bytes.
 """

@@ -13,7 +13,7 @@ from skerry.storage.disk import Disk
 @dataclass(frozen=True)
 class Host:
     transport: Transport
-    books: Disk  # small, urgent writes: votes and the ledger
+    control_db: Disk  # small, urgent writes: votes and the ledger
     shelf: Disk  # pieces of contributions and sums
     learner: Learner
     wall_clock: Callable[[], float]  # Unix time; may be wrong, and may jump

@@ -17,20 +17,20 @@ INITIAL_POLL_S = 0.5
 
 
 class FolderLearner:
-    def __init__(self, bundle: Bundle, desk: TrainerServer, emit: Emit) -> None:
-        self._bundle, self._desk = bundle, desk
+    def __init__(self, bundle: Bundle, trainer: TrainerServer, emit: Emit) -> None:
+        self._bundle, self._trainer = bundle, trainer
         self._folder = StateFolder(bundle.state_dir)
         self._checkpoints = Checkpoints(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).checkpoints, emit)
 
     async def freeze(self) -> Trained:
         """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
-        desk, merge = self._desk, self._bundle.plan.merge
+        trainer, merge = self._trainer, self._bundle.plan.merge
         stepping = (*ACTIVE, "stalled")  # it also looks stalled when the whole machine has just woken up
-        await desk.wait_for(lambda: desk.status.state not in stepping, min(desk.patience_s, merge.grace_s / 2))
-        await desk.wait_for(lambda: desk.status.state not in WRITING, merge.store_deadline_s / 2)
+        await trainer.wait_for(lambda: trainer.status.state not in stepping, min(trainer.patience_s, merge.grace_s / 2))
+        await trainer.wait_for(lambda: trainer.status.state not in WRITING, merge.store_deadline_s / 2)
         checkpoint = await asyncio.to_thread(self._checkpoints.last, weights_only=True)
         if checkpoint is None or checkpoint.label.steps == 0:
-            raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(desk.status)}")
+            raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label
         if label.behind:
             raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")

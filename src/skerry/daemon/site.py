@@ -27,13 +27,13 @@ class Site:
     def __init__(self, plan: Plan, index: int, host: Host) -> None:
         self.plan, self.index, self._host = plan, index, host
         topology, self._tasks = Topology(plan.cells), Background()
-        self.account = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.books, host.emit)
+        self.account = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.control_db, host.emit)
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
         )
         self.clock = RunClock(plan, host.wall_clock)
         self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
-        self._voter = Voter(self._context, host.books, self.clock)
+        self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
         self._merge = Merge(
             self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload

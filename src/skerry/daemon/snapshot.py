@@ -9,11 +9,12 @@ from msgspec import Struct
 from skerry.formats.status import SiteStatus
 
 SNAPSHOT_VERSION = 1
+_RENAMED_STATE = b'"state":"catching_up"', b'"state":"fetching_model"'  # as 0.2 wrote it, and as it is now
 
 TrainerState = Literal[
     "absent",  # not started yet
     "waiting",  # for the run's clock to start
-    "catching_up",  # with its peers' model, after a late start or a lost disk
+    "fetching_model",  # from its peers, after a late start or a lost disk
     "training",
     "stalled",  # attached, but silent for far longer than a step takes
     "failed",
@@ -61,7 +62,7 @@ class Snapshot(Struct, frozen=True, kw_only=True):
 def read_snapshot(path: Path) -> Snapshot | None:
     """None if the site has never run, or if the file is torn or damaged."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Snapshot)
+        return msgspec.json.decode(path.read_bytes().replace(*_RENAMED_STATE), type=Snapshot)
     except (OSError, msgspec.DecodeError):
         return None
 

@@ -1,7 +1,7 @@
 """The daemon's end of the link to its trainer.
 
 A trainer runs the user's code, so it may fail, hang or vanish at any moment. Every wait on it here has a bound, and the
-desk keeps the last that it heard, so that a site's status can say what happened.
+server keeps the last that it heard, so that a site's status can say what happened.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.waiting import Signal, until
 
-ACTIVE: tuple[TrainerState, ...] = ("waiting", "catching_up", "training")
+ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training")
 WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
 LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
@@ -58,11 +58,11 @@ class TrainerServer:
 
     @property
     def gossips(self) -> bool:
-        return self.status.state in ("training", "catching_up")
+        return self.status.state in ("training", "fetching_model")
 
     @property
     def behind(self) -> bool:
-        return self.status.state == "catching_up"
+        return self.status.state == "fetching_model"
 
     def announce(self, message: messages.Clock | messages.Stop | messages.Finished | messages.Failed) -> None:
         """Tell the trainer, and any that attaches later."""

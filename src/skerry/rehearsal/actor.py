@@ -8,20 +8,19 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-import msgspec
 import torch._dynamo  # noqa: F401 (optimizers import it, and the forks should share it)
 
+from skerry.daemon.event_log import parse_events
+from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.rehearsal.faults import Fault, Strike
 from skerry.rehearsal.links import Links
 from skerry.rehearsal.process import SiteProcess
-from skerry.trainer import jobs  # noqa: F401 (so that the forks share it)
-from skerry.trainer.runner import run_site
+from skerry.trainer.jobs import run_job
 from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
 
 LOG_FILE = "output.log"
@@ -106,12 +105,10 @@ class Actor:
             file.seek(self._events_read_bytes)
             lines = [line for line in file if line.endswith(b"\n")]
         self._events_read_bytes += sum(map(len, lines))
-        for line in lines:
-            with suppress(msgspec.DecodeError):
-                event: Event = msgspec.json.decode(line)
-                self.seen.add(event["event"])
-                self._holds_model |= event["event"] == "finished"
-                yield event
+        for event in parse_events(lines):
+            self.seen.add(event["event"])
+            self._holds_model |= event["event"] == "finished"
+            yield event
 
     def poll(self) -> int | None:
         """The exit status, once, if the site has just ended by itself."""
@@ -154,9 +151,10 @@ class Actor:
             time.sleep(min(sleep_s, _DOZE_S))
         return run_site(
             Bundle.open(self.folder),
-            trainer="process" if self._own_trainer_process else "thread",
+            run_job=None if self._own_trainer_process else run_job,
             wall_clock=lambda: time.time() + conditions.clock_offset_s,
             link=self._links.emulated(self.index),
+            waits_for_data=False,
         )
 
     def _under(self, kind: str) -> list[Fault]:

@@ -4,7 +4,6 @@ import importlib
 import importlib.util
 import inspect
 import sys
-import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -18,6 +17,7 @@ from torch.optim import Optimizer
 
 from skerry.data.batches import Data, as_data
 from skerry.errors import BadInput
+from skerry.tasks.failures import blamed
 
 
 @dataclass(frozen=True)
@@ -78,7 +78,7 @@ class Task:
     @contextmanager
     def blamed(self, doing: str) -> Iterator[None]:
         """Reports an exception as the task's fault."""
-        with _blamed(f"{self.name}: {doing}", self._folder):
+        with blamed(f"{self.name}: {doing}", self._folder):
             yield
 
     def _hook(self, name: str) -> Callable[..., Any] | None:
@@ -94,7 +94,7 @@ def load_task(ref: str | Path) -> Task:
     """Imports a task from a .py file, which may import the files beside it, or from a module's name."""
     if isinstance(ref, Path) or ref.endswith(".py"):
         return Task(Path(ref).name, _import_file(Path(ref).absolute()))
-    with _blamed(f"importing the task {ref!r} (a .py file or a module's name)", Path.cwd()):
+    with blamed(f"importing the task {ref!r} (a .py file or a module's name)", Path.cwd()):
         return Task(ref, importlib.import_module(ref))
 
 
@@ -106,7 +106,7 @@ def _import_file(path: Path) -> ModuleType:
     if str(path.parent) not in sys.path:
         sys.path.insert(0, str(path.parent))
     module = sys.modules[name] = importlib.util.module_from_spec(spec)
-    with _blamed(f"importing {path.name}", path.parent):
+    with blamed(f"importing {path.name}", path.parent):
         spec.loader.exec_module(module)
     return module
 
@@ -116,19 +116,3 @@ def _takes_an_argument(function: Callable[..., object]) -> bool:
     return any(
         parameter.default is parameter.empty and parameter.kind < parameter.VAR_POSITIONAL for parameter in parameters
     )
-
-
-@contextmanager
-def _blamed(doing: str, folder: Path) -> Iterator[None]:
-    try:
-        yield
-    except BadInput:
-        raise
-    except (Exception, SystemExit) as error:
-        frames = [(Path(frame.filename), frame.lineno) for frame in traceback.extract_tb(error.__traceback__)]
-        own = [
-            (file, line) for file, line in frames if file.is_relative_to(folder) and "site-packages" not in file.parts
-        ]
-        where = f" at {own[-1][0].name} line {own[-1][1]}" if own else ""
-        cause = str(error).strip().partition("\n")[0]
-        raise BadInput(f"{doing} failed{where}: {type(error).__name__}: {cause}") from error

@@ -1,8 +1,5 @@
-"""The trainer, in three parts.
+"""The process that runs torch at a site.
 
-    joining    `skerry.join`. Its `run` keeps the `pace`, takes `exchanges`, and checkpoints the `trainee`
-    recipe/    how a task's model takes one step
-    runner     `skerry node`: a daemon whose `workers` do the `jobs` of training a task and scoring the result
-
-The runner is an ordinary client of the other two, and they do not know each other.
+joining    `skerry.join`. Its `run` keeps the `pace`, takes `exchanges`, and checkpoints the `trainee`
+jobs       what `skerry node` runs here: training a task, as an ordinary client of `join`, and scoring the result
 """

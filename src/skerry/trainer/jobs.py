@@ -1,24 +1,32 @@
 """What `skerry node` needs torch for: training the bundle's task, and scoring the final model."""
 
+import sys
 import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 import torch
 
+from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.learning.recipe import Recipe
+from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import load_task
 from skerry.tasks.scoring import check_fit
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.feed import seed_random_state
 from skerry.trainer.initial import build_model
-from skerry.trainer.joining import describe_error, join
+from skerry.trainer.joining import join
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info
-from skerry.trainer.workers import Failure, Job
 
 
-def run_job(job: Job, bundle: Bundle, *, use_gpu: bool) -> Failure | None:
+class UnreadableData(QuotingError):
+    pass
+
+
+def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | None:
     try:
         if job == "train":
             train(bundle, "cuda" if use_gpu and torch.cuda.is_available() else "cpu")
@@ -27,9 +35,7 @@ def run_job(job: Job, bundle: Bundle, *, use_gpu: bool) -> Failure | None:
     except Stopped:
         pass
     except (Exception, SystemExit) as error:
-        if not isinstance(error, BadInput | RunFailed):
-            traceback.print_exc()
-        return Failure(describe_error(error), bad_input=isinstance(error, BadInput))
+        return _failure(error)
     return None
 
 
@@ -41,7 +47,8 @@ def train(bundle: Bundle, device: str) -> None:
     seed = (plan.seed, bundle.index)
     seed_random_state(seed)
     torch.set_flush_denormal(True)  # a confident model's gradients underflow, which halves a CPU's speed
-    data = task.site_data(site_info(bundle))
+    with _reading_data():
+        data = task.site_data(site_info(bundle))
     check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
         pretrained = bundle.settings.parent is not None
@@ -50,3 +57,22 @@ def train(bundle: Bundle, device: str) -> None:
         for batch in run.batches(lambda start: shuffled(data, plan.training.batch_size, seed, start)):
             run.record_accuracy(spotcheck.accuracy(model, run.progress))
             run.record_loss(recipe.step(for_model(batch, model), run.progress))
+
+
+@contextmanager
+def _reading_data() -> Iterator[None]:
+    try:
+        yield
+    except BadInput as error:
+        raise UnreadableData(str(error), shareable(error)) from error.__cause__
+
+
+def _failure(error: BaseException) -> Failure:
+    """Also writes the error's whole text to the site's own log."""
+    problem, is_ours = describe_error(error), isinstance(error, BadInput | RunFailed)
+    with suppress(OSError):  # the log may be on a full disk
+        print(f"The trainer failed: {error if is_ours else traceback.format_exc()}", file=sys.stderr)
+    if isinstance(error, UnreadableData):
+        return Failure(problem, str(error), "data")
+    may_pass = isinstance(error.__cause__, OSError | MemoryError | torch.OutOfMemoryError)
+    return Failure(problem, str(error), "task") if isinstance(error, BadInput) and not may_pass else Failure(problem)

@@ -2,7 +2,6 @@
 
 import signal
 import threading
-import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from functools import partial
@@ -13,15 +12,14 @@ from torch import nn
 from torch.optim import Optimizer
 
 from skerry.daemon.folder import StateFolder
-from skerry.errors import BadInput, RunFailed
+from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.tasks.batchnorm import convert
+from skerry.tasks.failures import describe_error
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import check_layout, initial_weights
 from skerry.trainer.run import Run
 from skerry.trainer.trainee import Stateful, Trainee
-
-LONGEST_CAUSE = 200  # it travels ashore with every status
 
 
 @contextmanager
@@ -56,16 +54,6 @@ def join(
             run.leave(describe_error(error))
             raise
         run.leave(None)
-
-
-def describe_error(error: BaseException) -> str:
-    """One line for the site's status."""
-    if isinstance(error, BadInput | RunFailed):
-        return str(error)
-    frames = traceback.extract_tb(error.__traceback__)
-    place = next((frame for frame in reversed(frames) if "site-packages" not in frame.filename), frames[-1])
-    cause = traceback.format_exception_only(error)[0].strip().partition("\n")[0]
-    return f"{cause[:LONGEST_CAUSE]} (at {Path(place.filename).name} line {place.lineno})"
 
 
 def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object) -> None:

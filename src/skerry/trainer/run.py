@@ -18,6 +18,7 @@ from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
+from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
 from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.checkpointer import Checkpointer
@@ -106,7 +107,7 @@ class Run:
         try:
             score_final_model(self._bundle)
         except (BadInput, OSError) as error:
-            self._link.emit("score_failed", problem=str(error))
+            self._link.emit("score_failed", problem=describe_error(error))
         return self._trainee.model
 
     def leave(self, problem: str | None) -> None:
@@ -220,19 +221,19 @@ class Run:
             message = self._link.receive(0)
 
     def _take_turn(self, turn: messages.Turn) -> bytes | None:
-        if self._reporter.state not in ("training", "catching_up"):
+        if self._reporter.state not in ("training", "fetching_model"):
             return None
         if not (self._checked or self._ensure_sound()):
             return None
         with self._trainee.soundness.gossiping():
             said = self._exchanges.take_turn(self._trainee.mixer, turn)
-        if self._reporter.state == "catching_up" and not self._trainee.mixer.behind:
+        if self._reporter.state == "fetching_model" and not self._trainee.mixer.behind:
             self._checkpoint()  # or a crash or a rollback would make peers pay for it again
         self._follow_mixer()
         return said
 
     def _follow_mixer(self) -> None:
-        state: TrainerState = "catching_up" if self._trainee.mixer.behind else "training"
+        state: TrainerState = "fetching_model" if self._trainee.mixer.behind else "training"
         if self._reporter.state not in (state, "freezing", "stopping"):
             self._reporter.enter(state)
 

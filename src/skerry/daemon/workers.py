@@ -1,15 +1,11 @@
-"""Where a daemon has its jobs done: in a child process, or in a thread when a thousand sites share one machine.
-
-As a program, `python -m skerry.trainer.workers JOB BUNDLE PARENT_PID` is that child. Only the jobs import torch.
-"""
+"""Where a daemon has its jobs done: in a child process, or in a thread when a thousand sites share one machine."""
 
 import asyncio
 import gc
 import os
-import signal
 import sys
-import tempfile
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Literal
 
@@ -20,19 +16,26 @@ from skerry import linux
 from skerry.fleet.bundle import Bundle
 
 Job = Literal["train", "score"]
+JOBS_PROGRAM = "skerry.trainer"  # takes JOB BUNDLE PARENT_PID, and prints a `Failure` or null as JSON
 
 
 class Failure(Struct, frozen=True):
+    """`problem` may leave the site. `detail` may quote a row, and so is only for the site's own terminal."""
+
     problem: str
-    bad_input: bool = False
+    detail: str = ""
+    cause: Literal["task", "data", "other"] = "other"  # a wrong task stays wrong, while data may be there later
+
+
+RunJob = Callable[[Job, Bundle], Failure | None]
 
 
 async def in_process(job: Job, bundle: Bundle) -> Failure | None:
     """Cancelling this kills the child."""
     environment = {"OMP_WAIT_POLICY": "PASSIVE", **os.environ}  # paced steps leave gaps that threads would spin through
-    linux.withhold_net_admin()  # the daemon needs it for its door, but the task's code must not have it
-    with tempfile.TemporaryFile() as verdict:
-        command = [sys.executable, "-P", "-m", __name__, job, str(bundle.path), str(os.getpid())]
+    linux.withhold_net_admin()  # the daemon needs it for its listener, but the task's code must not have it
+    with os.fdopen(os.memfd_create("verdict"), "w+b") as verdict:  # in memory, since the disk may be full
+        command = [sys.executable, "-P", "-m", JOBS_PROGRAM, job, str(bundle.path), str(os.getpid())]
         child = await asyncio.create_subprocess_exec(
             *command, stdin=asyncio.subprocess.DEVNULL, stdout=verdict, env=environment
         )
@@ -48,31 +51,15 @@ async def in_process(job: Job, bundle: Bundle) -> Failure | None:
     return Failure("the trainer was killed" if status < 0 else f"the trainer exited with status {status}")
 
 
-async def in_thread(job: Job, bundle: Bundle) -> Failure | None:
+async def in_thread(run_job: RunJob, job: Job, bundle: Bundle) -> Failure | None:
     """A thread cannot be killed. If this is cancelled, the job runs on until its link closes or the process ends."""
     outcome: Future[Failure | None] = Future()
     outcome.set_running_or_notify_cancel()
 
     def work() -> None:
-        from skerry.trainer.jobs import run_job
-
-        failure = run_job(job, bundle, use_gpu=False)
+        failure = run_job(job, bundle)
         gc.collect()  # a model and its optimizer sit in reference cycles
         outcome.set_result(failure)
 
     threading.Thread(target=work, name=f"skerry-{job}", daemon=True).start()
     return await asyncio.wrap_future(outcome)
-
-
-def _child(job: Job, bundle_path: str, parent_pid: int) -> None:
-    linux.follow_parent(parent_pid, signal.SIGKILL)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the daemon too, which has us stop between steps
-    with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as verdict:
-        os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # what a task prints must not mix with results
-        from skerry.trainer.jobs import run_job
-
-        verdict.write(msgspec.json.encode(run_job(job, Bundle.open(bundle_path), use_gpu=True)))
-
-
-if __name__ == "__main__":
-    _child(msgspec.convert(sys.argv[1], Job), sys.argv[2], int(sys.argv[3]))

@@ -1,0 +1,91 @@
+"""Runs a whole site: the daemon in this process, and beside it a trainer, which is started again whenever it fails."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+from skerry.daemon.daemon import Daemon, run_daemon
+from skerry.daemon.workers import Failure, Job, RunJob, in_process, in_thread
+from skerry.errors import QuotingError
+from skerry.fleet.bundle import Bundle
+from skerry.net.link_emulator import EmulatedLink
+from skerry.waiting import race
+
+FIRST_RETRY_S = 1.0
+LONGEST_RETRY_S, LONGEST_RETRY_SHARE = 1800.0, 1 / 32  # of the training time
+HUNG_AFTER_TIMEOUTS = 60  # ten minutes at least
+
+Worker = Callable[[Job, Bundle], Awaitable[Failure | None]]
+
+
+def run_site(
+    bundle: Bundle,
+    run_job: RunJob | None = None,
+    wall_clock: Callable[[], float] = time.time,
+    link: EmulatedLink | None = None,
+    *,
+    waits_for_data: bool = True,
+) -> int:
+    """Returns the exit status: 3 if the site holds a final model that it was excluded from, and otherwise 0.
+
+    Call it on the main thread, which takes SIGTERM. The other arguments are for rehearsals: `run_job` trains in a
+    thread in place of a child process, `wall_clock` and `link` inject faults, and a site that does not wait for its
+    data ends at once if it cannot read it.
+    """
+    supervisor = Supervisor(partial(in_thread, run_job) if run_job else in_process, waits_for_data)
+    return run_daemon(bundle, supervisor.run, wall_clock, link)
+
+
+@dataclass(frozen=True)
+class Supervisor:
+    worker: Worker
+    waits_for_data: bool
+
+    async def run(self, daemon: Daemon) -> None:
+        await race(self._keep_training(daemon), daemon.site.finished.wait())
+        await daemon.site.finished.wait()
+        if not daemon.folder.score.exists() and (failure := await self.worker("score", daemon.bundle)):
+            daemon.emit("score_failed", problem=failure.problem)
+        daemon.snapshot()  # which logs the score
+
+    async def _keep_training(self, daemon: Daemon) -> None:
+        """Nobody is there to restart a trainer. After the cutoff, one is needed only for the initial weights.
+
+        Only a task that is wrong from the first start ends the site. Data may yet be mounted, and a disk be cleared.
+        """
+        plan, site, trainer = daemon.bundle.plan, daemon.site, daemon.trainer
+        longest_s = max(FIRST_RETRY_S, min(LONGEST_RETRY_S, LONGEST_RETRY_SHARE * plan.cutoff_s))
+        fatal_causes = ("task",) if self.waits_for_data else ("task", "data")
+        retry_s = FIRST_RETRY_S
+        while True:
+            began_s = time.monotonic()
+            if failure := await self._train(daemon):
+                if failure.cause in fatal_causes and not daemon.folder.joined.exists():
+                    raise QuotingError(failure.detail, failure.problem)
+                trainer.record_failure(failure.problem)
+            if time.monotonic() - began_s > LONGEST_RETRY_S:
+                retry_s = FIRST_RETRY_S
+            await asyncio.sleep(retry_s)
+            retry_s = min(2 * retry_s, longest_s)
+            past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
+            is_over = past_cutoff or trainer.status.state == "done"
+            has_initial = is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan) is not None
+            if trainer.dismissed or has_initial:
+                return
+
+    async def _train(self, daemon: Daemon) -> Failure | None:
+        """One life of the trainer. A process that hangs is killed, which a thread cannot be."""
+        job, trainer = asyncio.ensure_future(self.worker("train", daemon.bundle)), daemon.trainer
+        timeouts = 0  # counted, not timed, because the whole machine may have been asleep
+        try:
+            while timeouts < HUNG_AFTER_TIMEOUTS or self.worker is not in_process:
+                await asyncio.wait([job], timeout=trainer.patience_s)
+                if job.done():
+                    return job.result()
+                timeouts = timeouts + 1 if trainer.status.state == "stalled" else 0
+            return Failure("the trainer hung, and was killed")
+        finally:
+            job.cancel()
+            await asyncio.wait([job])

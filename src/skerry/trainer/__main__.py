@@ -1,0 +1,25 @@
+"""`python -m skerry.trainer JOB BUNDLE PARENT_PID`: the child process in which a daemon has a job done."""
+
+import os
+import signal
+import sys
+
+import msgspec
+
+from skerry import linux
+from skerry.daemon.workers import Job
+from skerry.fleet.bundle import Bundle
+
+
+def main(job: Job, bundle_path: str, parent_pid: int) -> None:
+    linux.follow_parent(parent_pid, signal.SIGKILL)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the daemon too, which has us stop between steps
+    with os.fdopen(os.dup(sys.stdout.fileno()), "wb") as verdict:
+        os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # what a task prints must not mix with results
+        from skerry.trainer.jobs import run_job  # imports torch, which takes seconds
+
+        verdict.write(msgspec.json.encode(run_job(job, Bundle.open(bundle_path), use_gpu=True)))
+
+
+if __name__ == "__main__":
+    main(msgspec.convert(sys.argv[1], Job), sys.argv[2], int(sys.argv[3]))
