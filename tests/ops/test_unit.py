@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from skerry.fleet.bundle import Bundle
 from tests.trainer.sites import wait_until
 
 NET_ADMIN = 1 << 12
@@ -46,3 +47,11 @@ def test_the_daemon_keeps_its_capability_and_the_task_gets_none(project):
     node = project.processes["north"] = subprocess.Popen([*AS_THE_UNIT, sys.executable, "-m", "skerry", "node", folder])
     assert permitted(wait_until(lambda: seen.exists() and seen.read_text(), "the task to be imported")) == 0
     assert permitted(Path(f"/proc/{node.pid}/status").read_text()) == NET_ADMIN
+
+
+def test_the_unit_restarts_a_site_before_it_can_be_excluded(project):
+    project.provision()
+    unit = configparser.ConfigParser()
+    unit.read(project.site("north") / "skerry.service")
+    first, longest = (int(unit["Service"][key].removesuffix("ms")) for key in ("RestartSec", "RestartMaxDelaySec"))
+    assert 0 < first <= longest < 1000 * Bundle.open(project.site("north")).plan.merge.grace_s

@@ -11,9 +11,10 @@ from pathlib import Path
 import pytest
 from safetensors.numpy import load_file
 
+from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import Bundle
 from skerry.tensors.files import read_manifest
-from skerry.trainer.runner import run_site
+from skerry.trainer.jobs import run_job
 from tests.ops.projects import skerry, skerry_json
 from tests.stored.make import SITES
 from tests.trainer.sites import FORKS, RealSite, free_ports
@@ -27,7 +28,7 @@ def stored(tmp_path):
 
 
 def _site_at(path, clock_offset_s):
-    sys.exit(run_site(Bundle.open(path), trainer="thread", wall_clock=lambda: time.time() + clock_offset_s))
+    sys.exit(run_site(Bundle.open(path), run_job, wall_clock=lambda: time.time() + clock_offset_s))
 
 
 @pytest.fixture

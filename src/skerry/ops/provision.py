@@ -63,7 +63,7 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
         raise BadInput(f"--out: {out} would hold the authority's key; choose a folder of its own, such as bundles")
     task, task_files = collect_task_files(fleet)
     extras = {TASK_DIR / path: content for path, content in task_files.items()}
-    extras[Path(UNIT_FILE)] = (resources.files("skerry.ops") / UNIT_FILE).read_bytes()
+    extras[Path(UNIT_FILE)] = _unit(plan)
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
     bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, extras, fleet.metrics, salvages)
     bundles.check()
@@ -152,3 +152,9 @@ def _identity_name(fleet: Fleet, name: str) -> str:
     if name == "observer":
         return OBSERVER_NAME
     raise BadInput(f'--replace: there is no site "{name}"; {suggest(name, names)}')
+
+
+def _unit(plan: Plan) -> bytes:
+    longest_ms = round(1000 * plan.merge.grace_s / 2)
+    template = (resources.files("skerry.ops") / UNIT_FILE).read_text()
+    return template.format(first_delay_ms=min(10_000, longest_ms // 4), longest_delay_ms=longest_ms).encode()
