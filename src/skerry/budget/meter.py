@@ -17,6 +17,7 @@ class Purpose(IntEnum):
     STRANGERS = 7  # answers to connections that never proved who they were
     PREVIEW = 8  # aligning: the rounded average from which the passes start
     PASSES = 9  # aligning: the sums of gradients
+    EARLIER_RUN = 10  # its result, for a site that has yet to finish it
 
 
 MERGE_PURPOSES = (Purpose.PREVIEW, Purpose.PASSES, Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD)

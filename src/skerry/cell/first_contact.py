@@ -59,5 +59,6 @@ class FirstContact:
     async def _ask(self, member: int, incarnation: Incarnation) -> None:
         vote = await self._context.peers.try_ask(member, Join(incarnation), Vote, Purpose.UPKEEP)
         self._asking.discard(member)
-        self._memory = self._memory or (vote.memory if vote else None)
+        if vote and not self._memory:
+            self._memory = vote.memory or Memory({}, {}, {})  # a member that is in the next run has none
         self._changed.fire()

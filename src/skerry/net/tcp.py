@@ -12,8 +12,9 @@ is how we find out, and it has one of four causes:
 import asyncio
 import socket
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Protocol
 
@@ -46,6 +47,7 @@ _OBSERVER_BYTES_S = 12.5e6  # the observer is ashore
 _SMALLEST_CALL_BYTES = 200
 _LOOKUP_PACKETS, _QUERY_BYTES = 4, 66  # a resolver asks for both families, up to twice; a query has the name besides
 _STRANGER = "a stranger"
+_LATECOMER = -2  # in place of the index of a site that is in an earlier run
 
 
 class Link(Protocol):
@@ -81,7 +83,10 @@ class TcpTransport:
         generations_path: Path | None = None,
         listen: bool = True,
         link: Link | None = None,
+        earlier_runs: Mapping[str, Handler] | None = None,
     ) -> None:
+        """`earlier_runs` answers the sites that are still in an earlier run, by the digest of its plan."""
+        self._earlier_runs = earlier_runs or {}
         self._plan, self._index, self._addresses, self._emit = plan, index, addresses, emit
         self._new_stream = link.stream if link else Stream
         self._listens = listen and index != OBSERVER
@@ -192,7 +197,7 @@ class TcpTransport:
                     name = self._meetings.name_of(peer)
                 purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
                 stream.bill.move(Purpose.STRANGERS, purpose)
-                met = await self._meetings.welcome(stream, peer, purpose)
+                met = await self._meetings.welcome(stream, peer, purpose, self._earlier_runs)
         except BaseException as error:
             if isinstance(error, Mismatch):
                 with suppress(TimeoutError, asyncio.CancelledError):
@@ -206,11 +211,12 @@ class TcpTransport:
             raise
         finally:
             self._unproven.pop(stream, None)
-        self._adopt(stream, peer, met)
+        self._adopt(stream, _LATECOMER if met.earlier_plan else peer, met)
 
     def _adopt(self, stream: Stream, peer: int, met: Met) -> None:
         stream.proven = True
-        fresh = Connection(stream, peer, self._meetings.name_of(peer), met, self._terms)
+        terms = replace(self._terms, handler=self._earlier_runs[met.earlier_plan]) if met.earlier_plan else self._terms
+        fresh = Connection(stream, peer, self._meetings.name_of(peer), met, terms)
         self._refused.pop(fresh.name, None)
         for older in self._connections.setdefault(peer, []):
             if older.generation < fresh.generation:

@@ -1,6 +1,8 @@
 """What the two ends of a new connection tell each other first, and the reasons for going no further."""
 
 import secrets
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import Self
 
 import msgspec
@@ -41,6 +43,15 @@ class Greeting(Struct, frozen=True, array_like=True):
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
+
+    def for_earlier_run(self, body: bytes, plans: Iterable[str]) -> "tuple[str, Greeting] | None":
+        """If the peer's greeting is for one of these plans: that plan's digest, and a greeting that agrees with it."""
+        with suppress(msgspec.DecodeError, RecursionError):  # `check` names the cause
+            theirs = msgspec.msgpack.decode(body, type=Greeting)
+            for plan in plans:
+                if bytes.fromhex(plan)[:_DIGEST_BYTES] == theirs.plan != self.plan:
+                    return plan, msgspec.structs.replace(self, model=theirs.model, plan=theirs.plan)
+        return None
 
     def check(self, body: bytes) -> "Greeting":
         """Decode the peer's greeting, and raise `Mismatch` unless it agrees with ours."""

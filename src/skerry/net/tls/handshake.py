@@ -12,6 +12,7 @@ The listener greets back even when it will refuse, so that both ends can name th
 import asyncio
 import hmac
 import ssl
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -34,6 +35,7 @@ class Met(NamedTuple):
     process: int | None
     generation: int
     frames: list[Frame]  # that came right behind the greeting
+    earlier_plan: str | None = None  # the digest of the earlier run that the peer is still in
 
 
 class Handshakes:
@@ -70,16 +72,19 @@ class Handshakes:
             raise Mismatch(_OTHER_FLEET)
         return int(peer)
 
-    async def welcome(self, stream: Stream, peer: int, purpose: Purpose) -> Met:
+    async def welcome(self, stream: Stream, peer: int, purpose: Purpose, earlier_plans: Iterable[str]) -> Met:
         name, generation = await _handshake(stream, self._identity.listening, purpose, listening=True)
         greeting, frames = await _greeting(stream)
         retired = generation < self._generations.least(name)
-        await stream.send(Frame(Kind.GREETING, purpose, body=replace(self._greeting, retired=retired).encode()))
+        earlier_plan, own = self._greeting.for_earlier_run(greeting, earlier_plans) or (None, self._greeting)
+        await stream.send(Frame(Kind.GREETING, purpose, body=replace(own, retired=retired).encode()))
         stream.flush()
         if retired:
             raise Mismatch(_RETIRED)
         self._generations.meet(name, generation)
-        process = self._greeting.check(greeting).process
+        process = own.check(greeting).process
+        if earlier_plan:  # the roster may have changed since, so its index says nothing
+            return Met(None, 0, frames, earlier_plan)
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
         return Met(None if peer in (OBSERVER, self._index) else process, generation, frames)
