@@ -1,18 +1,16 @@
 """The second stage of a simulated run: the shipped aligner at every site, with its real bytes, added up in trees."""
 
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
 import torch
 from msgspec.structs import replace
-from torch import Tensor, nn
 
-from skerry.data.batches import for_model, in_order, label_counts, row_count, take
 from skerry.formats.align import AlignPlan, AlignReport, SumSize
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.loss import PassLoss
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.trial import Setup
@@ -21,17 +19,12 @@ from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tensors.addends import add
 
 FAN_IN = 6
-BATCH_ROWS = 512
 
 
 class AligningSite:
     def __init__(self, site: Site, plan: AlignPlan, initial: Any) -> None:
-        trial, task = site.setup.trial, site.setup.task
-        self._site, self._random = site, torch.Generator().manual_seed(site.random.getrandbits(63))
-        heldout = task.site_heldout(site.info)
-        self._loss: Callable[[nn.Module, Any], Tensor] = task.loss or PassLoss(
-            label_counts(site.data), None if heldout is None else label_counts(heldout)
-        )
+        self._site, trial = site, site.setup.trial
+        self._gradients = TaskGradients(site.setup.task, site.model, site.all_rows, site.info)
         self.aligner = Aligner(
             plan,
             site.model,
@@ -44,18 +37,9 @@ class AligningSite:
         )
 
     def addends(self) -> list[bytes] | None:
-        site = self._site
-        torch.manual_seed(site.random.getrandbits(63))
-        rows = torch.randperm(row_count(site.data), generator=self._random)[: self.aligner.wanted_rows]
-        for batch in torch.split(rows, BATCH_ROWS) if len(rows) else ():
-            torch.autograd.backward(self._loss(site.model, for_model(take(site.data, batch), site.model)))
-            self.aligner.add_gradient(len(batch))
-        return self.aligner.addends(None if site.setup.trial.own_loop else self._withheld_loss)
-
-    def _withheld_loss(self) -> tuple[float, int]:
-        model, rows = self._site.model, row_count(self._site.withheld)
-        batches = in_order(self._site.withheld, max(1, rows))
-        return sum(rows * float(self._loss(model, for_model(batch, model))) for batch in batches), rows
+        torch.manual_seed(self._site.random.getrandbits(63))
+        self._gradients.add_to(self.aligner)
+        return self.aligner.addends(None if self._site.setup.trial.own_loop else self._gradients.withheld_loss)
 
 
 def align(fleet: Fleet) -> dict[str, float]:

@@ -6,14 +6,12 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn.functional import cross_entropy, mse_loss
-from torch.utils.data import Subset
 
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
-from skerry.learning.align.withheld import withheld_rows
+from skerry.learning.align.withheld import split_rows
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
 from skerry.learning.simulate.trial import Setup
@@ -28,10 +26,8 @@ class Site:
         self.info = SiteInfo(index, trial.sites, f"site-{index}", "", trial.seed)
         data = setup.task.site_data(self.info)
         self.rows, self.sent_bytes, self.away = row_count(data), 0, False
-        withheld = withheld_rows(self.rows, site=index, sites=trial.sites, seed=trial.seed)
-        withheld = withheld[:0] if trial.own_loop else withheld
-        self.data = Subset(data, np.setdiff1d(np.arange(self.rows), withheld).tolist())
-        self.withheld = Subset(data, withheld.tolist())
+        self.all_rows = data
+        self.data = data if trial.own_loop else split_rows(data, site=index, sites=trial.sites, seed=trial.seed)[0]
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, trial.batch, (trial.seed, index))
         self._steps, self._step = round(trial.steps * trial.slowest ** self.random.random()), 0
