@@ -8,11 +8,12 @@ from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
+from torch import Tensor, nn
 
 from skerry.errors import BadInput
 
 Labels = NDArray[np.int64]
-Arrays = tuple[NDArray[Any], Labels]
+Arrays = tuple[NDArray[Any], NDArray[Any]]  # features and labels
 
 
 class Source(Protocol):
@@ -21,6 +22,12 @@ class Source(Protocol):
     size: int  # its number of training rows
 
     def heldout_rows(self, count: int) -> Arrays: ...
+
+
+class Residual(nn.Sequential):
+    def forward(self, states: Tensor) -> Tensor:
+        change: Tensor = super().forward(states)  # type: ignore[no-untyped-call]
+        return states + change
 
 
 def pool_heldout(sources: Sequence[Source], rows: int) -> Arrays:

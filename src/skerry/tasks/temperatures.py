@@ -1,0 +1,48 @@
+"""A normal-behaviour model: four drive-train temperatures from the last four hours of weather and load, for an LSTM."""
+
+from torch import Tensor, nn
+
+from skerry.tasks.loading import FleetInfo, SiteInfo
+from skerry.tasks.scada import Series, Turbine, stacked
+from skerry.tasks.workload import Arrays, pool_heldout
+
+INPUTS = ("wind", "air", "power", "rotor", "pitch")
+TARGETS = ("gear_oil", "gear_bearing", "stator", "generator_bearing")
+WINDOW = 24
+HELDOUT_ROWS, SITE_HELDOUT_ROWS = 20_000, 600
+
+
+class Thermometer(nn.Module):
+    def __init__(self, width: int, depth: int) -> None:
+        super().__init__()
+        self.memory = nn.LSTM(len(INPUTS), width, depth, batch_first=True)
+        self.head = nn.Sequential(nn.Linear(width, width), nn.ReLU(), nn.Linear(width, len(TARGETS)))
+
+    def forward(self, windows: Tensor) -> Tensor:
+        states, _ = self.memory(windows)
+        temperatures: Tensor = self.head(states[:, -1])
+        return temperatures
+
+
+def build_model(width: int = 96, depth: int = 2) -> nn.Module:
+    return Thermometer(width, depth)
+
+
+def site_data(site: SiteInfo) -> Arrays:
+    return _turbine(site.index, site.seed).training_rows()
+
+
+def site_heldout(site: SiteInfo) -> Arrays:
+    return _turbine(site.index, site.seed).heldout_rows(SITE_HELDOUT_ROWS)
+
+
+def heldout(fleet: FleetInfo) -> Arrays:
+    return pool_heldout([_turbine(index, fleet.seed) for index in range(fleet.count)], HELDOUT_ROWS)
+
+
+def _turbine(index: int, seed: int) -> Turbine:
+    return Turbine(index, seed, WINDOW, _cut)
+
+
+def _cut(windows: dict[str, Series]) -> Arrays:
+    return stacked(windows, INPUTS), stacked(windows, TARGETS)[:, -1]
