@@ -1,82 +1,69 @@
-"""Reads Parquet, CSV and NumPy files from end to end, a few megabytes at a time."""
+"""Reads a Parquet, NumPy, zip or text file from end to end, a few megabytes at a time."""
 
-import csv
-import itertools
+import lzma
+import shutil
 import tempfile
 import zipfile
+import zlib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.csv
 import pyarrow.parquet
-from numpy.typing import NDArray
 
+from skerry.data.cells import Chunk, Column
+from skerry.data.delimited import read_delimited
+from skerry.data.files import find_files, label_files, open_bytes, uncompressed_name
+from skerry.data.options import Notes, Options
 from skerry.errors import BadInput
 
-SUFFIXES = (".parquet", ".pq", ".csv", ".tsv", ".npy", ".npz")
 CHUNK_BYTES = 8 << 20
-MOST_TITLE_LINES = 20
-
-Column: TypeAlias = NDArray[Any] | pa.Array
-Chunk = dict[str, Column]  # some rows of a file, by `column_key`
+SPREADSHEETS = (".xls", ".xlsx", ".xlsm", ".ods")
+DAMAGE = (ValueError, EOFError, RuntimeError, pa.ArrowException, zipfile.BadZipFile, zlib.error, lzma.LZMAError)
 
 
-def column_key(name: str) -> str:
-    return name.strip().casefold()
-
-
-def label_file(path: Path, label: str) -> Path | None:
-    """The file that holds the labels of a .npy file's rows, if there is one."""
-    beside = path.parent / f"{label}.npy"
-    return beside if path.suffix.lower() == ".npy" and beside.is_file() else None
-
-
-def read_chunks(path: Path, label: str, scratch: Path) -> Iterator[Chunk]:
-    """`label` tells a CSV file's header from the titles above it, and the labels beside a .npy file."""
+def read_chunks(path: Path, shown: Path, options: Options, notes: Notes, scratch: Path) -> Iterator[Chunk]:
+    """Messages call the file `shown`, which differs from `path` inside an archive."""
+    inner = uncompressed_name(path)
+    suffix = inner.suffix.lower()
     try:
-        match path.suffix.lower():
-            case ".parquet" | ".pq":
-                yield from _read_parquet(path)
-            case ".npy":
-                labels = label_file(path, label)
-                yield from _read_arrays(path, {"features": path} | ({label: labels} if labels else {}))
-            case ".npz":
-                with zipfile.ZipFile(path) as archive, tempfile.TemporaryDirectory(dir=scratch) as folder:
-                    files = [Path(archive.extract(member, folder)) for member in archive.namelist()]
-                    yield from _read_arrays(path, {file.stem: file for file in files})
-            case _:
-                yield from _read_csv(path, label)
-    except (OSError, ValueError, EOFError, pa.ArrowException, zipfile.BadZipFile, csv.Error) as error:
-        raise BadInput(
-            f"{path}: cannot be read: {str(error).splitlines()[0][:200]}. Mend it, or save it again."
-        ) from error
+        if suffix in SPREADSHEETS:
+            raise BadInput(f"{shown}: a spreadsheet cannot be read. Save it as CSV, or move it away.")
+        if inner != path and suffix in (".parquet", ".pq", ".npy", ".npz", ".zip"):
+            with tempfile.TemporaryDirectory(dir=scratch) as folder:
+                with open_bytes(path) as packed, Path(folder, inner.name).open("wb") as unpacked:
+                    shutil.copyfileobj(packed, unpacked)
+                yield from read_chunks(Path(folder, inner.name), shown, options, notes, scratch)
+        elif suffix in (".parquet", ".pq") or ".parquet" in path.suffixes:  # pandas' manual writes a.parquet.gzip
+            yield from _read_parquet(path, shown)
+        elif suffix == ".npy":
+            yield from _read_arrays(shown, {"features": path} | label_files(path, options))
+        elif suffix in (".npz", ".zip"):
+            with zipfile.ZipFile(path) as archive, tempfile.TemporaryDirectory(dir=scratch) as folder:
+                archive.extractall(folder)
+                if suffix == ".npz":
+                    yield from _read_arrays(shown, {Path(name).stem: Path(folder, name) for name in archive.namelist()})
+                else:
+                    for member in find_files(folder, options, notes):
+                        yield from read_chunks(member, shown / member.relative_to(folder), options, notes, scratch)
+        else:
+            yield from read_delimited(path, shown, options, notes)
+    except (OSError, *DAMAGE) as error:  # a library's own message may quote the file
+        cause = getattr(error, "strerror", None) or f"it is damaged, cut short, or no {path.suffix} file"
+        raise BadInput(f"{shown}: cannot be read: {cause}. Mend it, or move it away.") from None
 
 
-def _chunk(path: Path, columns: list[tuple[str, Column]]) -> Chunk:
-    """Leaves out the columns that hold a table's row numbers, which pandas saves unnamed or under a name of its own."""
-    chunk: Chunk = {}
-    for name, column in columns:
-        if (key := column_key(name)) in chunk:
-            raise BadInput(f'{path}: the column "{name}" appears twice. Keep one.')
-        if key and not key.startswith(("__index_level_", "unnamed: ")):
-            chunk[key] = column
-    return chunk
-
-
-def _read_parquet(path: Path) -> Iterator[Chunk]:
+def _read_parquet(path: Path, shown: Path) -> Iterator[Chunk]:
     with pyarrow.parquet.ParquetFile(path, buffer_size=1 << 16, pre_buffer=False) as file:
-        for batch in file.iter_batches(4096, use_threads=False):
-            yield _chunk(path, list(zip(batch.schema.names, batch.columns, strict=True)))
+        for batch in file.iter_batches(8192, use_threads=False):
+            yield Chunk.of(shown, zip(batch.schema.names, batch.columns, strict=True))
 
 
-def _read_arrays(path: Path, files: Mapping[str, Path]) -> Iterator[Chunk]:
+def _read_arrays(shown: Path, files: Mapping[str, Path]) -> Iterator[Chunk]:
     lengths = {name: len(np.atleast_1d(np.load(file, mmap_mode="r"))) for name, file in files.items()}
     if len(set(lengths.values())) != 1:
-        raise BadInput(f"{path}: the arrays' lengths are {lengths}. Give each one entry for each row.")
+        raise BadInput(f"{shown}: the arrays' lengths are {lengths}. Give each one entry for each row.")
     rows = max(lengths.values())
     step = max(1, CHUNK_BYTES * rows // sum(file.stat().st_size for file in files.values()))
     for first in range(0, rows, step):
@@ -84,42 +71,4 @@ def _read_arrays(path: Path, files: Mapping[str, Path]) -> Iterator[Chunk]:
         for name, file in files.items():
             part = np.load(file, mmap_mode="r")[first : first + step]  # mapped anew, so that read pages are let go
             columns += [(field, part[field]) for field in part.dtype.names] if part.dtype.names else [(name, part)]
-        yield _chunk(path, columns)
-
-
-def _read_csv(path: Path, label: str) -> Iterator[Chunk]:
-    """Every cell comes as trimmed text, so that no type is guessed from the first rows."""
-    delimiter, header_lines, names = _find_header(path, label)
-    places = [str(place) for place in range(len(names))]
-    reader = pyarrow.csv.open_csv(
-        path,
-        pyarrow.csv.ReadOptions(use_threads=False, skip_rows=header_lines, column_names=places),
-        pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True, invalid_row_handler=_skip_if_blank),
-        pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(places, pa.string())),
-    )
-    with reader:
-        for batch in reader:
-            columns = [pc.utf8_trim_whitespace(column) for column in batch.columns]
-            filled = np.sum([pc.binary_length(column).to_numpy() for column in columns], 0) > 0
-            if filled.any():
-                kept = columns if filled.all() else [column.filter(filled) for column in columns]
-                yield _chunk(path, list(zip(names, kept, strict=True)))
-
-
-def _skip_if_blank(row: Any) -> str:
-    return "error" if row.text.strip(" \t,;|\x1a") else "skip"
-
-
-def _find_header(path: Path, label: str) -> tuple[str, int, list[str]]:
-    """The first row that has the label's column tells the delimiter, the lines to skip and the columns' names."""
-    try:
-        with path.open(encoding="utf-8-sig") as file:
-            lines = list(itertools.islice(file, MOST_TITLE_LINES))
-    except UnicodeDecodeError:
-        raise BadInput(f'{path}: this is not UTF-8 text. Save it as "CSV UTF-8".') from None
-    for delimiter in ",;\t|":
-        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-        for names in reader:
-            if len(names) > 1 and column_key(label) in map(column_key, names):
-                return delimiter, reader.line_num, names
-    raise BadInput(f'{path}: no header has a column "{label}". Add a header, or name the column with label="...".')
+        yield Chunk.of(shown, columns)

@@ -67,7 +67,9 @@ class Turbine:
     def _rows(self, count: int, fault_mix: Series, rng: np.random.Generator) -> Arrays:
         windows_a_stretch = (STRETCH_READINGS - self._window) // STRIDE + 1
         shape = (math.ceil(count / windows_a_stretch), WARM_UP_READINGS + STRETCH_READINGS)
-        faults = dict(zip(FAULTS, (_episodes(self._fault_rate * share, shape, rng) for share in fault_mix), strict=True))
+        faults = dict(
+            zip(FAULTS, (_episodes(self._fault_rate * share, shape, rng) for share in fault_mix), strict=True)
+        )
         readings = self._simulate(faults, shape, rng)
         scaled = {name: (readings[name] - middle) / spread for name, (middle, spread) in RANGES.items()}
         windows = {
@@ -76,7 +78,9 @@ class Turbine:
         }
         return self._cut({name: each.reshape(-1, self._window)[:count] for name, each in windows.items()})
 
-    def _simulate(self, fault: dict[str, Series], shape: tuple[int, int], rng: np.random.Generator) -> dict[str, Series]:
+    def _simulate(
+        self, fault: dict[str, Series], shape: tuple[int, int], rng: np.random.Generator
+    ) -> dict[str, Series]:
         def noise(spread: float, lag: float = 1.0) -> Series:
             return spread * math.sqrt(2 * lag - 1) * _lagged(rng.normal(size=shape), lag, start=0.0)
 

@@ -1,0 +1,225 @@
+"""Turns one column of a file into numbers or times, with NaN for each gap, or says which cell is in the way.
+
+A message names the cell's place and never its text, because messages go ashore and rows must not.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from skerry.data.options import Options, column_key
+from skerry.errors import BadInput
+
+Column: TypeAlias = NDArray[Any] | pa.Array
+
+GAPS = ("", "-", "--", "?", "na", "n/a", "nan", "null", "none", "nat", "#n/a", "#div/0!", "#value!", "#num!")
+BOOLEANS = {"true": "1", "false": "0", "yes": "1", "no": "0", "on": "1", "off": "0"}
+_DATE = re.compile(r"(\d{1,4})([-./ ])\d{1,2}[-./ ](\d{1,4})(?:(,? |T)\d{1,2}:\d\d(:\d\d)?( [AP]M)?)?")
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Some rows of a file."""
+
+    file: Path
+    columns: dict[str, Column]  # by `column_key`
+    names: list[str]  # as the file spells them
+    delimiter: str | None
+
+    @classmethod
+    def of(cls, file: Path, columns: Iterable[tuple[str, Column]], delimiter: str | None = None) -> Self:
+        """Leaves out a table's row numbers, which pandas saves unnamed or under a name of its own."""
+        chunk = cls(file, {}, [], delimiter)
+        for name, column in columns:
+            if (key := column_key(name)) in chunk.columns:
+                raise BadInput(f'{file}: the column "{name}" appears twice. Keep one.')
+            if key and not key.startswith(("__index_level_", "unnamed: ")):
+                chunk.columns[key] = column
+                chunk.names.append(name)
+        return chunk
+
+    def __len__(self) -> int:
+        return len(next(iter(self.columns.values()), ()))
+
+
+class BadCell(Exception):
+    def __init__(self, row: int, problem: str) -> None:
+        self.row, self.problem = row, problem
+
+
+class NotANumber(BadCell):
+    """The cell holds a word or a time. What helps depends on what the column is for."""
+
+
+def require(sound: Any, problem: str) -> None:
+    sound = np.asarray(sound)
+    if not sound.all():
+        raise BadCell(int(np.argwhere(~sound)[0, 0]), problem)
+
+
+def numbers(column: Column, options: Options) -> NDArray[Any]:
+    """Of shape (rows, ...) for a column of arrays."""
+    values = column if isinstance(column, np.ndarray) and column.dtype.kind in "biuf" else _parse(column, options)
+    if sentinels := [float(text) for text in options.missing_values if re.fullmatch(r"-?\d+(\.\d*)?(e.?\d+)?", text)]:
+        stored = np.array(sentinels, values.dtype if values.dtype.kind == "f" else None)
+        return np.where(np.isin(values, stored), np.nan, values)
+    return values
+
+
+def _parse(given: Column, options: Options) -> NDArray[Any]:
+    column = _arrow(given)
+    if hasattr(column, "flatten") and not pa.types.is_struct(column.type):
+        lengths = pc.list_value_length(column).fill_null(-1).to_numpy()
+        require(lengths == max(lengths[0], 1), "has another length. Give all rows one shape")
+        inner = _parse(column.flatten(), options)
+        return inner.reshape(len(column), -1, *inner.shape[1:])
+    if pa.types.is_temporal(column.type):
+        raise NotANumber(0, "is a time")
+    if pa.types.is_floating(column.type):
+        return _numpy(column)
+    if is_text(column) and options.decimal == ",":
+        column = pc.replace_substring(pc.replace_substring(_ungrouped(column, "."), ".", "!"), ",", ".")
+    try:
+        return _numpy(column.cast(pa.float64(), safe=False))
+    except pa.ArrowException:
+        if not is_text(column):
+            raise NotANumber(0, "is not a number") from None
+    return _numpy(_from_words(column, options))
+
+
+def _from_words(column: Any, options: Options) -> Any:
+    """The slower way, for a column with more in it than plain numbers."""
+    words = _present(pc.ascii_lower(pc.utf8_trim_whitespace(column)), options)
+    try:
+        return words.cast(pa.float64())
+    except pa.ArrowInvalid:
+        words = pc.coalesce(pc.take(list(BOOLEANS.values()), pc.index_in(words, pa.array(BOOLEANS.keys()))), words)
+        words = pc.replace_substring(_ungrouped(words, ",") if options.decimal == "." else words, "\u2212", "-")
+    try:
+        return words.cast(pa.float64())
+    except pa.ArrowInvalid:
+        row = _first_failure(words, pa.float64())
+    if re.fullmatch(r"[-+]?[\d.,!'\s]+(e[-+]?\d+)?", str(words[row])):
+        advice = 'Pass decimal="," or decimal="." to say which mark is the decimal one'
+        raise BadCell(row, f"is not a plain number. {'Save it without grouped digits' if options.decimal else advice}")
+    raise NotANumber(row, "is not a number")
+
+
+def _ungrouped(column: Any, mark: str) -> Any:
+    """From 1.500,5 to 1500,5, once the caller has said which mark is the decimal one."""
+    marks = f"[{mark}' \u00a0\u202f]"
+    grouped = pc.match_substring_regex(column, rf"^\s*[-+]?[1-9]\d{{0,2}}({marks}\d{{3}})+([^{mark}\d]\d*)?\s*$")
+    if not pc.any(grouped).as_py():
+        return column
+    return pc.if_else(grouped, pc.replace_substring_regex(column, marks, ""), column)
+
+
+def doubtful_point(columns: Sequence[Any]) -> tuple[int, int] | bool:
+    """The column and row of a 1.500 that may mean 1500. Otherwise whether a cell proves that points are decimal."""
+    if any(pc.any(pc.match_substring_regex(column, _SURE_POINT)).as_py() for column in columns):
+        return True
+    rows = (pc.index(pc.match_substring_regex(column, r"^\s*[-+]?\d+\.\d{3}\s*$"), True).as_py() for column in columns)
+    return next(((place, row) for place, row in enumerate(rows) if row >= 0), False)
+
+
+_SURE_POINT = r"^\s*[-+]?(\d*\.(\d{0,2}|\d{4,})|(0?|\d{4,})\.\d{3}|\d*\.\d+[eE][-+]?\d+)\s*$"
+
+
+def positions(column: Column, known: Sequence[str], problem: str, options: Options) -> NDArray[np.float64]:
+    """Each cell's position among the `known` names."""
+    words = _folded(_arrow(column))
+    found = pc.index_in(words, _folded(pa.array(known, pa.string())))
+    require(pc.or_(found.is_valid(), _present(words, options).is_null()), problem)
+    return _numpy(found.cast(pa.float64()))
+
+
+def distinct_names(column: Column) -> tuple[list[str], NDArray[np.float64]]:
+    """The names that occur, and each cell's position among them."""
+    words = pc.utf8_trim_whitespace(_arrow(column).cast(pa.string()))
+    encoded = pc.if_else(pc.equal(words, ""), None, words).dictionary_encode()
+    return encoded.dictionary.to_pylist(), _numpy(encoded.indices.cast(pa.float64()))
+
+
+def seconds(given: Column, options: Options) -> NDArray[np.float64]:
+    """Seconds since 1970, with UTC for times that name no zone. Plain numbers, such as cycles, stay as they are."""
+    column = _arrow(given)
+    if not is_text(column) and not pa.types.is_temporal(column.type) and not options.time_format:
+        return numbers(column, options).astype(np.float64)
+    if not pa.types.is_temporal(column.type):
+        column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options.time_format)
+    if pa.types.is_temporal(column.type):
+        column = column.cast(pa.timestamp("us"), safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
+        return _numpy(column) / 1e6
+    return _numpy(column)
+
+
+def _times(words: Any, time_format: str | None) -> Any:
+    if time_format:
+        times = pc.strptime(words, time_format, "s", error_is_null=True)
+        require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{time_format}". Change that')
+        return times
+    kinds = (pa.timestamp("ns"), pa.timestamp("ns", "UTC"), pa.float64())
+    for kind in kinds:
+        try:
+            return words.cast(kind)
+        except pa.ArrowInvalid:
+            continue
+    row = max(_first_failure(words, kind) for kind in kinds)
+    raise BadCell(row, f"is not an ISO 8601 time. Say how it is written, as in {_likely_formats(str(words[row]))}")
+
+
+def _likely_formats(cell: str) -> str:
+    if not (found := _DATE.fullmatch(cell)):
+        return 'time_format="%d/%m/%Y %H:%M"'
+    first, mark, last, space, with_seconds, half_day = found.groups()
+    clock = (
+        f"{space}{'%I' if half_day else '%H'}:%M{':%S' * bool(with_seconds)}{' %p' * bool(half_day)}" if space else ""
+    )
+    year = "%Y" if len(last) == 4 else "%y"
+    orders = [("%Y", "%m", "%d")] if len(first) == 4 else [("%d", "%m", year), ("%m", "%d", year)]
+    return " or ".join(f'time_format="{mark.join(order)}{clock}"' for order in orders)
+
+
+def is_text(column: Column) -> bool:
+    return isinstance(column, pa.Array) and pa.types.is_string(column.type)
+
+
+def _arrow(column: Column) -> Any:
+    array = pa.array(column) if isinstance(column, np.ndarray) else column
+    array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
+    return array.cast(pa.string()) if array.type in (pa.large_string(), pa.string_view(), pa.binary()) else array
+
+
+def _numpy(array: Any) -> NDArray[Any]:
+    values: NDArray[Any] = array.to_numpy(zero_copy_only=False)
+    return values
+
+
+def _present(words: Any, options: Options) -> Any:
+    """With null for each way of writing a gap."""
+    gaps = pa.array([*GAPS, *(text.lower() for text in options.missing_values)])
+    return pc.if_else(pc.is_in(pc.ascii_lower(words), gaps), None, words)
+
+
+def _folded(names: Any) -> Any:
+    return pc.utf8_lower(pc.utf8_normalize(pc.utf8_trim_whitespace(names.cast(pa.string())), "NFKD"))
+
+
+def _first_failure(words: Any, kind: Any) -> int:
+    """The first row that cannot be cast to `kind`, by bisection."""
+    low, high = 0, len(words) - 1
+    while low < high:
+        middle = (low + high) // 2
+        try:
+            words[low : middle + 1].cast(kind)
+            low = middle + 1
+        except pa.ArrowInvalid:
+            high = middle
+    return low

@@ -1,0 +1,131 @@
+"""Copies a source's rows, once, into one file of fixed-size records.
+
+A copy is its records, then the first record of each window as 8 bytes, then its `Summary` as JSON, then that JSON's
+length in 8 bytes. Windows share their records, so they add 8 bytes each however long they are.
+"""
+
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import IO
+
+import msgspec
+import numpy as np
+
+from skerry.data.columns import Converter, Records
+from skerry.data.options import Notes, Options
+from skerry.data.sources import read_chunks
+from skerry.data.timeline import Timeline, Windows, has_gap
+from skerry.errors import BadInput
+from skerry.fleet.units import list_names
+from skerry.storage.files import replacing
+
+COPY_VERSION = 2
+LENGTH_BYTES = 8
+START = np.dtype("<i8")
+
+Field = tuple[str, str, tuple[int, ...]]  # of a record: name, type and shape
+
+
+class Summary(msgspec.Struct):
+    sources: str  # a digest of the files' names, sizes and times
+    readings: int = 0
+    rows: int = 0  # the readings, or their windows
+    window: int | None = None
+    columns: list[str] = []
+    fields: list[Field] = []
+    label_counts: list[int] | None = None
+    notes: list[str] = []
+
+
+def make_copy(copy: Path, sources: str, source: str, files: list[Path], options: Options) -> None:
+    shutil.rmtree(copy.parent)  # an older copy, or what a crash left of one
+    copy.parent.mkdir(0o700)
+    notes, converter = Notes(), Converter(options)
+    with replacing(copy) as draft, draft.open("wb") as out, tempfile.TemporaryDirectory(dir=copy.parent) as scratch:
+        writer = _Writer(out, Summary(sources, window=options.window), options, notes)
+        chunks = _records(files, converter, options, notes, Path(scratch))
+        if options.needs_order:
+            _write_in_order(chunks, writer, source, options, notes, Path(scratch))
+        else:
+            for records in chunks:
+                writer.write(records[writer.usable(records)] if options.missing else records)
+        gaps = [f"{name} {count:,}" for name, count in sorted(converter.gaps.items(), key=lambda gap: -gap[1])]
+        if not writer.summary.rows:
+            cause = f" without gaps (gaps by column: {list_names(gaps, 5)})" if gaps else ""
+            raise BadInput(f"{source}: there are no rows{cause}. Give the site data, or take it off the roster.")
+        writer.summary.columns = converter.features
+        writer.summary.notes = notes.sentences() + [f"gaps by column: {list_names(gaps, 5)}"] * bool(gaps)
+        text = msgspec.json.encode(writer.summary)
+        out.write(text + len(text).to_bytes(LENGTH_BYTES))
+
+
+def _records(
+    files: list[Path], converter: Converter, options: Options, notes: Notes, scratch: Path
+) -> Iterator[Records]:
+    first = None
+    for file in files:
+        for chunk in filter(len, read_chunks(file, file, options, notes, scratch)):
+            records = converter.convert(chunk)
+            first = records.dtype if first is None else first
+            if records.dtype != first:
+                shapes = records.dtype["features"].shape, first["features"].shape
+                raise BadInput(f"{file}: rows of shape {shapes[0]} follow rows of {shapes[1]}. Make them alike.")
+            yield records
+
+
+class _Writer:
+    def __init__(self, out: IO[bytes], summary: Summary, options: Options, notes: Notes) -> None:
+        self.out, self.summary, self._options, self._notes = out, summary, options, notes
+        label = "float32" if options.regression else "int64"
+        self._types = {"features": options.dtype, "label": label, "time": "float64", "group": "float32"}
+
+    def usable(self, records: Records, fields: Iterable[str] = ("features", "label")) -> np.ndarray:
+        gaps = has_gap(records, fields) if self._options.missing else np.zeros(len(records), bool)
+        self._notes.add("rows with a gap, left out", int(gaps.sum()))
+        return ~gaps
+
+    def write(self, records: Records, row_ends: np.ndarray | None = None) -> None:
+        """`row_ends` are the places among `records` at which a row ends, if not all."""
+        summary, present = self.summary, records.dtype.names or ()
+        names = [name for name in self._types if name in present]
+        summary.fields = [(name, np.dtype(self._types[name]).str, records.dtype[name].shape) for name in names]
+        stored = records[names].astype(np.dtype(summary.fields), copy=False)
+        self.out.write(stored.data)
+        summary.readings += len(records)
+        summary.rows += len(records if row_ends is None else row_ends)
+        if "label" in present and not self._options.regression:
+            so_far = summary.label_counts or []
+            labels = stored["label"] if row_ends is None else stored["label"][row_ends]
+            counts = np.bincount(labels.ravel(), minlength=len(so_far))
+            counts[: len(so_far)] += np.array(so_far, int)
+            summary.label_counts = counts.tolist()
+
+
+def _write_in_order(
+    chunks: Iterable[Records], writer: _Writer, source: str, options: Options, notes: Notes, scratch: Path
+) -> None:
+    def placed(records: Records) -> Records:
+        has_place = writer.usable(records, ("time", "group"))
+        records = records if has_place.all() else records[has_place]
+        if options.missing == "fill":
+            notes.add("rows with a gap in their features, to be filled", int(has_gap(records, ["features"]).sum()))
+        return records
+
+    timeline = Timeline(map(placed, chunks), scratch)
+    if options.missing == "fill":
+        timeline.fill()
+    if options.window is None:
+        for records in timeline.drain():
+            writer.write(records[writer.usable(records)] if options.missing else records)
+        return
+    windows = Windows(options, options.every_s or timeline.usual_interval(), notes)
+    with (scratch / "starts").open("w+b") as all_starts:
+        for records in timeline.drain():
+            kept, starts = windows.advance(records, writer.usable(records))
+            writer.write(kept, starts + options.window - 1 - writer.summary.readings)
+            all_starts.write(starts.astype(START).data)
+        windows.finish(source, writer.summary.rows)
+        all_starts.seek(0)
+        shutil.copyfileobj(all_starts, writer.out)

@@ -1,0 +1,135 @@
+"""What `read_rows` returns: rows or windows that are read from a copy, in any order."""
+
+import bisect
+import os
+import weakref
+from datetime import UTC, date, datetime
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor
+
+from skerry.data.batches import Table, add_counts, count_classes
+from skerry.data.columns import Records
+from skerry.data.copying import LENGTH_BYTES, START, Summary
+from skerry.errors import BadInput
+
+TIME_SAMPLES = 10_000  # from which `split` finds the time that holds out a share
+SCAN_BYTES = 8 << 20
+
+Span = tuple[int, int]  # of the copy's rows: the first, and the one past the last
+
+
+class FileRows(Table):
+    """`columns` names the features, in order. `notes` says which rows and files were left out, and why."""
+
+    def __init__(self, copy: Path, spans: list[Span] | None = None) -> None:
+        self._copy, self._descriptor = copy, os.open(copy, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+        end = os.fstat(self._descriptor).st_size - LENGTH_BYTES
+        length = min(end, int.from_bytes(os.pread(self._descriptor, LENGTH_BYTES, end)))
+        self.summary = msgspec.json.decode(os.pread(self._descriptor, length, end - length), type=Summary)
+        self.columns, self.notes = self.summary.columns, self.summary.notes
+        self._record, self._readings_a_row = np.dtype(self.summary.fields), self.summary.window or 1
+        self._fields = self._record.names or ()
+        self._spans = spans or [(0, self.summary.rows)]
+        firsts, ends = np.array(self._spans).T
+        self._ends = np.cumsum(ends - firsts)  # of each span, among our own rows
+        self._shifts = ends - self._ends
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return FileRows, (self._copy, self._spans)
+
+    def __len__(self) -> int:
+        return int(self._ends[-1])
+
+    def take(self, indexes: Tensor) -> tuple[Tensor, ...]:
+        size = self._record.itemsize
+        firsts = [self._first_reading(row) for row in self._in_copy(indexes.numpy())]
+        read = b"".join([os.pread(self._descriptor, size * self._readings_a_row, first * size) for first in firsts])
+        records = np.frombuffer(read, self._record).reshape(-1, self._readings_a_row)
+        parts = [records["features"] if self.summary.window else records["features"][:, 0]]
+        if "label" in self._fields:
+            parts.append(records["label"][:, -1])
+        return tuple(torch.from_numpy(part.copy()) for part in parts)
+
+    def label_counts(self) -> Tensor | None:
+        if self.summary.label_counts is None or len(self) == self.summary.rows:
+            return None if self.summary.label_counts is None else torch.tensor(self.summary.label_counts)
+        total, step = torch.zeros(0, dtype=torch.int64), max(1, SCAN_BYTES // self._record.itemsize)
+        for first, end in self._spans:
+            for row in range(first, end, step):
+                counts = count_classes(self._labels(row, min(row + step, end)))
+                total = total if counts is None else add_counts(total, counts)
+        return total
+
+    def split(self, at: float | str | date = 0.1) -> tuple["FileRows", "FileRows"]:
+        """The earlier rows and the later ones, such as for training and for holding out. No reading is in both.
+
+        `at` is the later rows' share, or the time at which they begin. Without a `time` column, the order of the
+        files stands for time.
+        """
+        cut = self._time_of_share(at) if isinstance(at, float) and 0 < at < 1 else _seconds(at)
+        earlier: list[Span] = []
+        later: list[Span] = []
+        for first, end in self._spans:
+            while first < end:
+                group_end = self._first_with(first, end, "group", self._value(first, "group", 0) + 1, 0)
+                earlier.append((first, self._first_with(first, group_end, "time", cut, self._readings_a_row - 1)))
+                later.append((self._first_with(first, group_end, "time", cut, 0), group_end))
+                first = group_end
+        halves = FileRows(self._copy, earlier), FileRows(self._copy, later)
+        for half, side in zip(halves, ("before", "after"), strict=True):
+            if not len(half):
+                raise BadInput(f"split({at!r}) leaves no rows {side} that time. Choose another.")
+        return halves
+
+    def _time_of_share(self, share: float) -> float:
+        indexes = np.linspace(0, len(self) - 1, min(len(self), TIME_SAMPLES)).round().astype(int)
+        times = sorted(self._value(row, "time", 0) for row in self._in_copy(indexes))
+        return times[-max(1, round(share * len(times)))]
+
+    def _first_with(self, first: int, end: int, field: str, least: float, reading: int) -> int:
+        """The first of these rows whose `reading` has a `field` of `least` or more."""
+        return bisect.bisect_left(range(end), least, first, key=lambda row: self._value(row, field, reading))
+
+    def _value(self, row: int, field: str, reading: int) -> float:
+        if field not in self._fields:
+            return row if field == "time" else 0
+        return float(self._readings(self._first_reading(row) + reading, 1)[field][0])
+
+    def _labels(self, first: int, end: int) -> Tensor:
+        """Of consecutive rows, read in one go."""
+        lasts = self._starts(first, end - first) if self.summary.window else np.arange(first, end)
+        lasts = lasts + self._readings_a_row - 1
+        if lasts[-1] - lasts[0] > 2 * len(lasts):  # few windows among many readings
+            return torch.cat([self._labels(first, middle := (first + end) // 2), self._labels(middle, end)])
+        return torch.from_numpy(self._readings(lasts[0], lasts[-1] - lasts[0] + 1)["label"][lasts - lasts[0]])
+
+    def _in_copy(self, indexes: np.ndarray) -> list[int]:
+        rows: list[int] = (indexes + self._shifts[self._ends.searchsorted(indexes, "right")]).tolist()
+        return rows
+
+    def _first_reading(self, row: int) -> int:
+        return int(self._starts(row, 1)[0]) if self.summary.window else row
+
+    def _starts(self, row: int, count: int) -> np.ndarray:
+        offset = self.summary.readings * self._record.itemsize + row * START.itemsize
+        return np.frombuffer(os.pread(self._descriptor, count * START.itemsize, offset), START)
+
+    def _readings(self, first: int, count: int) -> Records:
+        size = self._record.itemsize
+        return np.frombuffer(os.pread(self._descriptor, count * size, first * size), self._record)
+
+
+def _seconds(at: float | str | date) -> float:
+    if isinstance(at, int | float):
+        return at
+    try:
+        moment = datetime.fromisoformat(str(at))
+    except ValueError:
+        raise BadInput(f'split({at!r}): give a share such as 0.1, or a time such as "2026-11-01".') from None
+    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
