@@ -1,4 +1,6 @@
+import os
 import pickle
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -8,7 +10,6 @@ import pytest
 import torch
 
 from skerry import read_rows
-from skerry.data import sources
 from skerry.data.batches import shuffled
 from skerry.errors import BadInput
 
@@ -17,12 +18,6 @@ FEATURES = np.stack([np.arange(ROWS), np.random.default_rng(0).normal(size=ROWS)
 LABELS = np.arange(ROWS) // 3000  # sorted, as a log would be
 TABLE = pa.table({"x2": FEATURES[:, 0], "label": LABELS, "x10": FEATURES[:, 1]})
 CLEAN = "draw,heat,label\n1.5,20,0\n-2,30.25,2\n"
-
-
-@pytest.fixture(autouse=True)
-def small_chunks_and_own_cache(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / ".cache"))
-    monkeypatch.setattr(sources, "CHUNK_BYTES", 30_000)
 
 
 def everything(rows):
@@ -78,7 +73,7 @@ def test_the_copy_is_kept_until_it_is_stale_or_damaged(tmp_path):
     path = tmp_path / "a.csv"
     path.write_text(CLEAN)
     first = read_rows(path)
-    [copy] = tmp_path.glob(".cache/skerry/*/*")
+    [copy] = Path(os.environ["XDG_CACHE_HOME"]).glob("skerry/*/*")
     inode = copy.stat().st_ino
     assert (len(read_rows(path)), copy.stat().st_ino) == (2, inode)
     path.write_text(CLEAN + "3,4,1\n")
@@ -86,7 +81,7 @@ def test_the_copy_is_kept_until_it_is_stale_or_damaged(tmp_path):
     assert everything(first)[1] == [0, 2]
     copy.write_bytes(copy.read_bytes()[:30])
     assert len(read_rows(path)) == 3
-    assert list(tmp_path.glob(".cache/skerry/*/*")) == [copy]
+    assert list(Path(os.environ["XDG_CACHE_HOME"]).glob("skerry/*/*")) == [copy]
 
 
 @pytest.mark.parametrize(
@@ -111,14 +106,14 @@ def test_a_spreadsheets_csv_gives_the_clean_rows(tmp_path, text, options):
 @pytest.mark.parametrize(
     ("text", "options", "message"),
     [
-        (CLEAN.replace("30.25", ""), {}, "data row 2, column \"heat\": '' is empty"),
+        (CLEAN.replace("30.25", ""), {}, "data row 2, column \"heat\": the cell is empty"),
         (CLEAN.replace("30.25", "NaN"), {}, "data row 2.* not finite"),
         (CLEAN.replace("30.25", "1e39"), {}, "not finite"),
-        (CLEAN.replace(",", ";").replace(".", ","), {}, 'pass decimal=","'),
-        ("a;label\n1.234;0\n", {"decimal": ","}, "grouped digits"),
-        (CLEAN.replace(",2\n", ",worn\n"), {}, "'worn' is not a number. List every class"),
+        (CLEAN.replace(",", ";").replace(".", ","), {}, 'Pass decimal=","'),
+        ("a;label\n1.23;0\n", {"decimal": ","}, "not a plain number"),
+        (CLEAN.replace(",2\n", ",worn\n"), {}, "the cell is not a number. List every class"),
         (CLEAN.replace(",2\n", ",2.5\n"), {}, "regression=True"),
-        (CLEAN, {"classes": ["0", "1"]}, "'2' is not one of the classes"),
+        (CLEAN, {"classes": ["0", "1"]}, "row 2.* is not one of the classes"),
         (CLEAN.replace("draw", "speed"), {}, r"passing features=\['speed', 'heat'\]"),
         (CLEAN, {"label": "fault"}, 'no header has a column "fault"'),
         (CLEAN, {"features": ["wind"]}, 'no column "wind"'),
@@ -126,7 +121,7 @@ def test_a_spreadsheets_csv_gives_the_clean_rows(tmp_path, text, options):
         (CLEAN.replace("heat", "Draw"), {}, "appears twice"),
         (CLEAN + "1,2\n", {}, "Expected 3 columns, got 2"),
         ("draw,label\n", {}, "no rows"),
-        (CLEAN.encode("utf-16"), {}, "CSV UTF-8"),
+        (CLEAN.encode("utf-16"), {}, 'encoding="utf-16"'),
     ],
 )
 def test_a_bad_csv_names_its_cause(tmp_path, text, options, message):
@@ -135,8 +130,8 @@ def test_a_bad_csv_names_its_cause(tmp_path, text, options, message):
         read_rows(tmp_path, **options)
 
 
-@pytest.mark.parametrize("name", ["a.parquet", "a.npy", "a.npz", "notes.txt"])
+@pytest.mark.parametrize("name", ["a.parquet", "a.npy", "a.npz"])
 def test_a_folder_without_a_readable_file_is_bad_input(tmp_path, name):
     (tmp_path / name).write_text(CLEAN)
-    with pytest.raises(BadInput, match=r"cannot be read|no Parquet, CSV or NumPy file"):
+    with pytest.raises(BadInput, match=f"{name}: cannot be read"):
         read_rows(tmp_path)

@@ -21,6 +21,7 @@ Column: TypeAlias = NDArray[Any] | pa.Array
 
 GAPS = ("", "-", "--", "?", "na", "n/a", "nan", "null", "none", "nat", "#n/a", "#div/0!", "#value!", "#num!")
 BOOLEANS = {"true": "1", "false": "0", "yes": "1", "no": "0", "on": "1", "off": "0"}
+_SURE_POINT = r"^\s*[-+]?(\d*\.(\d{0,2}|\d{4,})|(0?|\d{4,})\.\d{3}|\d*\.\d+[eE][-+]?\d+)\s*$"
 _DATE = re.compile(r"(\d{1,4})([-./ ])\d{1,2}[-./ ](\d{1,4})(?:(,? |T)\d{1,2}:\d\d(:\d\d)?( [AP]M)?)?")
 
 
@@ -107,8 +108,9 @@ def _from_words(column: Any, options: Options) -> Any:
     except pa.ArrowInvalid:
         row = _first_failure(words, pa.float64())
     if re.fullmatch(r"[-+]?[\d.,!'\s]+(e[-+]?\d+)?", str(words[row])):
-        advice = 'Pass decimal="," or decimal="." to say which mark is the decimal one'
-        raise BadCell(row, f"is not a plain number. {'Save it without grouped digits' if options.decimal else advice}")
+        if options.decimal:
+            raise BadCell(row, f'is not a plain number with decimal="{options.decimal}". Mend it, or pass the other mark')
+        raise BadCell(row, 'is not a plain number. Pass decimal="," or decimal="." to say which mark is the decimal one')
     raise NotANumber(row, "is not a number")
 
 
@@ -127,9 +129,6 @@ def doubtful_point(columns: Sequence[Any]) -> tuple[int, int] | bool:
         return True
     rows = (pc.index(pc.match_substring_regex(column, r"^\s*[-+]?\d+\.\d{3}\s*$"), True).as_py() for column in columns)
     return next(((place, row) for place, row in enumerate(rows) if row >= 0), False)
-
-
-_SURE_POINT = r"^\s*[-+]?(\d*\.(\d{0,2}|\d{4,})|(0?|\d{4,})\.\d{3}|\d*\.\d+[eE][-+]?\d+)\s*$"
 
 
 def positions(column: Column, known: Sequence[str], problem: str, options: Options) -> NDArray[np.float64]:

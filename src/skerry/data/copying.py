@@ -110,7 +110,7 @@ def _write_in_order(
         has_place = writer.usable(records, ("time", "group"))
         records = records if has_place.all() else records[has_place]
         if options.missing == "fill":
-            notes.add("rows with a gap in their features, to be filled", int(has_gap(records, ["features"]).sum()))
+            notes.add("rows with a gap in their features", int(has_gap(records, ["features"]).sum()))
         return records
 
     timeline = Timeline(map(placed, chunks), scratch)

@@ -178,10 +178,10 @@ class Windows:
                 'turbines, name the column that tells them apart with group="...", or pass group="<file>".'
             )
         self._notes.add("readings that share their time with another, left out", self._clashes)
-        apart = f", {self._interval:g} apart in seconds or in the unit of the times" if options.time else ""
+        apart = f" at intervals of {self._interval:g} (seconds, for dates)" if options.time else ""
         if self._kept and not windows:
             raise BadInput(f"{source}: no {options.window} readings follow each other{apart}. Pass a shorter window.")
-        self._notes.add(f"readings that end no window of {options.window}{apart}", self._kept - windows)
+        self._notes.add(f"readings too soon after a start or a gap to end a window{apart}", self._kept - windows)
 
 
 def _are_equal(records: Records, others: Records) -> NDArray[np.bool_]:
