@@ -19,7 +19,9 @@ from skerry.errors import BadInput
 
 HEADER, BODY = "rpm,temp,fault\n", "1500,60,0\n980,61.5,1\n"
 ROWS = [[[1500, 60], [980, 61.5]], [0, 1]]
-TOA5 = '"TOA5","WTG01","CR1000"\r\n"TIMESTAMP","rpm","temp","fault"\r\n"TS","rpm","Deg C",""\r\n"","Avg","Avg","Smp"\r\n'
+TOA5 = (
+    '"TOA5","WTG01","CR1000"\r\n"TIMESTAMP","rpm","temp","fault"\r\n"TS","rpm","Deg C",""\r\n"","Avg","Avg","Smp"\r\n'
+)
 NOTED = "rpm,temp,fault,note\n"
 
 

@@ -106,7 +106,7 @@ def test_a_spreadsheets_csv_gives_the_clean_rows(tmp_path, text, options):
 @pytest.mark.parametrize(
     ("text", "options", "message"),
     [
-        (CLEAN.replace("30.25", ""), {}, "data row 2, column \"heat\": the cell is empty"),
+        (CLEAN.replace("30.25", ""), {}, 'data row 2, column "heat": the cell is empty'),
         (CLEAN.replace("30.25", "NaN"), {}, "data row 2.* not finite"),
         (CLEAN.replace("30.25", "1e39"), {}, "not finite"),
         (CLEAN.replace(",", ";").replace(".", ","), {}, 'Pass decimal=","'),

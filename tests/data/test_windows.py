@@ -40,7 +40,9 @@ def plain_windows(found, window, missing):
     if missing == "fill":
         filled = {}
         for turbine, tick in found:
-            own = sorted((at, heat) for (other, at), (heat, _) in found.items() if other == turbine and heat is not None)
+            own = sorted(
+                (at, heat) for (other, at), (heat, _) in found.items() if other == turbine and heat is not None
+            )
             heat = next((heat for at, heat in reversed(own) if at <= tick), own[0][1])
             filled[turbine, tick] = (heat, found[turbine, tick][1])
         found = filled
@@ -66,7 +68,10 @@ def test_windows_never_span_a_gap_or_two_turbines(tmp_path, missing, order, wind
     }.get(order, items)
     write(tmp_path / "a.csv", items[:400])
     write(tmp_path / "b.csv", items[300 if order == "overlapping" else 400 :])
-    rows, expected = read_rows(tmp_path, window=window, missing=missing, **OPTIONS), plain_windows(found, window, missing)
+    rows, expected = (
+        read_rows(tmp_path, window=window, missing=missing, **OPTIONS),
+        plain_windows(found, window, missing),
+    )
     assert pairs(rows) == expected
     assert rows.label_counts().tolist() == np.bincount([label for _, label in expected]).tolist()
 

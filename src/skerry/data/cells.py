@@ -109,8 +109,12 @@ def _from_words(column: Any, options: Options) -> Any:
         row = _first_failure(words, pa.float64())
     if re.fullmatch(r"[-+]?[\d.,!'\s]+(e[-+]?\d+)?", str(words[row])):
         if options.decimal:
-            raise BadCell(row, f'is not a plain number with decimal="{options.decimal}". Mend it, or pass the other mark')
-        raise BadCell(row, 'is not a plain number. Pass decimal="," or decimal="." to say which mark is the decimal one')
+            raise BadCell(
+                row, f'is not a plain number with decimal="{options.decimal}". Mend it, or pass the other mark'
+            )
+        raise BadCell(
+            row, 'is not a plain number. Pass decimal="," or decimal="." to say which mark is the decimal one'
+        )
     raise NotANumber(row, "is not a number")
 
 
@@ -155,7 +159,7 @@ def seconds(given: Column, options: Options) -> NDArray[np.float64]:
         column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options.time_format)
     if pa.types.is_temporal(column.type):
         column = column.cast(pa.timestamp("us"), safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
-        return _numpy(column) / 1e6
+        column = pc.divide(column, 1e6)
     return _numpy(column)
 
 

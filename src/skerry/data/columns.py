@@ -70,7 +70,7 @@ class Converter:
         self.features = self.features or self._in_name_order(chunk, others)
 
     def _in_name_order(self, chunk: Chunk, names: list[str]) -> list[str]:
-        """An order of one file's own could differ from site to site, so only the order of the names is taken as meant."""
+        """A file's own order could differ from site to site, so only the order of the names is taken as meant."""
         if not names:
             raise BadInput(f"{chunk.file}: there are labels but no features. Add at least one other column.")
         usable = [name for name in names if self._holds_numbers(chunk, name)]

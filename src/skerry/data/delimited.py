@@ -173,7 +173,7 @@ class _Body:
         return found.end() if found and found.end() < len(block) else None
 
     def _without_filler(self, block: str) -> str:
-        """Empties rows of nothing but delimiters, and the headers that joining files leaves. Lines keep their numbers."""
+        """Empties rows of bare delimiters, and the headers that joining files leaves. Lines keep their numbers."""
         block = _BLANK_LINE.sub("\n", "\n" + block.replace("\n\ufeff", "\n"))
         top = [line for line in self._top if line.strip()]
         if top and any("\n" + line in block for line in {top[0], top[-1]}):
@@ -195,7 +195,9 @@ class _Body:
         table = pyarrow.csv.read_csv(
             pa.BufferReader(encoded.getvalue()),
             pyarrow.csv.ReadOptions(use_threads=False, column_names=places, block_size=4 * len(block) + 16),
-            pyarrow.csv.ParseOptions(delimiter=self._header.delimiter, newlines_in_values=True, invalid_row_handler=skip),
+            pyarrow.csv.ParseOptions(
+                delimiter=self._header.delimiter, newlines_in_values=True, invalid_row_handler=skip
+            ),
             pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(places, pa.string()), check_utf8=False),
         )
         is_rare = len(misfits) <= 1 + table.num_rows // 10

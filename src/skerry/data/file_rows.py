@@ -46,7 +46,7 @@ class FileRows(Table):
     def __len__(self) -> int:
         return int(self._ends[-1])
 
-    def take(self, indexes: Tensor) -> tuple[Tensor, ...]:
+    def take(self, indexes: Tensor) -> tuple[Any, ...]:
         size = self._record.itemsize
         firsts = [self._first_reading(row) for row in self._in_copy(indexes.numpy())]
         read = b"".join([os.pread(self._descriptor, size * self._readings_a_row, first * size) for first in firsts])

@@ -58,7 +58,7 @@ def read_rows(
         categories: for each feature that holds words, all of the fleet's words. Each word becomes a feature of 0 or 1.
         regression: the labels are quantities, not classes.
         dtype: the features' type, such as "int64" for tokens.
-        missing: "drop" leaves out rows with gaps. "fill" repeats a feature's last value, and drops rows without a label.
+        missing: "drop" leaves out rows with gaps. "fill" repeats a feature's last value, but never a label.
         missing_values: further ways in which the files write a gap, such as -9999.
         window: a row is this many readings, of shape (window, features), with the label of the last.
         time: the column of times. Readings are put in its order, and no window spans a gap in it.

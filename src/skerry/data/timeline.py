@@ -119,7 +119,8 @@ def _sorted(records: Records) -> Records:
 
 def _rows(records: Records, chosen: NDArray[Any]) -> Records:
     """`records[chosen]`, copied as plain bytes, which is several times as quick as field by field."""
-    return records.view(f"V{records.itemsize}")[chosen].view(records.dtype)
+    rows: Records = records.view(f"V{records.itemsize}")[chosen].view(records.dtype)
+    return rows
 
 
 def _carry_forward(records: Records, carried: Records | None) -> bool:
@@ -174,8 +175,8 @@ class Windows:
         options = self._options
         if self._clashes > MOST_CLASHING_SHARE * self._seen:
             raise BadInput(
-                f'{source}: {self._clashes:,} readings share their "{options.time}" with another. If they are of several '
-                'turbines, name the column that tells them apart with group="...", or pass group="<file>".'
+                f'{source}: {self._clashes:,} readings share their "{options.time}" with another. If they are of '
+                'several turbines, name the column that tells them apart with group="...", or pass group="<file>".'
             )
         self._notes.add("readings that share their time with another, left out", self._clashes)
         apart = f" at intervals of {self._interval:g} (seconds, for dates)" if options.time else ""
@@ -188,5 +189,5 @@ def _are_equal(records: Records, others: Records) -> NDArray[np.bool_]:
     equal = np.ones(len(records), bool)
     for name in {"features", "label"}.intersection(records.dtype.names or ()):
         ours, theirs = records[name], others[name]
-        equal &= ((ours == theirs) | ((ours != ours) & (theirs != theirs))).all(tuple(range(1, ours.ndim)))  # noqa: PLR0124
+        equal &= ((ours == theirs) | ((ours != ours) & (theirs != theirs))).all(tuple(range(1, ours.ndim)))
     return equal

@@ -56,7 +56,7 @@ class Probe:
         self._key, (self._shapes, self._pulses) = (seed, index), _defects(seed)
         rng = np.random.default_rng([seed, 1, index])
         self.size = int(np.clip(rng.lognormal(math.log(MEDIAN_ROWS), ROWS_SIGMA), FEWEST_ROWS, MOST_ROWS))
-        region = np.random.default_rng([seed, 4, rng.integers(REGIONS)])
+        region = np.random.default_rng([seed, 4, int(rng.integers(REGIONS))])
         mix = region.lognormal(0, REGION_SIGMA, CLASSES) * rng.lognormal(0, SITE_SIGMA, CLASSES)
         mix /= 1 + np.arange(CLASSES)
         self._class_mix = mix / mix.sum()

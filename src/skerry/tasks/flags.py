@@ -1,7 +1,7 @@
 """Eight faults that may be present at once, from four hours of a turbine's signals, for a temporal convolutional net.
 
-A flag is up while its fault lasts, from the first reading on, so the earliest cannot be seen yet. A site suffers its own
-Dirichlet(0.3) mix of the faults, and never sees most of them.
+A flag is up while its fault lasts, from the first reading on, so the earliest cannot be seen yet. A site suffers its
+own Dirichlet(0.3) mix of the faults, and never sees most of them.
 """
 
 import numpy as np

@@ -73,7 +73,7 @@ class Controller:
         self._key, self._next_modes = (seed, index), _next_modes(seed)
         rng = np.random.default_rng([seed, 1, index])
         self.size = max(FEWEST_ROWS, int(rng.lognormal(math.log(MEDIAN_ROWS), ROWS_SIGMA)))
-        region = np.random.default_rng([seed, 4, rng.integers(REGIONS)])
+        region = np.random.default_rng([seed, 4, int(rng.integers(REGIONS))])
         mix = region.dirichlet(np.full(EVENTS - MODES, REGION_ALPHA)) * rng.lognormal(0, SITE_SIGMA, EVENTS - MODES)
         self._event_mix = mix / mix.sum()
 

@@ -40,7 +40,7 @@ READINGS_A_DAY, FAULT_READINGS, FAULT_ALPHA = 144, (24, 96), 0.3
 
 
 class Turbine:
-    """`cut` makes features and labels of windows, which it is given by signal and fault, each of shape (rows, window)."""
+    """`cut` makes features and labels from each signal's and fault's windows, of shape (rows, window)."""
 
     def __init__(
         self, index: int, seed: int, window: int, cut: Callable[[dict[str, Series]], Arrays], fault_rate: float = 0.0
@@ -48,7 +48,7 @@ class Turbine:
         self._key, self._window, self._cut, self._fault_rate = (seed, index), window, cut, fault_rate
         rng = np.random.default_rng([seed, 1, index])
         self.size = max(FEWEST_ROWS, int(rng.lognormal(math.log(MEDIAN_ROWS), ROWS_SIGMA)))
-        region = np.random.default_rng([seed, 4, rng.integers(REGIONS)])
+        region = np.random.default_rng([seed, 4, int(rng.integers(REGIONS))])
         self._mean_wind = region.uniform(5.5, 11) * rng.lognormal(0, 0.06)
         self._mean_air = region.uniform(-2, 24) + rng.normal(0, 1)
         self._turbulence = region.uniform(0.07, 0.14)
