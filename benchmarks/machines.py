@@ -26,9 +26,9 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet, with_budget
 from skerry.fleet.units import Budget, parse_duration
 from skerry.ops.provision import observer_folder, write_bundles
-from skerry.rehearsal.conductor import Cast, Conductor
 from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.forks import Job, in_fork
+from skerry.rehearsal.launcher import Launcher, Setup
 from skerry.rehearsal.links import Links
 from skerry.rehearsal.progress import Display
 from skerry.rehearsal.rehearsal import conclude
@@ -92,17 +92,17 @@ def run(folder: Path, host: str, faults_path: Path | None, real_delay: bool, tra
     """Run the sites that were dealt to this host. Run it again after a power cut, and they resume."""
     observer = Bundle.open(observer_folder(folder))
     plan, here = observer.plan, [site for site, address in enumerate(observer.addresses) if address[0] == host]
-    strikes = Faults.read(faults_path).strikes(plan) if faults_path else []
-    cast = Cast(folder.absolute(), plan, here, strikes, trainer == "process")
+    injections = Faults.read(faults_path).injections(plan) if faults_path else []
+    setup = Setup(folder.absolute(), plan, here, injections, trainer == "process")
 
-    def conduct() -> int:
+    def run_sites() -> int:
         links = Links(plan, emulate_delay=not real_delay)
-        return Conductor(cast, links, Display(console(stderr=True))).run(lambda: plan)
+        return Launcher(setup, links, Display(console(stderr=True))).run(lambda: plan)
 
     with tempfile.TemporaryDirectory() as scratch:
         ended = Path(scratch, "ended")
         with Job(partial(watch_daemons, folder, until=ended)) as watcher:
-            peak_bytes = in_fork(conduct)
+            peak_bytes = in_fork(run_sites)
             ended.touch()
             click.echo(f"peak_memory_bytes={peak_bytes} daemon_peak_bytes={watcher.result()}")
 

@@ -47,7 +47,7 @@ class Site:
     def __init__(self):
         self.meter, self.events, self.callers = Tally(), [], []
         self.release, self.holding = asyncio.Event(), 0
-        self.faults = SimpleNamespace(cut_off=False, speed=1.0)
+        self.faults = SimpleNamespace(cut_off=False, one_way=False, speed=1.0)
 
     async def handle(self, caller, request):
         self.callers.append(caller)

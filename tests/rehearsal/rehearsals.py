@@ -13,6 +13,11 @@ from tests.fleets import write_fleet
 SKERRY = [sys.executable, "-m", "skerry"]
 
 
+def can_shape_links():
+    probe = "PATH=$PATH:/usr/sbin:/sbin; ip link add type ifb && tc qdisc && nft add table ip probe"
+    return subprocess.run(f"unshare -rn sh -c '{probe}'", shell=True, capture_output=True).returncode == 0
+
+
 def write_faults(folder, *faults):
     (folder / "faults.toml").write_text(tomli_w.dumps({"fault": list(faults)}))
     return folder / "faults.toml"

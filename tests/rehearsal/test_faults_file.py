@@ -23,8 +23,8 @@ PLAN = plan_for(
 KILL = {"kind": "kill", "sites": [3], "at": "saved"}
 
 
-def strikes(folder, *faults, plan=PLAN):
-    return Faults.read(write_faults(folder, *faults)).strikes(plan)
+def injections(folder, *faults, plan=PLAN):
+    return Faults.read(write_faults(folder, *faults)).injections(plan)
 
 
 @pytest.mark.parametrize(
@@ -39,40 +39,43 @@ def strikes(folder, *faults, plan=PLAN):
     ],
 )
 def test_moments(tmp_path, at, event, delay_s):
-    (strike,) = strikes(tmp_path, KILL | {"at": at, "lasts": "2T"})
-    assert (strike.site, strike.event, strike.delay_s, strike.lasts_s) == (3, event, delay_s, 2 * T_S)
+    (injection,) = injections(tmp_path, KILL | {"at": at, "lasts": "2T"})
+    assert (injection.site, injection.event, injection.delay_s, injection.lasts_s) == (3, event, delay_s, 2 * T_S)
 
 
 def test_shares_strike_different_sites_and_follow_the_seed(tmp_path):
     def victims(plan):
-        return [strike.site for strike in strikes(tmp_path, KILL | {"sites": "5%"}, KILL | {"sites": "5 %"}, plan=plan)]
+        return [
+            injection.site
+            for injection in injections(tmp_path, KILL | {"sites": "5%"}, KILL | {"sites": "5 %"}, plan=plan)
+        ]
 
     assert len(set(victims(PLAN))) == 10
     assert victims(PLAN) == victims(PLAN) != victims(msgspec.structs.replace(PLAN, seed=1))
 
 
 def test_a_tiny_share_still_strikes_somebody(tmp_path):
-    assert len(strikes(tmp_path, KILL | {"sites": "0.1%"})) == 1
+    assert len(injections(tmp_path, KILL | {"sites": "0.1%"})) == 1
 
 
 def test_regions_and_names(tmp_path):
     north = {"kind": "cut-off", "region": "north", "at": "start"}
-    assert [strike.site for strike in strikes(tmp_path, north)] == list(range(25))
-    assert [strike.site < 25 for strike in strikes(tmp_path, north | {"sites": "20%"})] == [True] * 5
-    assert [strike.site for strike in strikes(tmp_path, KILL | {"sites": ["s7", 2]})] == [2, 7]
+    assert [injection.site for injection in injections(tmp_path, north)] == list(range(25))
+    assert [injection.site < 25 for injection in injections(tmp_path, north | {"sites": "20%"})] == [True] * 5
+    assert [injection.site for injection in injections(tmp_path, KILL | {"sites": ["s7", 2]})] == [2, 7]
 
 
 def test_spread_gives_each_victim_its_own_moment(tmp_path):
     fault = KILL | {"sites": "20%", "at": "start+10s", "spread": "2T"}
-    delays_s = {strike.delay_s for strike in strikes(tmp_path, fault)}
+    delays_s = {injection.delay_s for injection in injections(tmp_path, fault)}
     assert len(delays_s) == 20
     assert 10 <= min(delays_s) < 10 + T_S < max(delays_s) <= 10 + 2 * T_S
 
 
 def test_a_squeezed_run_shortens_times_given_in_seconds(tmp_path):
     faults = Faults.read(write_faults(tmp_path, KILL | {"at": "start+1h", "lasts": "1T"}))
-    (strike,) = Faults(faults=faults.faults, speedup=100).strikes(PLAN)
-    assert (strike.delay_s, strike.lasts_s) == (36, T_S)
+    (injection,) = Faults(faults=faults.faults, speedup=100).injections(PLAN)
+    assert (injection.delay_s, injection.lasts_s) == (36, T_S)
 
 
 @pytest.mark.parametrize(
@@ -92,11 +95,33 @@ def test_a_squeezed_run_shortens_times_given_in_seconds(tmp_path):
 )
 def test_mistakes_name_their_place(tmp_path, change, message):
     with pytest.raises(BadInput, match=f"faults.toml: fault.#2.*{message}"):
-        strikes(tmp_path, KILL, KILL | change)
+        injections(tmp_path, KILL, KILL | change)
 
 
 def test_on_unequal_links_t_is_that_of_the_slowest_as_in_the_plan(tmp_path):
     slow = msgspec.structs.replace(PLAN.sites[0], up_bytes_s=1e5)
     plan = msgspec.structs.replace(PLAN, sites=(slow, *PLAN.sites[1:]))
-    (strike,) = strikes(tmp_path, KILL | {"lasts": "1T"}, plan=plan)
-    assert strike.lasts_s == 10 * T_S
+    (injection,) = injections(tmp_path, KILL | {"lasts": "1T"}, plan=plan)
+    assert injection.lasts_s == 10 * T_S
+
+
+def test_a_partition_of_a_region_has_the_other_sites_as_its_second_side(tmp_path):
+    found = injections(tmp_path, {"kind": "partition", "region": "north", "at": "frozen"})
+    assert len(found) == 100
+    assert {injection.sides for injection in found} == {(frozenset(range(25)), frozenset(range(25, 100)))}
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ({"sides": [[0, 1]]}, "two or more lists"),
+        ({"sides": [[0, 1], [1, 2]]}, "s1 is on 2 sides"),
+        ({"sides": [[0], [100]]}, "sides: there is no site 100"),
+        ({"sides": [[0], [1]], "sites": [2]}, "keep one"),
+        ({"sides": [[0], [1]], "one_way": True}, 'only with kind = "cut_off"'),
+        ({"sites": "100%"}, "all sites are on one side"),
+    ],
+)
+def test_a_bad_partition_is_refused(tmp_path, keys, message):
+    with pytest.raises(BadInput, match=message):
+        injections(tmp_path, {"kind": "partition", "at": "cutoff", **keys})

@@ -12,12 +12,7 @@ import pytest
 from skerry.verify.summary import traffic_of
 from skerry.verify.verify import verify
 from tests.fleets import write_fleet
-from tests.rehearsal.rehearsals import SKERRY, Rehearsal, failed, skerry, statuses
-
-
-def can_shape_links():
-    probe = "PATH=$PATH:/usr/sbin:/sbin; ip link add type ifb && tc qdisc && nft add table ip probe"
-    return subprocess.run(f"unshare -rn sh -c '{probe}'", shell=True, capture_output=True).returncode == 0
+from tests.rehearsal.rehearsals import SKERRY, Rehearsal, can_shape_links, failed, skerry, statuses
 
 
 def test_a_site_that_is_cut_off_is_excluded_told_so_and_given_the_model(tmp_path):

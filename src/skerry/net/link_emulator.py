@@ -27,7 +27,11 @@ class LinkFaults(Protocol):
 
     @property
     def cut_off(self) -> bool:
-        """Nothing passes either way, and nobody is told."""
+        """Nothing passes, and nobody is told."""
+
+    @property
+    def one_way(self) -> bool:
+        """The cut spares what the site receives."""
 
     @property
     def speed(self) -> float:
@@ -59,8 +63,8 @@ class Direction:
 class Lane:
     """One connection's bytes in one direction, which stay in order."""
 
-    def __init__(self, direction: Direction) -> None:
-        self._direction = direction
+    def __init__(self, direction: Direction, is_cut: Callable[[], bool]) -> None:
+        self._direction, self._is_cut = direction, is_cut
         self._queue: deque[tuple[float, Callable[[], None]]] = deque()
 
     def carry(self, size_bytes: int, deliver: Callable[[], None]) -> None:
@@ -70,14 +74,14 @@ class Lane:
 
     @property
     def is_overrun(self) -> bool:
-        return self._direction.is_overrun(self) and not self._direction.faults.cut_off
+        return self._direction.is_overrun(self) and not self._is_cut()
 
     def clear(self) -> None:
         self._queue.clear()
 
     def _drain(self) -> None:
         while self._queue:
-            wait_s = _RECHECK_S if self._direction.faults.cut_off else self._queue[0][0] - time.monotonic()
+            wait_s = _RECHECK_S if self._is_cut() else self._queue[0][0] - time.monotonic()
             if wait_s > _TIMER_STEP_S:
                 asyncio.get_running_loop().call_later(wait_s, self._drain)
                 return
@@ -85,18 +89,31 @@ class Lane:
 
 
 class EmulatedLink:
-    def __init__(self, round_trip_s: float, up_bytes_s: float, down_bytes_s: float, faults: LinkFaults) -> None:
+    """`is_apart` tells whether a partition lies before an address. The end that dialled then holds both directions."""
+
+    def __init__(
+        self,
+        round_trip_s: float,
+        up_bytes_s: float,
+        down_bytes_s: float,
+        faults: LinkFaults,
+        is_apart: Callable[[Address], bool] = lambda _: False,
+    ) -> None:
         self.up = Direction(up_bytes_s, 0, faults)
         self.down = Direction(down_bytes_s, round_trip_s / 2, faults)  # the peer's link adds the other half
-        self._round_trip_s, self._faults = round_trip_s, faults
+        self._round_trip_s, self._faults, self._is_apart = round_trip_s, faults, is_apart
 
     def stream(self, sock: socket.socket, uplink: UplinkState) -> Stream:
         return _EmulatedStream(sock, uplink, self)
 
-    async def dial(self) -> None:
+    def is_cut(self, dialled: Address | None, *, up: bool) -> bool:
+        cut_off = self._faults.cut_off and (up or not self._faults.one_way)
+        return cut_off or (dialled is not None and self._is_apart(dialled))
+
+    async def dial(self, address: Address) -> None:
         """Take as long as TCP's own handshake would."""
         await asyncio.sleep(self._round_trip_s)
-        while self._faults.cut_off:
+        while self.is_cut(address, up=True):
             await asyncio.sleep(_RECHECK_S)
 
 
@@ -105,7 +122,10 @@ class _EmulatedStream(Stream):
 
     def __init__(self, sock: socket.socket, uplink: UplinkState, link: EmulatedLink) -> None:
         super().__init__(sock, uplink)
-        self._link, self._up, self._down = link, Lane(link.up), Lane(link.down)
+        self._link = link
+        self._dialled: Address | None = None
+        self._up = Lane(link.up, lambda: link.is_cut(self._dialled, up=True))
+        self._down = Lane(link.down, lambda: link.is_cut(self._dialled, up=False))
 
     def read_counters(self) -> Reading:
         reading = super().read_counters()
@@ -119,7 +139,8 @@ class _EmulatedStream(Stream):
         self._down.clear()
 
     async def _open(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
-        await self._link.dial()
+        self._dialled = address
+        await self._link.dial(address)
         await super()._open(address, first_bytes, purpose)
 
     def _depart(self, data: bytes) -> None:

@@ -47,7 +47,7 @@ def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
     )
 
 
-def outlook(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
+def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
     sites, steps, model_bytes = len(plan.sites), plan.training.steps, plan.layout.model_bytes
     budget = format_bytes(min(site.budget_bytes for site in plan.sites))
     yield (

@@ -1,6 +1,7 @@
-"""The faults file, and the strikes that it comes to for one plan: which site suffers what, and when."""
+"""The faults file, and the injections that it comes to for one plan: which site suffers what, and when."""
 
 import re
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -19,7 +20,16 @@ EVENTS = (
     *("started", "caught_up", "checkpoint", "trained", "frozen", "holding", "stored"),
     *("decided", "acknowledged_by", "saved", "excluded", "manifest", "finished"),
 )
-_OWN_KEYS = {"disk": "kill", "silent": "kill", "speed": "slow", "offset": "clock_offset"}
+_OWN_KEYS = {
+    "disk": "kill",
+    "silent": "kill",
+    "speed": "slow",
+    "offset": "clock_offset",
+    "one_way": "cut_off",
+    "sides": "partition",
+}
+
+Sides = tuple[frozenset[int], ...]  # of a partition
 
 
 @dataclass(frozen=True)
@@ -75,35 +85,53 @@ def _parse_moment(text: str) -> Moment:
 def _parse_sites(value: object) -> float | tuple[int | str, ...]:
     if isinstance(value, str):
         return units.parse_share(value)
-    if isinstance(value, list) and value and all(type(item) in (int, str) for item in value):
+    if isinstance(value, list) and _is_list_of_sites(value):
         return tuple(value)
     raise ValueError(f'{value!r} is neither a share, such as "5%", nor a list of indexes or names, such as [0, 3]')
+
+
+def _parse_sides(value: object) -> tuple[tuple[int | str, ...], ...]:
+    if isinstance(value, list) and len(value) > 1 and all(map(_is_list_of_sites, value)):
+        return tuple(map(tuple, value))
+    raise ValueError(f"{value!r} is not two or more lists of indexes or names, such as [[0, 1], [2, 3]]")
+
+
+def _is_list_of_sites(value: object) -> bool:
+    return isinstance(value, list) and bool(value) and all(type(item) in (int, str) for item in value)
 
 
 _word = from_text(lambda text: re.sub(r"[- ]", "_", text.strip().lower()))
 
 
 class Fault(Table):
-    kind: Annotated[Literal["kill", "pause", "cut_off", "slow", "clock_offset"], _word]
+    kind: Annotated[Literal["kill", "pause", "cut_off", "partition", "slow", "full_disk", "clock_offset"], _word]
     sites: Annotated[float | tuple[int | str, ...], BeforeValidator(_parse_sites)] | None = None
     region: str | None = None
+    sides: Annotated[tuple[tuple[int | str, ...], ...], BeforeValidator(_parse_sides)] = ()
     at: Annotated[Moment, from_text(_parse_moment)]
-    spread: Annotated[Span, from_text(_parse_span)] = Span()  # each victim is struck up to this much later
+    spread: Annotated[Span, from_text(_parse_span)] = Span()  # each site is hit up to this much later
     lasts: Annotated[Span, from_text(_parse_span)] | None = None
     disk: Annotated[Literal["intact", "empty", "old"], _word] = "intact"
     silent: bool = False  # peers get no reset, as after a power cut
+    one_way: bool = False  # only what the site sends is lost
     speed: Annotated[float, Field(gt=0), from_text(units.parse_share)] = 0.25
     offset: Annotated[float, from_text(_parse_offset)] = 3 * 3600.0
 
     @model_validator(mode="after")
     def _check(self) -> Self:
-        if self.sites is None and self.region is None:
-            raise ValueError('it strikes nobody; add sites = "5%", sites = [0, 3] or region = "north"')
+        names_sites = self.sites is not None or self.region is not None
+        if not names_sites and not self.sides:
+            example = "sides = [[0, 1], [2, 3]]" if self.kind == "partition" else "sites = [0, 3]"
+            raise ValueError(f'it strikes nobody; add sites = "5%", {example} or region = "north"')
         if self.region is not None and isinstance(self.sites, tuple):
             raise ValueError("it has both a list of sites and a region; keep one")
         for key, kind in _OWN_KEYS.items():
             if key in self.model_fields_set and self.kind != kind:
                 raise ValueError(f'{key} goes only with kind = "{kind}"; remove it')
+        if self.sides and names_sites:
+            raise ValueError("it has sides, and also sites or a region; keep one")
+        if self.kind == "partition" and "spread" in self.model_fields_set:
+            raise ValueError("a partition begins for all of its sites at once; remove spread")
         return self
 
 
@@ -112,7 +140,7 @@ class _FaultsFile(Table):
 
 
 @dataclass(frozen=True, eq=False)
-class Strike:
+class Injection:
     """One fault at one site."""
 
     fault: Fault
@@ -120,6 +148,7 @@ class Strike:
     event: str | None  # the site's first event of this name starts the delay; None counts from the run's start
     delay_s: float
     lasts_s: float | None
+    sides: Sides = ()  # a partition waits for the first such event at any site
 
 
 @dataclass(frozen=True)
@@ -132,25 +161,46 @@ class Faults:
     def read(cls, path: Path) -> Self:
         return cls(str(path), tuple(read_toml(path, _FaultsFile).fault))
 
-    def strikes(self, plan: Plan) -> list[Strike]:
+    def injections(self, plan: Plan) -> list[Injection]:
         """The same for the same seed."""
         random, speedup = Random(f"faults {plan.seed}"), self.speedup
         model_s = forecast(plan).model_time_s
-        strikes: list[Strike] = []
+        injections: list[Injection] = []
         for number, fault in enumerate(self.faults, 1):
-            taken = {strike.site for strike in strikes}
+            taken = {injection.site for injection in injections if not injection.sides}
             event = fault.at.anchor if fault.at.anchor in EVENTS else None
             first_s = fault.at.delay.resolve_s(model_s, speedup) + (plan.cutoff_s if fault.at.anchor == "cutoff" else 0)
             lasts_s = fault.lasts.resolve_s(model_s, speedup) if fault.lasts else None
-            for site in _victims(fault, plan, taken, random, f"{self.place}: fault.#{number}"):
+            place = f"{self.place}: fault.#{number}"
+            if fault.kind == "partition":
+                sides = _sides(fault, plan, random, place)
+                injections += [
+                    Injection(fault, site, event, first_s, lasts_s, sides) for side in sides for site in side
+                ]
+                continue
+            for site in _affected_sites(fault, plan, taken, random, place):
                 delay_s = first_s + random.random() * fault.spread.resolve_s(model_s, speedup)
-                strikes.append(Strike(fault, site, event, delay_s, lasts_s))
-        return strikes
+                injections.append(Injection(fault, site, event, delay_s, lasts_s))
+        return injections
 
 
-def _victims(fault: Fault, plan: Plan, taken: set[int], random: Random, place: str) -> list[int]:
+def _sides(fault: Fault, plan: Plan, random: Random, place: str) -> Sides:
+    """Without `sides`, the fault's sites are one side, and all others the second."""
+    if not fault.sides:
+        side = frozenset(_affected_sites(fault, plan, set(), random, place))
+        if len(side) == len(plan.sites):
+            raise BadInput(f"{place}: all sites are on one side; leave some for the other")
+        return side, frozenset(range(len(plan.sites))) - side
+    sides = tuple(frozenset(_index_of(site, plan, f"{place}.sides") for site in side) for side in fault.sides)
+    for site, count in Counter(site for side in sides for site in side).items():
+        if count > 1:
+            raise BadInput(f"{place}.sides: {plan.sites[site].name} is on {count} sides; keep it on one")
+    return sides
+
+
+def _affected_sites(fault: Fault, plan: Plan, taken: set[int], random: Random, place: str) -> list[int]:
     if isinstance(fault.sites, tuple):
-        return sorted({_index_of(site, plan, place) for site in fault.sites})
+        return sorted({_index_of(site, plan, f"{place}.sites") for site in fault.sites})
     pool = [index for index, site in enumerate(plan.sites) if fault.region in (None, site.region)]
     if not pool:
         regions = sorted({site.region for site in plan.sites} - {""})
@@ -159,7 +209,7 @@ def _victims(fault: Fault, plan: Plan, taken: set[int], random: Random, place: s
     if fault.sites is None:
         return pool
     random.shuffle(pool)
-    pool.sort(key=taken.__contains__)  # so that two faults of 5% strike 10% of the fleet
+    pool.sort(key=taken.__contains__)  # so that two faults of 5% hit 10% of the fleet
     return sorted(pool[: max(fault.sites > 0, round(fault.sites * len(pool)))])
 
 
@@ -167,8 +217,8 @@ def _index_of(site: int | str, plan: Plan, place: str) -> int:
     names = [entry.name for entry in plan.sites]
     if isinstance(site, str):
         if site not in names:
-            raise BadInput(f'{place}.sites: there is no site "{site}"; {suggest(site, names[:20])}')
+            raise BadInput(f'{place}: there is no site "{site}"; {suggest(site, names[:20])}')
         return names.index(site)
     if not 0 <= site < len(names):
-        raise BadInput(f"{place}.sites: there is no site {site}; indexes run from 0 to {len(names) - 1}")
+        raise BadInput(f"{place}: there is no site {site}; indexes run from 0 to {len(names) - 1}")
     return site

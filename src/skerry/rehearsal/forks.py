@@ -3,7 +3,7 @@
 A process that imports torch holds 240 MB; one forked after the import adds a tenth of that. Forking is only safe from
 a parent that has run no thread pool and touched no GPU, so whatever calls the user's code runs in a fork too (`Job`).
 
-The command forks a job that conducts the rehearsal, and that job forks the sites. If the command dies, the kernel
+The command forks a job that launches the rehearsal, and that job forks the sites. If the command dies, the kernel
 sends the job SIGTERM, and it kills each site's process group. If the job dies, the kernel sends each site SIGKILL.
 """
 

@@ -1,15 +1,20 @@
 """The links between rehearsed sites, which the launcher can slow or cut from the outside, through shared memory."""
 
 import ctypes
+import itertools
 import math
 import mmap
 import socket
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
+from functools import cache
+
+import numpy as np
 
 from skerry.fleet.roster import Address
 from skerry.formats.plan import Plan
 from skerry.net.link_emulator import EmulatedLink
 from skerry.rehearsal import namespaces
+from skerry.rehearsal.faults import Sides
 from skerry.rehearsal.namespaces import Network, Rates
 
 _PORT = 7400  # each namespace has its own
@@ -19,6 +24,7 @@ class Conditions(ctypes.Structure):
     _fields_ = (
         ("speed", ctypes.c_double),
         ("cut_off", ctypes.c_bool),
+        ("one_way", ctypes.c_bool),
         ("clock_offset_s", ctypes.c_double),
         ("wake_at_s", ctypes.c_double),  # on the monotonic clock
     )
@@ -34,6 +40,8 @@ class Links:
         self.conditions = table.from_buffer(mmap.mmap(-1, ctypes.sizeof(table)))
         for conditions in self.conditions:
             conditions.speed, conditions.wake_at_s = 1.0, math.inf
+        count = len(plan.sites)
+        self._apart = np.frombuffer(mmap.mmap(-1, count * count), bool).reshape(count, count)
         self._reservations: list[socket.socket] = []
 
     def addresses(self) -> Sequence[Address]:
@@ -47,12 +55,27 @@ class Links:
     def enter(self, site: int) -> None:
         """Called in the site's process, right after the fork."""
 
-    def emulated(self, site: int) -> EmulatedLink:
-        entry = self._plan.sites[site]
-        return EmulatedLink(self._round_trip_s, entry.up_bytes_s, entry.down_bytes_s, self.conditions[site])
+    def emulated(self, site: int, addresses: Sequence[Address]) -> EmulatedLink:
+        entry, resolve = self._plan.sites[site], cache(socket.gethostbyname)
+        index_at = {(resolve(host), port): index for index, (host, port) in enumerate(addresses)}
+        return EmulatedLink(
+            self._round_trip_s,
+            entry.up_bytes_s,
+            entry.down_bytes_s,
+            self.conditions[site],
+            is_apart=lambda address: bool(self._apart[site, index_at[address]]),
+        )
 
-    def set(self, site: int, speed: float, cut_off: bool) -> None:
-        self.conditions[site].speed, self.conditions[site].cut_off = speed, cut_off
+    def set(self, site: int, speed: float, up_is_cut: bool, down_is_cut: bool) -> None:
+        conditions = self.conditions[site]
+        conditions.speed, conditions.one_way, conditions.cut_off = speed, not down_is_cut, up_is_cut
+
+    def set_partitions(self, partitions: Collection[Sides]) -> None:
+        """All that are in force now."""
+        apart = np.zeros_like(self._apart)
+        for one, other in _opposite_sides(partitions):
+            apart[np.ix_(one, other)] = True
+        self._apart[:] = apart
 
     def billed_bytes(self) -> list[int] | None:
         """What each site has sent by the kernel's count, if it keeps one."""
@@ -66,7 +89,7 @@ class KernelLinks(Links):
         super().__init__(plan)
         rates = [Rates(site.up_bytes_s, site.down_bytes_s) for site in plan.sites]
         self._network = Network(rates, loss, plan.link.packet_overhead_bytes)
-        self._applied = [(1.0, False)] * len(plan.sites)
+        self._applied = [(1.0, False, False)] * len(plan.sites)
 
     def addresses(self) -> Sequence[Address]:
         return [(namespaces.address(site), _PORT) for site in range(len(self._plan.sites))]
@@ -74,14 +97,25 @@ class KernelLinks(Links):
     def enter(self, site: int) -> None:
         self._network.enter(site)
 
-    def set(self, site: int, speed: float, cut_off: bool) -> None:
-        (speed_before, cut_off_before), entry = self._applied[site], self._plan.sites[site]
+    def set(self, site: int, speed: float, up_is_cut: bool, down_is_cut: bool) -> None:
+        (speed_before, up_was_cut, down_was_cut), entry = self._applied[site], self._plan.sites[site]
         if speed != speed_before:
             self._network.set_rates(site, Rates(speed * entry.up_bytes_s, speed * entry.down_bytes_s))
-        if cut_off != cut_off_before:
-            self._network.set_cut_off(site, cut_off)
-        self._applied[site] = (speed, cut_off)
+        if up_is_cut != up_was_cut:
+            self._network.set_dropping(site, "up", up_is_cut)
+        if down_is_cut != down_was_cut:
+            self._network.set_dropping(site, "down", down_is_cut)
+        self._applied[site] = (speed, up_is_cut, down_is_cut)
+
+    def set_partitions(self, partitions: Collection[Sides]) -> None:
+        self._network.set_apart(_opposite_sides(partitions))
 
     def billed_bytes(self) -> list[int]:
         counts = zip(self._network.sent_bytes(), self._network.sent_packets(), strict=True)
         return [size + packets * self._plan.link.packet_overhead_bytes for size, packets in counts]
+
+
+def _opposite_sides(partitions: Collection[Sides]) -> Iterator[tuple[list[int], list[int]]]:
+    for sides in partitions:
+        for one, other in itertools.permutations(sides, 2):
+            yield sorted(one), sorted(other)

@@ -16,7 +16,7 @@ import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from skerry import linux
 from skerry.errors import RunFailed
@@ -62,7 +62,7 @@ class Network:
                 self.enter(host)
                 _batch("ip", _host_side(host))
         if loss:
-            _run(["nft", "-f", "-"], _lossy_table(loss))
+            _filter("lossy", [f"numgen random mod 1000000 < {round(loss * 1_000_000)} drop"])
 
     def enter(self, host: int) -> None:
         """Move the calling process onto a host. Call it in a child, right after the fork."""
@@ -71,10 +71,15 @@ class Network:
     def set_rates(self, host: int, rates: Rates) -> None:
         _batch("tc", self._shape(host, rates))
 
-    def set_cut_off(self, host: int, cut_off: bool) -> None:
-        """Drop all of a host's packets, both ways and without a word, or stop doing so. Calls must alternate."""
-        verb = "add" if cut_off else "del"
-        _batch("ip", [f"rule {verb} iif p{host} blackhole", f"rule {verb} to {address(host)} blackhole"])
+    def set_dropping(self, host: int, direction: Literal["up", "down"], dropping: bool) -> None:
+        """Silently drop a host's packets in one direction, or stop doing so. Calls must alternate."""
+        selector = f"iif p{host}" if direction == "up" else f"to {address(host)}"
+        _batch("ip", [f"rule {'add' if dropping else 'del'} {selector} blackhole"])
+
+    def set_apart(self, pairs: Iterable[tuple[Iterable[int], Iterable[int]]]) -> None:
+        """Silently drop what each pair's first hosts send to its second. This replaces the previous call."""
+        lists = ([", ".join(map(address, hosts)) for hosts in pair] for pair in pairs)
+        _filter("apart", [f"ip saddr {{ {senders} }} ip daddr {{ {receivers} }} drop" for senders, receivers in lists])
 
     def sent_bytes(self) -> list[int]:
         """The IP bytes that each host has sent, counting packets that were then dropped."""
@@ -137,9 +142,15 @@ def _redirect(host: int) -> list[str]:
     ]
 
 
-def _lossy_table(loss: float) -> str:
-    rule = f"numgen random mod 1000000 < {round(loss * 1_000_000)} drop"
-    return f"table ip skerry {{\n chain lossy {{\n type filter hook forward priority 0\n {rule}\n }}\n}}\n"
+def _filter(chain: str, rules: Iterable[str]) -> None:
+    """Replace the rules of one of the router's chains, all at once."""
+    commands = [
+        "add table ip skerry",
+        f"add chain ip skerry {chain} {{ type filter hook forward priority 0; }}",
+        f"flush chain ip skerry {chain}",
+        *(f"add rule ip skerry {chain} {rule}" for rule in rules),
+    ]
+    _run(["nft", "-f", "-"], "\n".join(commands) + "\n")
 
 
 def _become_router() -> None:
@@ -165,7 +176,7 @@ def _batch(tool: str, commands: Iterable[str]) -> None:
 def _run(command: list[str], script: str) -> None:
     tool = shutil.which(command[0], path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"]))
     if tool is None:
-        raise RunFailed(f"Kernel links need `{command[0]}`. Install iproute2 (and nftables, for packet loss).")
+        raise RunFailed(f"Kernel links need `{command[0]}`. Install iproute2 (and nftables, for loss and partitions).")
     done = subprocess.run([tool, *command[1:]], input=script, capture_output=True, text=True, check=False)
     if done.returncode:
         raise RunFailed(f"`{command[0]}` could not shape the links: {done.stderr.strip()}")

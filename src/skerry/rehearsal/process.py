@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,7 +19,7 @@ _TRIM_EVERY_S = 10.0  # each time, the next step has to fault its gradients in a
 
 
 class SiteProcess:
-    """One life of a site, in a process group of its own. `enter` runs first, while inherited files are still open."""
+    """One incarnation of a site, in a process group of its own. `enter` runs first, with inherited files open."""
 
     def __init__(self, enter: Callable[[], None], run: Callable[[], int], log: Path) -> None:
         parent = os.getpid()
@@ -43,6 +43,14 @@ class SiteProcess:
         if self._status is None:
             with suppress(ProcessLookupError):
                 os.killpg(self.pid, number)
+
+    def set_disk_full(self, full: bool) -> None:
+        """Make every write to a file fail, by a limit on its size. Unlike a real full disk, that needs no privilege."""
+        if self._status is None:
+            most_bytes, hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)
+            for pid in _family(self.pid):
+                with suppress(ProcessLookupError):
+                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0 if full else most_bytes, hard_limit))
 
     def stop(self) -> None:
         """Returns once the site is frozen."""
@@ -74,6 +82,14 @@ class SiteProcess:
             memory_bytes = 1024 * sum(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
             sockets = sum(file.is_socket() for file in (folder / "fd").iterdir())
         return memory_bytes, sockets
+
+
+def _family(pid: int) -> Iterator[int]:
+    yield pid
+    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(OSError):  # the thread has just ended
+            for child in children.read_text().split():
+                yield from _family(int(child))
 
 
 def _detach(log: Path) -> None:

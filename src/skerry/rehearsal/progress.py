@@ -21,6 +21,8 @@ _VERBS = {
     "kill": ("is killed", "starts again"),
     "pause": ("is paused", "wakes"),
     "cut_off": ("is cut off", "is connected again"),
+    "partition": ("is split from the other sides", "reaches the other sides again"),
+    "full_disk": ("has a full disk", "has room on its disk again"),
     "slow": ("slows down", "is at full speed again"),
     "clock_offset": ("gets a wrong clock", "has the right time again"),
 }

@@ -20,10 +20,10 @@ from skerry.linux import try_lock
 from skerry.ops.provision import write_bundles
 from skerry.planning.planner import make_plan
 from skerry.rehearsal.baseline import Baseline, train_baseline
-from skerry.rehearsal.capacity_check import allow_for_crowding, outlook
-from skerry.rehearsal.conductor import Cast, Conductor, LateStart
+from skerry.rehearsal.capacity_check import allow_for_crowding, capacity_warnings
 from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.forks import Job, in_fork
+from skerry.rehearsal.launcher import LateStart, Launcher, Setup
 from skerry.rehearsal.links import KernelLinks, Links
 from skerry.rehearsal.progress import Display
 from skerry.rehearsal.survey import Survey, score_model, survey
@@ -62,14 +62,14 @@ def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summ
 def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options, screen: Console) -> Summary:
     """Starts as soon as the sites can be ready, whatever the plan says."""
     plan = allow_for_crowding(plan, fleet, task)
-    strikes = options.faults.strikes(plan)
-    cast = Cast(out.absolute(), plan, range(task.sites), strikes, options.own_trainer_processes, task.start_gap_s)
+    injections = options.faults.injections(plan)
+    setup = Setup(out.absolute(), plan, range(task.sites), injections, options.own_trainer_processes, task.start_gap_s)
     with own_folder(out, _OWN_FILES), ExitStack() as jobs:
-        for line in outlook(plan, task, out):
+        for line in capacity_warnings(plan, task, out):
             screen.print(line)
         write_state(out / record.INITIAL_FILE, task.layout, task.initial)
         baseline = jobs.enter_context(_start_baseline(fleet, out)) if options.baseline else None
-        peak_memory_bytes = _launch(fleet, cast, task.launch_s, options, screen)
+        peak_memory_bytes = _launch(fleet, setup, task.launch_s, options, screen)
         summary = conclude(out, fleet.run.task, peak_memory_bytes)
         if baseline and summary.finished:
             screen.print("Waiting for the baseline.")
@@ -125,29 +125,31 @@ def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
         yield
 
 
-def _launch(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
+def _launch(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, screen: Console) -> int:
     """A plan fixes its start before any site runs. If that turns out too soon, all we can do is begin again."""
     for _ in range(LAUNCHES - 1):
         try:
-            return in_fork(partial(_conduct, fleet, replace(cast, must_be_punctual=True), start_in_s, options, screen))
+            return in_fork(
+                partial(_run_sites, fleet, replace(setup, must_be_punctual=True), start_in_s, options, screen)
+            )
         except LateStart:
             screen.print("The sites were not ready in time. Starting again, with longer to get ready.")
-            shutil.rmtree(cast.folder / SITES_DIR)
-            (cast.folder / record.FAULTS_FILE).unlink()
+            shutil.rmtree(setup.folder / SITES_DIR)
+            (setup.folder / record.FAULTS_FILE).unlink()
             start_in_s *= MORE_TIME
-    return in_fork(partial(_conduct, fleet, cast, start_in_s, options, screen))
+    return in_fork(partial(_run_sites, fleet, setup, start_in_s, options, screen))
 
 
-def _conduct(fleet: Fleet, cast: Cast, start_in_s: float, options: Options, screen: Console) -> int:
-    links = KernelLinks(cast.plan, options.loss) if options.kernel_links else Links(cast.plan)
+def _run_sites(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, screen: Console) -> int:
+    links = KernelLinks(setup.plan, options.loss) if options.kernel_links else Links(setup.plan)
     addresses = links.addresses()
 
     def provision() -> Plan:
-        plan = write_bundles(fleet, cast.plan, cast.folder, addresses, start_in_s)
-        write_json(cast.folder / PLAN_FILE, plan)
+        plan = write_bundles(fleet, setup.plan, setup.folder, addresses, start_in_s)
+        write_json(setup.folder / PLAN_FILE, plan)
         return plan
 
-    return Conductor(cast, links, Display(screen)).run(provision)
+    return Launcher(setup, links, Display(screen)).run(provision)
 
 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:

@@ -17,7 +17,7 @@ from skerry.daemon.event_log import parse_events
 from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
 from skerry.fleet.state_owner import STATE_DIR
-from skerry.rehearsal.faults import Fault, Strike
+from skerry.rehearsal.faults import Fault, Injection
 from skerry.rehearsal.links import Links
 from skerry.rehearsal.process import SiteProcess
 from skerry.trainer.jobs import run_job
@@ -25,19 +25,19 @@ from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
 
 LOG_FILE = "output.log"
 _DISK = (STATE_DIR, STATUS_FILE, FINAL_FILE)  # events.jsonl is the record of the experiment, and outlives the disk
-_DOZE_S = 0.5
+_POLL_S = 0.5
 _OLD_STATE = "old-state"
 _DISABLING = ("kill", "pause", "cut_off")
 
 
-class Actor:
+class RehearsedSite:
     def __init__(self, index: int, folder: Path, links: Links, own_trainer_process: bool) -> None:
         self.index, self.folder, self.name = index, folder, folder.name
         self.launch = Launch()
         self.seen: set[str] = set()  # the kinds of event so far
         self.memory_bytes = 0
         self._links, self._own_trainer_process = links, own_trainer_process
-        self._strikes: list[Strike] = []
+        self._injections: list[Injection] = []
         self._process: SiteProcess | None = None
         self._holds_model = False
         self._events_read_bytes = 0
@@ -48,7 +48,8 @@ class Actor:
 
     @property
     def lost(self) -> bool:
-        return any(strike.fault.kind in _DISABLING and strike.lasts_s is None for strike in self._strikes)
+        for_good = {injection.fault.kind for injection in self._injections if injection.lasts_s is None}
+        return not for_good.isdisjoint((*_DISABLING, "full_disk"))
 
     @property
     def gone(self) -> bool:
@@ -56,36 +57,44 @@ class Actor:
         return self.lost or (self._process is None and not self._under("kill"))
 
     @property
+    def awaits_room(self) -> bool:
+        return bool(self._under("full_disk")) and not self.lost
+
+    @property
     def stage(self) -> str:
         if self._holds_model:
             return "finished"
         ended = self._process is None and self.launch.exit_statuses
-        if ended or any(strike.fault.kind in _DISABLING for strike in self._strikes):
+        if ended or any(injection.fault.kind in _DISABLING for injection in self._injections):
             return "down"
         if self.seen & {"frozen", "saved", "excluded"}:
             return "summing" if self.seen & {"saved", "excluded"} else "storing"
         return "training" if "caught_up" in self.seen else "starting"
 
     def start(self) -> None:
-        """Start a life, unless a fault keeps the site down. It sleeps until its conditions say to wake."""
+        """Start an incarnation, unless a fault keeps the site down. It sleeps until its conditions say to wake."""
         if self._process is None and not self._under("kill"):
             self.folder.mkdir(parents=True, exist_ok=True)
             self._process = SiteProcess(partial(self._links.enter, self.index), self._run, self.folder / LOG_FILE)
             self._apply_faults()
 
-    def begin(self, strike: Strike) -> None:
-        self._strikes.append(strike)
+    def begin(self, injection: Injection) -> None:
+        self._injections.append(injection)
         self._apply_faults()
         # A silent death is a freeze until the site comes back, because a dead process's kernel would send resets.
-        if strike.fault.kind == "kill" and not strike.fault.silent:
+        if injection.fault.kind == "kill" and not injection.fault.silent:
             self._reap()
 
-    def end(self, strike: Strike) -> None:
-        self._strikes.remove(strike)
-        if strike.fault.kind == "kill":
+    def end(self, injection: Injection) -> None:
+        self._injections.remove(injection)
+        if injection.fault.kind == "kill":
             self._reap()
-            self._swap_disk(strike.fault.disk)
+            self._swap_disk(injection.fault.disk)
             self.start()
+        elif injection.fault.kind == "full_disk" and self._process:
+            self._process.set_disk_full(bool(self._under("full_disk")))
+        elif injection.fault.kind == "full_disk" and self.launch.exit_statuses[-1:] == [1]:
+            self.start()  # as its systemd unit would
         self._apply_faults()
 
     def keep_old_disk(self) -> None:
@@ -128,8 +137,8 @@ class Actor:
         elif self._process:
             self._process.terminate()
 
-    def doom(self) -> None:
-        """Kill it without waiting. On a crowded machine, waiting for each site in turn would take minutes."""
+    def kill_without_waiting(self) -> None:
+        """On a crowded machine, waiting for each site in turn would take minutes."""
         if self._process:
             self._process.send(signal.SIGKILL)
 
@@ -142,34 +151,38 @@ class Actor:
         self.launch.kernel_bytes = kernel_bytes
         write_json(self.folder / LAUNCH_FILE, self.launch)
 
-    def last_words(self) -> str:
+    def last_output(self) -> str:
         return (self.folder / LOG_FILE).read_text(errors="replace").strip().rpartition("\n")[2]
 
     def _run(self) -> int:
         conditions = self._links.conditions[self.index]
         while (sleep_s := conditions.wake_at_s - time.monotonic()) > 0:
-            time.sleep(min(sleep_s, _DOZE_S))
+            time.sleep(min(sleep_s, _POLL_S))
+        bundle = Bundle.open(self.folder)
         return run_site(
-            Bundle.open(self.folder),
+            bundle,
             run_job=None if self._own_trainer_process else run_job,
             wall_clock=lambda: time.time() + conditions.clock_offset_s,
-            link=self._links.emulated(self.index),
+            link=self._links.emulated(self.index, bundle.addresses),
             waits_for_data=False,
         )
 
     def _under(self, kind: str) -> list[Fault]:
-        return [strike.fault for strike in self._strikes if strike.fault.kind == kind]
+        return [injection.fault for injection in self._injections if injection.fault.kind == kind]
 
     def _apply_faults(self) -> None:
         silent = any(fault.silent for fault in self._under("kill"))
         self._links.set(
             self.index,
             speed=min((fault.speed for fault in self._under("slow")), default=1.0),
-            cut_off=silent or bool(self._under("cut_off")),
+            up_is_cut=silent or bool(self._under("cut_off")),
+            down_is_cut=silent or any(not fault.one_way for fault in self._under("cut_off")),
         )
         self._links.conditions[self.index].clock_offset_s = sum(fault.offset for fault in self._under("clock_offset"))
         if self._process:
             self._process.send(signal.SIGSTOP if silent or self._under("pause") else signal.SIGCONT)
+            if self._under("full_disk"):
+                self._process.set_disk_full(True)
 
     def _reap(self) -> None:
         if self._process:

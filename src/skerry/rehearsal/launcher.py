@@ -1,0 +1,248 @@
+"""Starts sites, injects faults on schedule, follows their events, and ends them. One thread, because it forks."""
+
+import itertools
+import sched
+import signal
+import sys
+import time
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from skerry.errors import BAD_INPUT_STATUS, EXCLUDED_STATUS, BadInput, RunFailed
+from skerry.fleet.cells import majority
+from skerry.formats.plan import Plan
+from skerry.ops.provision import site_folder
+from skerry.rehearsal.faults import Injection, Sides
+from skerry.rehearsal.links import Links
+from skerry.rehearsal.progress import Display
+from skerry.rehearsal.site import RehearsedSite
+from skerry.verify.record import FAULTS_FILE, FaultEntry
+
+TICK_S, TICK_A_SITE_S = 0.02, 0.0001
+MEASURING_SHARE = 0.03  # of one core
+STOP_WAIT_S = 30.0
+LEAST_STALL_S = 10.0
+TOLERATED_LATENESS = 0.1  # of the sites, by as much of the training time
+_SCORED = {"scored", "score_failed"}
+_MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "excluded", "manifest", "finished"}
+
+
+class LateStart(RunFailed):
+    """The machine was so busy that the run's clock left the sites behind."""
+
+
+@dataclass(frozen=True)
+class Setup:
+    """Which sites run on this machine, and how."""
+
+    folder: Path
+    plan: Plan
+    sites: Sequence[int]
+    injections: Sequence[Injection] = ()
+    own_trainer_processes: bool = False
+    start_gap_s: float = 0.1
+    must_be_punctual: bool = False  # raises `LateStart` otherwise
+
+
+class Launcher:
+    def __init__(self, setup: Setup, links: Links, display: Display) -> None:
+        self._setup, self._plan, self._links, self._display = setup, setup.plan, links, display
+        self._sites = {
+            index: RehearsedSite(
+                index, site_folder(setup.folder, setup.plan.sites[index].name), links, setup.own_trainer_processes
+            )
+            for index in setup.sites
+        }
+        self._to_measure = itertools.cycle(self._sites.values())
+        self._agenda = sched.scheduler(time.time, lambda _: None)
+        self._pending = [injection for injection in setup.injections if injection.site in self._sites]
+        self._affected: set[int] = set()
+        self._awaited: dict[tuple[int | None, str], list[Injection]] = {}  # by site and event; None is any site
+        self._partitioned: list[Injection] = []
+        self._partitions: set[Sides] = set()  # that the links have been told of
+        self._longest_fault_s = max((injection.lasts_s or 0 for injection in setup.injections), default=0)
+        self._last_progress_unix_s = self._measure_at_s = 0.0
+        self._peak_memory_bytes = 0
+        self._terminated = False
+
+    def run(self, provision: Callable[[], Plan]) -> int:
+        """Returns the most memory that the sites held together, in bytes.
+
+        All sites are forked asleep, since a thousand forks take a minute or two, and far longer among busy sites.
+        Only then does `provision` write their bundles and fix the start.
+        """
+        signal.signal(signal.SIGTERM, self._note_sigterm)
+        (self._setup.folder / FAULTS_FILE).touch()
+        try:
+            for site in self._sites.values():
+                self._pause(0)
+                site.start()
+            self._plan = provision()
+            with self._display.following(self._plan):
+                self._schedule()
+                self._run_agenda()  # faults from before the launch
+                self._wake()
+                while not self._over():
+                    self._pause(max(TICK_S, TICK_A_SITE_S * len(self._sites)))
+                    self._tick()
+                self._wind_down()
+        finally:
+            self._close()
+        return self._peak_memory_bytes
+
+    def _note_sigterm(self, *_: object) -> None:
+        """Python would swallow an exception from here if the signal came during a fork."""
+        self._terminated = True
+
+    def _pause(self, pause_s: float) -> None:
+        if self._terminated:
+            sys.exit(1)
+        time.sleep(pause_s)
+
+    def _schedule(self) -> None:
+        start_unix_s = self._plan.start_unix_s
+        if self._setup.must_be_punctual:
+            self._agenda.enterabs(start_unix_s + TOLERATED_LATENESS * self._plan.cutoff_s, 0, self._check_start)
+        for injection in self._pending:
+            if injection.event:
+                index = None if injection.sides else injection.site
+                self._awaited.setdefault((index, injection.event), []).append(injection)
+            else:
+                self._agenda.enterabs(start_unix_s + injection.delay_s, 0, self._begin, (injection,))
+            if injection.fault.disk == "old":
+                copy_s = (self._plan.cutoff_s if injection.event else min(self._plan.cutoff_s, injection.delay_s)) / 2
+                self._agenda.enterabs(start_unix_s + copy_s, 0, self._sites[injection.site].keep_old_disk)
+
+    def _wake(self) -> None:
+        """Cell by cell, so that a site soon finds its quorum."""
+        in_order = [index for cell in self._plan.cells for index in cell if index in self._sites]
+        for place, index in enumerate(in_order):
+            self._links.conditions[index].wake_at_s = time.monotonic() + place * self._setup.start_gap_s
+
+    def _tick(self) -> None:
+        for site in self._sites.values():
+            status = site.poll()
+            self._follow(site)
+            if status == BAD_INPUT_STATUS:
+                raise BadInput(f"{site.name}: {site.last_output()}")
+            if status not in (None, 0, EXCLUDED_STATUS):
+                self._display.say(f"{site.name} ended with status {status}: {site.last_output()}")
+        self._run_agenda()
+        if time.monotonic() >= self._measure_at_s:
+            began_cpu_s = time.process_time()
+            self._measure([next(self._to_measure)])
+            self._measure_at_s = time.monotonic() + (time.process_time() - began_cpu_s) / MEASURING_SHARE
+        self._show()
+
+    def _run_agenda(self) -> None:
+        self._agenda.run(blocking=False)
+        if (partitions := {injection.sides for injection in self._partitioned}) != self._partitions:
+            self._partitions = partitions
+            self._links.set_partitions(partitions)
+
+    def _measure(self, sites: Iterable[RehearsedSite]) -> None:
+        for site in sites:
+            site.measure()
+        memory_bytes = sum(site.memory_bytes for site in self._sites.values())
+        self._peak_memory_bytes = max(self._peak_memory_bytes, memory_bytes)
+
+    def _follow(self, site: RehearsedSite) -> None:
+        for event in site.new_events():
+            if event["event"] in _MILESTONES:
+                self._last_progress_unix_s = time.time()
+            for index in (site.index, None):
+                for injection in self._awaited.pop((index, event["event"]), ()):
+                    self._agenda.enterabs(event["time"] + injection.delay_s, 0, self._begin, (injection,))
+
+    def _check_start(self) -> None:
+        """Once faults have begun, they may be why a site has not met its cell."""
+        needed = {"trainer"} if self._affected else {"trainer", "caught_up"}
+        spared = [site for index, site in self._sites.items() if index not in self._affected]
+        late = [site for site in spared if not (site.gone or needed <= site.seen or "trainer_failed" in site.seen)]
+        if len(late) > TOLERATED_LATENESS * len(spared):
+            raise LateStart
+
+    def _begin(self, injection: Injection) -> None:
+        self._sites[injection.site].begin(injection)
+        self._pending.remove(injection)
+        if injection.sides:
+            self._partitioned.append(injection)
+        self._affected.add(injection.site)
+        self._log(injection, "begin")
+        self._last_progress_unix_s = time.time()  # no events were read meanwhile, and many kills in a row take long
+        if injection.lasts_s is not None:
+            self._agenda.enter(injection.lasts_s, 0, self._end, (injection,))
+
+    def _end(self, injection: Injection) -> None:
+        self._follow(self._sites[injection.site])  # so that the last incarnation's events do not count for the next
+        self._log(injection, "end")
+        self._sites[injection.site].end(injection)
+        if injection.sides:
+            self._partitioned.remove(injection)
+        self._last_progress_unix_s = time.time()
+
+    def _log(self, injection: Injection, action: Literal["begin", "end", "missed"]) -> None:
+        fault = injection.fault
+        entry = FaultEntry(time.time(), self._sites[injection.site].name, fault.kind, action, fault.disk, fault.silent)
+        with (self._setup.folder / FAULTS_FILE).open("ab") as log:
+            log.write(msgspec.json.encode(entry) + b"\n")
+        self._display.fault(entry)
+
+    def _over(self) -> bool:
+        """Past the deadline a merge is given up only once it stalls, so that a busy machine does not fail it."""
+        plan, sites = self._plan, self._sites.values()
+        if all(site.gone for site in sites) and not any(site.stage == "finished" for site in sites):
+            return not any(site.awaits_room for site in sites)
+        if not self._agenda.empty():
+            return False
+        others_may_need_ours = len(sites) < len(plan.sites)  # for as long as they linger
+        if all(site.gone or (site.stage == "finished" and not others_may_need_ours) for site in sites):
+            return True
+        return time.time() > max(plan.start_unix_s + plan.duration_s, self._last_progress_unix_s + self._stall_s())
+
+    def _stall_s(self) -> float:
+        """The longest that a merge which will finish can go without a milestone."""
+        plan, gone = self._plan, {index for index, site in self._sites.items() if site.gone}
+        stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s
+        if any(len(set(cell) - gone) < majority(len(cell)) for cell in plan.cells):
+            return stall_s  # no timeout mends that
+        # Retries slow down while a fault lasts, so the first one after it can come as late again.
+        return stall_s + max(plan.merge.store_deadline_s, 2 * plan.merge.grace_s) + self._longest_fault_s
+
+    def _wind_down(self) -> None:
+        sites = self._sites.values()
+        self._measure(sites)
+        self._wait_for(lambda site: site.lost or site.stage != "finished" or bool(site.seen & _SCORED))
+        for site in sites:
+            site.ask_to_stop()
+        self._wait_for(lambda site: False)
+
+    def _wait_for(self, ready: Callable[[RehearsedSite], bool]) -> None:
+        """Until every site is ready or has ended, or none has got there for a while."""
+        waited_for = list(self._sites.values())
+        give_up_s = time.monotonic() + STOP_WAIT_S
+        while waited_for and time.monotonic() < give_up_s:
+            self._pause(TICK_S)
+            for site in waited_for:
+                site.poll()
+                self._follow(site)
+            if (left := [site for site in waited_for if site.running and not ready(site)]) != waited_for:
+                waited_for, give_up_s = left, time.monotonic() + STOP_WAIT_S
+
+    def _close(self) -> None:
+        for site in self._sites.values():
+            site.kill_without_waiting()
+        for site in self._sites.values():
+            site.close()
+        billed_bytes = self._links.billed_bytes()
+        for site in self._sites.values():
+            site.record(billed_bytes[site.index] if billed_bytes else None)
+        for injection in self._pending:
+            self._log(injection, "missed")
+
+    def _show(self) -> None:
+        self._display.show(site.stage for site in self._sites.values())

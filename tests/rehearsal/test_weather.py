@@ -1,0 +1,47 @@
+"""`skerry local` under partitions, one-way cuts, full disks, and faults and waits that come after the deadline."""
+
+import pytest
+
+from tests.rehearsal.rehearsals import Rehearsal, can_shape_links, failed
+
+needs_kernel = pytest.mark.skipif(not can_shape_links(), reason="needs user namespaces, iproute2 and nftables")
+on_both_links = pytest.mark.parametrize("links", ["paced", pytest.param("kernel", marks=needs_kernel)])
+
+
+def times(run, kind, action):
+    return [fault.time for fault in run.record.faults if (fault.kind, fault.action) == (kind, action)]
+
+
+@on_both_links
+def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tmp_path, links):
+    split = {"kind": "partition", "sides": [[0, 1, 2, 3], [4, "site-5"]], "at": "cutoff-3s", "lasts": "40s"}
+    mute = {"kind": "cut_off", "one_way": True, "sites": [6], "at": "cutoff-3s", "lasts": "40s"}
+    run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7)
+    assert run.process.returncode == 0, run.process.stderr
+    assert (run.summary["finished"], run.summary["contributors"]) == (7, 4)
+    healed_unix_s = min(times(run, "partition", "end") + times(run, "cut_off", "end"))
+    finished_early = [site.named("finished")[0]["time"] < healed_unix_s for site in run.record.sites]
+    assert finished_early == [True] * 4 + [False] * 3
+    assert not failed(run.out)
+
+
+@pytest.mark.parametrize("trainer", ["thread", "process"])
+def test_a_site_writes_nothing_while_its_disk_is_full_and_then_finishes(tmp_path, trainer):
+    full = {"kind": "full_disk", "sites": [0], "at": "checkpoint+0.5s", "lasts": "25s"}
+    run = Rehearsal(tmp_path, [full], ["--trainer", trainer], sites=5)
+    assert run.process.returncode == 0, run.process.stderr
+    (begin,), (end,) = times(run, "full_disk", "begin"), times(run, "full_disk", "end")
+    site = run.record.sites[0]
+    assert not [event for event in site.named("checkpoint", "frozen", "finished") if begin + 1 < event["time"] < end]
+    assert [event for event in site.events if begin + 1 < event["time"] < end]
+    assert site.launch.exit_statuses in ([0], [3])
+    assert not failed(run.out)
+
+
+def test_a_fault_after_the_deadline_is_applied(tmp_path):
+    late = {"kind": "kill", "sites": [2], "at": "start+24s", "lasts": "1s", "disk": "empty"}
+    run = Rehearsal(tmp_path, [late], sites=5, duration="20s", merge={"linger": "5 min"})
+    assert run.process.returncode == 0, run.process.stderr
+    assert [fault.action for fault in run.record.faults] == ["begin", "end"]
+    assert len(run.record.sites[2].named("started")) == 2
+    assert not failed(run.out)
