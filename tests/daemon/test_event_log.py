@@ -26,14 +26,14 @@ def test_the_daemon_does_not_import_torch():
     assert subprocess.run([sys.executable, "-c", check]).returncode == 0
 
 
-def test_a_line_that_a_full_disk_tears_costs_no_other_line(tmp_path):
+def test_a_line_that_a_full_disk_tears_is_written_once_there_is_room(tmp_path):
     path, limits = tmp_path / "events.jsonl", resource.getrlimit(resource.RLIMIT_FSIZE)
     path.write_bytes(b'{"time":1,"event":"\xff"}\n{}\n')
     with closing(EventLog(path, "north")) as log:
         log.emit("before")
         resource.setrlimit(resource.RLIMIT_FSIZE, (path.stat().st_size + 10, limits[1]))
         log.emit("torn")
-        log.emit("lost")
+        log.emit("refused")
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
         log.emit("after")
-    assert [event["event"] for event in read_events(path)] == ["before", "after"]
+    assert [event["event"] for event in read_events(path)] == ["before", "torn", "refused", "after"]

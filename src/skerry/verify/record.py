@@ -115,4 +115,5 @@ class RunRecord:
 
     @cached_property
     def faults(self) -> list[FaultEntry]:
-        return [msgspec.convert(line, FaultEntry) for line in read_events(self.folder / FAULTS_FILE)]
+        path = self.folder / FAULTS_FILE
+        return msgspec.json.Decoder(FaultEntry).decode_lines(path.read_bytes()) if path.exists() else []
