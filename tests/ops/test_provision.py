@@ -239,7 +239,7 @@ def test_a_folder_serves_one_site_and_one_node(project):
     ("file", "old", "new", "message"),
     [
         ("plan.json", '"seed":0', '"seed":1', "was edited"),
-        ("bundle.json", '"version":1', '"version":2', "format 2"),
+        ("bundle.json", '"version":2', '"version":3', "format 3"),
         ("bundle.json", "}", "", "cannot be read"),
     ],
 )

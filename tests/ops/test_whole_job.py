@@ -97,6 +97,9 @@ def test_two_runs_from_init_to_report(project):
     assert sent["observer"] > 0 and sent["upkeep"] > owed_bytes
     skerry("report", result)
     assert all(name in (result / "report.html").read_text() for name in SITES)
+    for name in SITES:
+        written = ("state", "events.jsonl", "status.json", "final.safetensors", "metrics.json")
+        assert [(project.site(name) / file).stat().st_mode & 0o077 for file in written] == [0, 0, 0, 0, 0o044]
     stop_sites(project)
 
     project.set(init_from="result/final.safetensors")

@@ -1,8 +1,11 @@
 """Prometheus metrics: a site's latest snapshot, which the server reads from a thread of its own."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from pathlib import Path
 from typing import get_args
 from wsgiref.simple_server import WSGIServer
 
@@ -12,10 +15,14 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from skerry.daemon.snapshot import Snapshot, TrainerState
+from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_address
+from skerry.formats.documents import read_json
 from skerry.formats.events import Emit
+from skerry.formats.plan import Plan
 from skerry.formats.status import Phase
+from skerry.storage.files import write_atomically
 
 
 async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: Emit) -> None:
@@ -25,7 +32,7 @@ async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: 
     """
     assert bundle.settings.metrics
     registry = CollectorRegistry()
-    registry.register(_SiteCollector(bundle.plan.name, snapshot))
+    registry.register(SiteCollector(bundle.plan, snapshot, bundle.state_dir / "counters.json"))
     host, port = bundle.settings.metrics
     try:
         server = _listen(host, port, registry)
@@ -36,6 +43,7 @@ async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: 
         emit("metrics", address=address)
         with suppress(OSError):
             bundle.metrics_path.write_bytes(msgspec.json.encode([{"targets": [address]}]))
+            bundle.metrics_path.chmod(0o644)  # Prometheus runs as another user
         await asyncio.Future()
     finally:
         server.shutdown()
@@ -49,20 +57,41 @@ def _listen(host: str, port: int, registry: CollectorRegistry) -> WSGIServer:
         return start_http_server(0, host, registry)[0]
 
 
-class _SiteCollector(Collector):
-    def __init__(self, run: str, snapshot: Callable[[], Snapshot]) -> None:
-        self._run = run
-        self._snapshot = snapshot
+class _Counters:
+    """The highest value that each counter has shown, also before a restart.
+
+    The meter refunds estimates that were too high. Prometheus would take each such fall for a reset to zero.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._lock = path, threading.Lock()
+        self._highest = Counter[str]()
+        with suppress(BadInput):
+            self._highest.update(read_json(path, dict[str, int]))
+
+    def raised_to(self, values: Mapping[str, int]) -> Counter[str]:
+        with self._lock:
+            if (highest := self._highest | Counter(values)) != self._highest:
+                self._highest = highest
+                with suppress(OSError):
+                    write_atomically(self._path, msgspec.json.encode(dict(highest)))
+            return highest
+
+
+class SiteCollector(Collector):
+    def __init__(self, plan: Plan, snapshot: Callable[[], Snapshot], counters_path: Path) -> None:
+        self._plan, self._snapshot, self._sent = plan, snapshot, _Counters(counters_path)
 
     def collect(self) -> Iterator[Metric]:
         snapshot = self._snapshot()
         site, trainer = snapshot.site, snapshot.trainer
-        labels = {"run": self._run, "site": site.site}
+        labels = {"run": self._plan.name, "site": site.site}
         for name, meaning, value in (
             ("elapsed_seconds", "Time since the start, on the run's clock", site.elapsed_s),
+            ("deadline_seconds", "When the run should be over, on the same clock", self._plan.duration_s),
             ("clock_error_seconds", "How far this machine's clock is ahead of its cell's", site.clock_error_s),
             ("budget_bytes", "The most that this site may send", site.budget_bytes),
-            ("spent_bytes", "Charged to the budget, over all of the site's lives", site.bytes_spent),
+            ("spent_bytes", "Charged to the budget, over all of the site's incarnations", site.bytes_spent),
             ("saved", "1 once three peers have acknowledged the contribution", site.saved),
             ("final_share", "Share of the finished sum that this site holds", site.pieces_held / site.pieces),
             ("unreachable_peers", "Peers that did not answer when last asked", len(site.unreachable)),
@@ -87,7 +116,7 @@ class _SiteCollector(Collector):
                 flags.add_metric([*labels.values(), state], state == current)
             yield flags
         sent = CounterMetricFamily("skerry_sent_bytes", "Bytes sent, by purpose", labels=[*labels, "purpose"])
-        for purpose, amount in site.bytes_by_purpose.items():
+        for purpose, amount in self._sent.raised_to(site.bytes_by_purpose).items():
             sent.add_metric([*labels.values(), purpose], amount)
         yield sent
         needed = GaugeMetricFamily("skerry_waiting_for", "Peers that this site needs", labels=[*labels, "peer"])

@@ -6,6 +6,7 @@ where the new run finds the model or the checkpoints that it starts from. Nothin
 """
 
 import fcntl
+import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -23,15 +24,17 @@ from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.linux import try_lock
 from skerry.storage.files import make_folder, sync
 
-BUNDLE_VERSION = 1
+BUNDLE_VERSION = 2
 SITES_DIR = "sites"  # holds a fleet's bundles, each under its site's name
 SETTINGS_FILE = "bundle.json"
 PLAN_FILE = "plan.json"
+ADDRESSES_FILE = "addresses.json"
 IDENTITY_DIR = "identity"
 TASK_DIR = "task"
 EVENTS_FILE = "events.jsonl"
 STATUS_FILE = "status.json"
 FINAL_FILE = "final.safetensors"
+_COPY_AGAIN = "copy the bundle again"
 _LOCK_FILE = "lock"
 _LOCK_PATIENCE_S = 2.0  # `status` holds the lock for a moment, and so does a node that was just killed
 
@@ -58,7 +61,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     parent: Parent | None
     salvages: str | None  # the run whose last checkpoints are contributed, in place of training
     metrics: tuple[str, int] | None
-    addresses: list[tuple[str, int]]
+    addresses: list[tuple[str, int]] | None  # in a large fleet, they are in ADDRESSES_FILE
+    torch_version: str | None = None
 
 
 class Bundle:
@@ -68,7 +72,7 @@ class Bundle:
         self.plan = plan
         self.index = settings.index
         self.name = "observer" if self.index == OBSERVER else plan.sites[self.index].name
-        self.addresses = settings.addresses
+        self.addresses = settings.addresses or read_json(path / ADDRESSES_FILE, list[tuple[str, int]], _COPY_AGAIN)
         self.data = settings.data
         self.task = str(path / settings.task) if settings.task.endswith(".py") else settings.task
         self.identity_dir = path / IDENTITY_DIR
@@ -132,9 +136,12 @@ class Bundle:
 
     @contextmanager
     def occupy(self) -> Iterator[None]:
-        """Lock the folder for this process, and set an earlier run's files aside. Comes before any use of state."""
+        """Lock the folder for this process, and set an earlier run's files aside. Comes before any use of state.
+
+        Whatever the process and its children write meanwhile is readable by its user alone.
+        """
         deadline = time.monotonic() + _LOCK_PATIENCE_S
-        with (self.path / _LOCK_FILE).open("w") as lock:
+        with _private_umask(), (self.path / _LOCK_FILE).open("w") as lock:
             while not try_lock(lock, fcntl.LOCK_EX):
                 if time.monotonic() > deadline:
                     raise RunFailed(f"{self.path} is in use by another skerry node; stop that one first")
@@ -142,7 +149,14 @@ class Bundle:
             if earlier := check_occupant(self.path, self._occupant):
                 self._set_aside(earlier.run)
             record_occupant(self.path, self._occupant)
+            for path in (*self._run_files, self.path / EARLIER_DIR):  # from 0.2.1, or from a backup
+                with suppress(OSError):
+                    path.chmod(path.stat().st_mode & 0o700)
             yield
+
+    @property
+    def _run_files(self) -> tuple[Path, ...]:
+        return self.events_path, self.status_path, self.final_path, self.state_dir
 
     @property
     def _occupant(self) -> Occupant:
@@ -155,10 +169,19 @@ class Bundle:
         """The occupant changes only afterwards, so a crash in here is made good by the next start."""
         folder = self._earlier(run)
         make_folder(folder)
-        for path in (self.events_path, self.status_path, self.final_path, self.state_dir):
+        for path in self._run_files:
             if path.exists():
                 path.rename(folder / path.name)
         sync(folder)
+
+
+@contextmanager
+def _private_umask() -> Iterator[None]:
+    earlier = os.umask(0o077)
+    try:
+        yield
+    finally:
+        os.umask(earlier)
 
 
 def file_digest(path: Path) -> str:
@@ -166,10 +189,9 @@ def file_digest(path: Path) -> str:
 
 
 def _read(path: Path, form: type[T], version: int) -> T:
-    fix = "copy the bundle again"
-    if (found := read_json(path, Versioned, fix).version) > version:
+    if (found := read_json(path, Versioned, _COPY_AGAIN).version) > version:
         raise BadInput(
             f"{path} is in format {found}, and this skerry reads up to format {version}; "
             "install the same version of skerry ashore and on the sites"
         )
-    return read_json(path, form, fix)
+    return read_json(path, form, _COPY_AGAIN)

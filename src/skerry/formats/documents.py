@@ -21,5 +21,5 @@ def read_json(path: Path, form: type[T], fix: str = "it may be damaged, or from 
         return msgspec.json.decode(path.read_bytes(), type=form)
     except OSError as error:
         raise BadInput(f"{path} cannot be read ({error.strerror}); {fix}") from None
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path} cannot be read ({error}); {fix}") from None

@@ -1,0 +1,56 @@
+# Prometheus alert rules for skerry's sites. List this file under rule_files, and call the scrape job "skerry".
+groups:
+  - name: skerry
+    rules:
+      - alert: SkerrySiteDown
+        expr: up{job="skerry"} == 0 unless on (instance) max_over_time(skerry_phase{state="finished"}[7d]) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node at {{ $labels.instance }} is not running, and has not finished."
+
+      - alert: SkerryNotTraining
+        expr: skerry_phase{state="training"} == 1 and on (run, site) delta(skerry_steps[30m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has taken no step for half an hour. See `skerry status`."
+
+      - alert: SkerryLossRising
+        expr: avg_over_time(skerry_loss[1h]) > 2 * avg_over_time(skerry_loss[1h] offset 3h) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss at {{ $labels.site }} has doubled in three hours."
+
+      - alert: SkerryClockWrong
+        expr: abs(skerry_clock_error_seconds) > 30
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "The clock at {{ $labels.site }} is off its cell's. Set it."
+
+      - alert: SkerryBudgetNearlySpent
+        expr: skerry_spent_bytes / skerry_budget_bytes > 0.95 and on (run, site) skerry_phase{state="finished"} == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has spent over 95% of its budget, and lacks the final model."
+
+      - alert: SkerryWaitingForPeer
+        expr: skerry_waiting_for == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} needs {{ $labels.peer }}, and cannot reach it."
+
+      - alert: SkerryExcluded
+        expr: skerry_outcome{state="excluded"} == 1
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.site }} was excluded from the final model. `skerry status` says why."
+
+      - alert: SkerryOverdue
+        expr: skerry_elapsed_seconds > skerry_deadline_seconds and on (run, site) skerry_phase{state="finished"} == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} lacks the final model after the deadline. See `skerry status`."

@@ -1,0 +1,95 @@
+import json
+import re
+import shutil
+import subprocess
+from importlib import resources
+
+import pytest
+
+from skerry.daemon.metrics import SiteCollector
+from skerry.daemon.snapshot import Snapshot, TrainerStatus
+from skerry.formats.status import SiteStatus, Waiting
+from tests.rehearsal.test_faults_file import PLAN
+
+RULES = resources.files("skerry.ops") / "alerts.yml"
+
+
+def snapshot(**sent):
+    site = SiteStatus(
+        site="north",
+        phase="training",
+        elapsed_s=1,
+        clock_error_s=0,
+        budget_bytes=10**8,
+        bytes_spent=sum(sent.values()),
+        bytes_by_purpose=sent,
+        saved=False,
+        outcome="unknown",
+        reason=None,
+        pieces_held=0,
+        pieces=8,
+        waiting=(Waiting("a quorum of its cell", ("east",)),),
+        unreachable=(),
+        model_digest=None,
+    )
+    return Snapshot(time=0, pid=1, running=True, site=site, trainer=TrainerStatus(loss=1), history=(), score=None)
+
+
+def test_a_counter_falls_neither_at_a_refund_nor_at_a_restart(tmp_path):
+    def scrapes(*snapshots):
+        collector = SiteCollector(PLAN, iter(snapshots).__next__, tmp_path / "counters.json")
+        for _ in snapshots:
+            (sent,) = (metric for metric in collector.collect() if metric.type == "counter")
+            yield {sample.labels["purpose"]: sample.value for sample in sent.samples}
+
+    high = {"gossip": 900, "strangers": 60}
+    assert list(scrapes(snapshot(**high), snapshot(gossip=850))) == [high, high]
+    assert list(scrapes(snapshot(), snapshot(gossip=950))) == [high, high | {"gossip": 950}]
+
+
+def test_the_rules_use_only_metrics_that_sites_serve(tmp_path):
+    served = {metric.name for metric in SiteCollector(PLAN, snapshot, tmp_path / "counters.json").collect()}
+    assert set(re.findall(r"skerry_\w+", RULES.read_text())) <= served
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+def test_each_rule_fires_for_a_troubled_site_and_none_for_a_healthy_one(tmp_path):
+    def case(alerts, values):
+        labels = '{run="r",site="s",instance="i",job="skerry",'
+        series = [
+            {"series": (name if "{" in name else name + "{}").replace("{", labels), "values": f"{value}x300"}
+            for name, value in values.items()
+        ]
+        firing = [{"labels": f'{{alertname="{alert}"}}', "value": 1} for alert in alerts]
+        check = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "5h", "exp_samples": firing}
+        return {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+
+    healthy = {
+        "up": "1",
+        'skerry_phase{state="training"}': "1",
+        'skerry_phase{state="finished"}': "0",
+        'skerry_outcome{state="excluded"}': "0",
+        "skerry_steps": "0+1",
+        "skerry_loss": "1",
+        "skerry_clock_error_seconds": "2",
+        "skerry_spent_bytes": "50",
+        "skerry_budget_bytes": "100",
+        "skerry_elapsed_seconds": "0+60",
+        "skerry_deadline_seconds": "99999",
+    }
+    troubled = healthy | {
+        "up": "0",
+        'skerry_outcome{state="excluded"}': "1",
+        "skerry_steps": "7",
+        "skerry_loss": "0+1",
+        "skerry_clock_error_seconds": "-90",
+        "skerry_spent_bytes": "99",
+        "skerry_deadline_seconds": "600",
+        "skerry_waiting_for": "1",
+    }
+    every_alert = re.findall(r"alert: (\w+)", RULES.read_text())
+    tests = {"rule_files": [str(RULES)], "tests": [case([], healthy), case(every_alert, troubled)]}
+    (tmp_path / "tests.yml").write_text(json.dumps(tests))
+    for command in (["check", "rules", RULES], ["test", "rules", tmp_path / "tests.yml"]):
+        done = subprocess.run(["promtool", *command], capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
