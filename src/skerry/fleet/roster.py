@@ -3,6 +3,8 @@
 import csv
 import difflib
 import io
+import logging
+import re
 import unicodedata
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -10,11 +12,13 @@ from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlsplit
 
-from pydantic import Field
+from pydantic import Field, ValidationError
 
 from skerry.errors import BadInput
 from skerry.fleet.schema import BudgetAmount, Name, Rate, Table, from_text, read_text, validate
-from skerry.fleet.units import Budget, format_address
+from skerry.fleet.units import Budget, format_address, list_names
+
+log = logging.getLogger(__name__)
 
 MOST_SITES = 5000
 _COLUMNS = ("name", "address", "region", "data", "budget", "up", "down")
@@ -83,36 +87,80 @@ def _folded(text: str) -> str:
 def _records(path: Path) -> Iterator[tuple[int, dict[str, str]]]:
     """Each row's line number, and its filled cells in the columns that we know."""
     header, rows = _find_header(path)
+    _refuse_misspelt(path, header)
+    unused = {column: f'"{column}"' for column in header if column and column not in _COLUMNS}
+    commented_out: list[str] = []
+    for line, cells in rows:
+        named = {column: cell for column, cell in zip(header, cells, strict=False) if cell and column in _COLUMNS}
+        if not any(cells) or [cell.lower() for cell in cells] == header:
+            continue
+        starts_with_mark = cells[0].startswith("#") and (header[0] in _COLUMNS or "name" not in named)
+        if starts_with_mark or named.get("name", "").startswith("#"):
+            commented_out.append(str(line))
+            continue
+        if any(cells[len(header) :]):
+            raise BadInput(f"{path}, line {line}: more cells than the header has; quote a cell that holds a comma")
+        for place, (column, cell) in enumerate(zip(header, cells, strict=False)):
+            if cell and not column:
+                unused[str(place)] = f"number {place + 1}, which has no heading"
+        yield line, named
+    if unused:
+        known = ", ".join(_COLUMNS)
+        log.warning(
+            "%s: columns that are not used: %s. Only these count: %s.", path, list_names([*unused.values()]), known
+        )
+    if commented_out:
+        log.warning("%s: lines that start with # are not sites: %s.", path, list_names(commented_out))
+
+
+def _refuse_misspelt(path: Path, header: list[str]) -> None:
+    absent = [known for known in _COLUMNS if known not in header]
     for column in filter(None, header):
         if header.count(column) > 1:
             raise BadInput(f'{path}: the column "{column}" appears twice; keep one')
-        close = difflib.get_close_matches(column, [known for known in _COLUMNS if known not in header], 1, 0.7)
-        close += [known for known in _COLUMNS if known not in header and column.startswith(known)]
+        close = difflib.get_close_matches(column, absent, 1, 0.8)
+        close += [known for known in absent if re.match(rf"{known}(s|link|load)?(?![a-z])", column)]
         if column not in _COLUMNS and close:
             raise BadInput(f'{path}: unknown column "{column}"; call it "{close[0]}", or something unlike it')
-    for line, cells in rows:
-        if any(cells[len(header) :]):
-            raise BadInput(f"{path}, line {line}: more cells than the header has; quote a cell that holds a comma")
-        if any(cells):
-            yield line, {name: cell for name, cell in zip(header, cells, strict=False) if cell and name in _COLUMNS}
 
 
 def _find_header(path: Path) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
     """The header is the first row with a "name" cell, which also tells the delimiter. Titles above it are skipped."""
-    text = read_text(path)
+    lines = io.StringIO(read_text(path), newline="").readlines()
     for delimiter in ",;\t|":
-        rows = _rows(path, text, delimiter)
-        for _, cells in zip(range(20), (cells for _, cells in rows), strict=False):
-            header = [cell.lower() for cell in cells]
+        top = [next(csv.reader([line[:10_000]], delimiter=delimiter, skipinitialspace=True)) for line in lines[:20]]
+        for number, cells in enumerate(top):
+            header = [cell.strip().lower() for cell in cells]
             if "name" in header:
-                return header, rows
+                _refuse_sites_above(path, header, top[:number])
+                return header, _rows(path, lines, number + 1, delimiter, len(header))
     raise BadInput(f'{path}: no header with a "name" column; start the file with the line: name,address')
 
 
-def _rows(path: Path, text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
+def _refuse_sites_above(path: Path, header: list[str], above: list[list[str]]) -> None:
+    """Sorting a sheet can move its header down."""
+    for line, cells in enumerate(above, 1):
+        named = {column: cell.strip() for column, cell in zip(header, cells, strict=False) if column in _COLUMNS}
+        filled = {column: cell for column, cell in named.items() if cell}
+        if len(filled) > 1 and not cells[0].startswith("#"):
+            try:
+                Row.model_validate(filled)
+            except ValidationError:
+                continue
+            raise BadInput(f"{path}, line {line}: a site stands above the header; move the header to the top")
+
+
+def _rows(path: Path, lines: list[str], skipped: int, delimiter: str, columns: int) -> Iterator[tuple[int, list[str]]]:
+    """A cell may span lines, unless it holds a whole row's delimiters: then two stray quotes have met."""
+    reader = csv.reader(lines[skipped:], delimiter=delimiter, skipinitialspace=True, strict=True)
+    line = skipped + 1
     try:
         for cells in reader:
-            yield reader.line_num, [cell.strip() for cell in cells]
-    except csv.Error as error:
-        raise BadInput(f"{path}, line {reader.line_num}: {error}; is a quote left open?") from None
+            if any(len(cell.strip().splitlines()) > 1 and cell.count(delimiter) >= columns - 1 for cell in cells):
+                raise csv.Error
+            yield line, [cell.strip() for cell in cells]
+            line = skipped + reader.line_num + 1
+    except csv.Error:
+        raise BadInput(
+            f'{path}, line {line}: a quote is left open, or text follows it; close it, or write it as ""'
+        ) from None

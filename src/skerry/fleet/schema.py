@@ -1,6 +1,8 @@
 """Reading a user's file into a pydantic model, with errors that name the place, the cause and the fix."""
 
 import difflib
+import re
+import reprlib
 import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -14,6 +16,9 @@ from skerry.fleet import units
 
 LARGEST_FILE_BYTES = 8_000_000
 LONGEST_NAME_BYTES = 100
+LARGEST_NUMBER = 1e15
+DEEPEST = 16
+_TOO_DEEP = f"tables or lists are nested more than {DEEPEST} deep; is it the right file?"
 
 
 class Table(BaseModel):
@@ -73,11 +78,34 @@ def read_text(path: Path) -> str:
 
 
 def read_toml(path: Path, model: type[T]) -> T:
+    text = read_text(path)
+    if re.search(rf"""^\[*+(?:[\w"' -]++\.){{{DEEPEST}}}""", text, re.MULTILINE):  # tomllib is quadratic in these
+        raise BadInput(f"{path}: {_TOO_DEEP}")
     try:
-        content = tomllib.loads(read_text(path))
+        content = tomllib.loads(text)
+        _check_bounds(content, path)
     except tomllib.TOMLDecodeError as error:
         raise BadInput(f"{path}: not valid TOML: {error}. Text and amounts go in straight double quotes") from None
+    except RecursionError:
+        raise BadInput(f"{path}: {_TOO_DEEP}") from None
+    except ValueError:  # Python refuses to convert thousands of digits
+        raise BadInput(f"{path}: a number is far too large; is it the right file?") from None
     return validate(model, content, str(path))
+
+
+def _check_bounds(value: object, path: Path, keys: tuple[str, ...] = ()) -> None:
+    if len(keys) > DEEPEST:
+        raise BadInput(f"{path}: {_TOO_DEEP}")
+    if isinstance(value, dict):
+        for key, inner in value.items():
+            _check_bounds(inner, path, (*keys, key))
+    elif isinstance(value, list):
+        for place, inner in enumerate(value):
+            _check_bounds(inner, path, (*keys, f"#{place + 1}"))
+    elif isinstance(value, int | float) and not abs(value) < LARGEST_NUMBER:
+        raise BadInput(
+            f"{path}: {'.'.join(keys)}: the number is too large or not finite; give one below {LARGEST_NUMBER:.0e}"
+        )
 
 
 def validate(model: type[T], content: object, place: str) -> T:
@@ -109,7 +137,7 @@ def _explain(model: type[BaseModel], problem: ErrorDetails) -> str:
         case "model_type":
             return f"should be a table, headed [{problem['loc'][-1]}]"
         case _:
-            return f"{problem['msg'].removeprefix('Input ')}, not {problem['input']!r}"
+            return f"{problem['msg'].removeprefix('Input ')}, not {reprlib.repr(problem['input'])}"
 
 
 def _keys_at(model: type[BaseModel], tables: list[int | str]) -> list[str]:

@@ -1,0 +1,64 @@
+"""No site and no column of a roster is lost without a word, and no file ends in a traceback."""
+
+import pytest
+
+from skerry.errors import BadInput
+from skerry.fleet.config import load_fleet
+from skerry.fleet.roster import read_roster
+
+
+def names(tmp_path, header, cells):
+    lines = [f"s{site},127.0.0.1:{7400 + site},{cell}\n" for site, cell in enumerate(cells)]
+    (tmp_path / "sites.csv").write_text(header + "\n" + "".join(lines))
+    return [row.name for row in read_roster(tmp_path / "sites.csv")]
+
+
+@pytest.mark.parametrize("column", ["monthly budget", "updated", "date", ""])
+def test_an_unused_column_is_named(tmp_path, column, caplog):
+    assert names(tmp_path, f"name,address,{column}", ["100 MB"] * 2) == ["s0", "s1"]
+    assert f'not used: "{column}"' in caplog.text if column else "not used: number 3" in caplog.text
+
+
+@pytest.mark.parametrize("column", ["budget (MB)", "buget", "uplink", "regions"])
+def test_a_column_that_is_nearly_ours_is_refused(tmp_path, column):
+    with pytest.raises(BadInput, match="unknown column"):
+        names(tmp_path, f"name,address,{column}", ["1"])
+
+
+@pytest.mark.parametrize("last", ["ok", '5"', '"other'])
+def test_a_stray_quote_swallows_no_site(tmp_path, last):
+    with pytest.raises(BadInput, match="line 3: a quote is left open"):
+        names(tmp_path, "name,address,notes", ["ok", '"new modem', last])
+
+
+def test_a_note_may_span_lines(tmp_path):
+    assert names(tmp_path, "name,address,notes", ['"new modem,\nin May"', '5" mast']) == ["s0", "s1"]
+
+
+def test_a_line_that_is_commented_out_is_no_site(tmp_path, caplog):
+    assert names(tmp_path, "name,address,region\n#old,127.0.0.1:1,\n# gone, for, good, now", ["a"]) == ["s0"]
+    assert "are not sites: 2, 3" in caplog.text
+
+
+def test_a_site_above_the_header_is_refused(tmp_path):
+    with pytest.raises(BadInput, match="line 1: a site stands above the header"):
+        names(tmp_path, "a,127.0.0.1:1,\nname,address,region", ["a"])
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("a = " + "[" * 5000 + "]" * 5000, "nested"),
+        ("a = " + "{a = " * 100 + "1" + "}" * 100, "nested"),
+        ("a." * 500_000 + "a = 1", "nested"),
+        ("[" + "a." * 500_000 + "a]", "nested"),
+        ("[training]\nsteps = " + "9" * 5000, "too large"),
+        ("[training]\nsteps = 0x" + "f" * 5000, "training.steps: .* too large"),
+        ("[run]\nseed = nan", "run.seed: .* not finite"),
+    ],
+    ids=range(7),
+)
+def test_an_absurd_file_gets_a_message(tmp_path, text, message):
+    (tmp_path / "fleet.toml").write_text(text)
+    with pytest.raises(BadInput, match=message):
+        load_fleet(tmp_path)
