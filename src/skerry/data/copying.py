@@ -61,6 +61,15 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], options:
         out.write(text + len(text).to_bytes(LENGTH_BYTES))
 
 
+def first_features(files: list[Path], options: Options) -> list[str]:
+    """The columns that `make_copy` would take as features, from the first rows alone."""
+    converter = Converter(options)
+    with tempfile.TemporaryDirectory() as scratch:
+        if next(_records(files, converter, options, Notes(), Path(scratch)), None) is None:
+            raise BadInput(f"{files[0]}: there are no rows.")
+    return converter.features
+
+
 def _records(
     files: list[Path], converter: Converter, options: Options, notes: Notes, scratch: Path
 ) -> Iterator[Records]:

@@ -18,7 +18,8 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from skerry.data.copying import COPY_VERSION, make_copy
+from skerry.data import agreement
+from skerry.data.copying import COPY_VERSION, first_features, make_copy
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options, column_key
@@ -32,7 +33,7 @@ def read_rows(
     source: str | Path,
     label: str | Sequence[str] | None = "label",
     *,
-    features: Sequence[str] | None = None,
+    features: Sequence[str] | Mapping[str, str] | None = None,
     classes: Sequence[str] | None = None,
     categories: Mapping[str, Sequence[str]] | None = None,
     regression: bool = False,
@@ -54,6 +55,7 @@ def read_rows(
     Args:
         label: the labels' column, or a list of several. With None, a row is (features,), as for an autoencoder.
         features: the features' columns, in order. Without it all others, if they are in the order of their names.
+            Where sites call a column differently, a dict from the fleet's name to this site's.
         classes: the names of all the fleet's classes, if the labels are not numbers from 0.
         categories: for each feature that holds words, all of the fleet's words. Each word becomes a feature of 0 or 1.
         regression: the labels are quantities, not classes.
@@ -73,7 +75,7 @@ def read_rows(
     try:
         options = Options(
             label=label if isinstance(label, str) else _listed(label),
-            features=_listed(features),
+            features=_listed(features.values() if isinstance(features, Mapping) else features),
             classes=_listed(classes),
             categories={column_key(name): _listed(words) or [] for name, words in (categories or {}).items()},
             regression=regression,
@@ -92,7 +94,13 @@ def read_rows(
         _check(options)
     except (LookupError, TypeError, ValueError) as error:
         raise BadInput(f"read_rows was given a wrong argument: {error}.") from None
-    rows = _copy_of(source, options, cache)
+    stated = list(map(str, features)) if isinstance(features, Mapping) else options.features
+    if agreement.only_columns.get():
+        raise agreement.ColumnsFound(stated or first_features(find_files(source, options, Notes()), options))
+    key = _digest([COPY_VERSION, str(Path(source or "").absolute()), options])
+    rows = _copy_of(source, key, options, cache)
+    rows.columns = list(stated or rows.columns)
+    agreement.reads[key] = agreement.Read(str(source), rows.columns, stated is not None, rows.notes)
     for note in rows.notes:
         log.warning("%s: %s", source, note)
     return rows
@@ -119,11 +127,11 @@ def _check(options: Options) -> None:
         raise ValueError('every= and time_format= need a column of times; name it with time="..."')
 
 
-def _copy_of(source: str | Path, options: Options, cache: str | Path | None) -> FileRows:
+def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path | None) -> FileRows:
     notes = Notes()
     files = find_files(source, options, notes)
     root = Path(cache or Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "skerry")).expanduser()
-    folder = root / _digest([COPY_VERSION, str(Path(source).absolute()), options])
+    folder = root / key
     try:
         beside = [labels for file in files for labels in label_files(file, options).values()]
         sources = _digest([(str(file), file.stat().st_size, file.stat().st_mtime_ns) for file in files + beside])

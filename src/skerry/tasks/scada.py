@@ -128,7 +128,7 @@ class Turbine:
 
 
 def stacked(windows: dict[str, Series], names: Sequence[str]) -> NDArray[Any]:
-    """Of shape (rows, window, names), as `read_rows` gives windows."""
+    """Of shape (rows, window, names)."""
     return np.stack([windows[name] for name in names], -1).astype(np.float32)
 
 
