@@ -54,9 +54,11 @@ def test_a_site_above_the_header_is_refused(tmp_path):
         ("[" + "a." * 500_000 + "a]", "nested"),
         ("[training]\nsteps = " + "9" * 5000, "too large"),
         ("[training]\nsteps = 0x" + "f" * 5000, "training.steps: .* too large"),
+        ('[run]\nname = "a"\ntask = "b"\nstart = "in 1e99 s"', "run.start: .* too large"),
+        ('[run]\nname = "a"\ntask = "b"\nduration = "1 h"\nbudget = "1e9 TB"', "run.budget: .* too large"),
         ("[run]\nseed = nan", "run.seed: .* not finite"),
     ],
-    ids=range(7),
+    ids=range(9),
 )
 def test_an_absurd_file_gets_a_message(tmp_path, text, message):
     (tmp_path / "fleet.toml").write_text(text)

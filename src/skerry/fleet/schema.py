@@ -16,7 +16,6 @@ from skerry.fleet import units
 
 LARGEST_FILE_BYTES = 8_000_000
 LONGEST_NAME_BYTES = 100
-LARGEST_NUMBER = 1e15
 DEEPEST = 16
 _TOO_DEEP = f"tables or lists are nested more than {DEEPEST} deep; is it the right file?"
 
@@ -59,8 +58,8 @@ def _parse_budget(text: str) -> units.Budget:
 Name = Annotated[str, from_text(parse_name)]
 Bytes = Annotated[int, from_text(units.parse_bytes)]
 Rate = Annotated[float, Field(gt=0), from_text(units.parse_rate)]
-Duration = Annotated[float, Field(le=1e9), from_text(units.parse_duration)]
-PositiveDuration = Annotated[float, Field(gt=0, le=1e9), from_text(units.parse_duration)]
+Duration = Annotated[float, from_text(units.parse_duration)]
+PositiveDuration = Annotated[float, Field(gt=0), from_text(units.parse_duration)]
 BudgetAmount = Annotated[units.Budget, from_text(_parse_budget)]
 
 
@@ -102,10 +101,8 @@ def _check_bounds(value: object, path: Path, keys: tuple[str, ...] = ()) -> None
     elif isinstance(value, list):
         for place, inner in enumerate(value):
             _check_bounds(inner, path, (*keys, f"#{place + 1}"))
-    elif isinstance(value, int | float) and not abs(value) < LARGEST_NUMBER:
-        raise BadInput(
-            f"{path}: {'.'.join(keys)}: the number is too large or not finite; give one below {LARGEST_NUMBER:.0e}"
-        )
+    elif isinstance(value, int | float) and not abs(value) < units.LARGEST_NUMBER:
+        raise BadInput(f"{path}: {'.'.join(keys)}: the number is too large or not finite; check its digits")
 
 
 def validate(model: type[T], content: object, place: str) -> T:

@@ -11,6 +11,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
+LARGEST_NUMBER = 1e15  # also of bytes, so that sums of them fit in 64 bits
+MOST_MODELS = 1e6
+LONGEST_S = 1e9
+
 _NUMBER = r"(?:\d{1,3}(?:[ _']\d{3})+|\d*)(?:[.,]\d+)*(?<=\d)(?:[eE][-+]?\d{1,2})?"
 _AMOUNT = re.compile(rf"\+?({_NUMBER})\s*([^\d.,]*)")
 _DATA_UNIT = re.compile(r"(|[kmgt]i?|kilo|mega|giga|tera|kibi|mebi|gibi|tebi) ?(b|bits?|bytes?)", re.IGNORECASE)
@@ -48,7 +52,7 @@ def parse_budget(text: str) -> Budget:
     examples = '"800 MB" or "5 models"'
     number, unit = split_amount(text, examples)
     if unit.lower() in ("model", "models"):
-        return Budget(number, in_models=True)
+        return Budget(_at_most(MOST_MODELS, number, text), in_models=True)
     if unit.lower() == "m":
         raise ValueError(f'"{text}" could be megabytes or models; write "{number:g} MB" or "{number:g} models"')
     return Budget(round(_parse_size(text, examples)))
@@ -66,7 +70,7 @@ def parse_rate(text: str) -> float:
     if lazily_lower or (word == "B" and unit.endswith("BPS")):
         raise ValueError(f'"{text}" could be bits or bytes a second; write it like {examples}')
     in_bits = word == "b" or word.lower().startswith("bit")
-    return number * _scale(prefix) / (8 if in_bits else 1)
+    return _at_most(LARGEST_NUMBER, number * _scale(prefix) / (8 if in_bits else 1), text)
 
 
 def parse_duration(text: str) -> float:
@@ -78,7 +82,7 @@ def parse_duration(text: str) -> float:
         if unit.lower().removesuffix(".") not in _SECONDS:
             raise ValueError(f'"{text}" is not a length of time; write it like {examples}')
         total_s += number * _SECONDS[unit.lower().removesuffix(".")]
-    return total_s
+    return _at_most(LONGEST_S, total_s, text)
 
 
 def parse_share(text: str) -> float:
@@ -112,7 +116,7 @@ def split_amount(text: str, examples: str) -> tuple[float, str]:
         raise ValueError(f'"{text}" is not a positive number with a unit; write it like {examples}')
     if not found[2]:
         raise ValueError(f'"{text}" has no unit; write it like {examples}')
-    return _parse_number(found[1]), found[2]
+    return _at_most(LARGEST_NUMBER, _parse_number(found[1]), text), found[2]
 
 
 def format_bytes(amount_bytes: float) -> str:
@@ -143,6 +147,12 @@ def list_names(names: Sequence[str], most: int | None = 20, separator: str = ", 
     return separator.join(shown) + (f" and {len(names) - len(shown):,} more" if len(shown) < len(names) else "")
 
 
+def _at_most(limit: float, amount: float, text: str) -> float:
+    if amount > limit:
+        raise ValueError(f'"{text[:40]}" is far too large; check its digits and its unit')
+    return amount
+
+
 def _tidy(text: str) -> str:
     """Folds no-break spaces and full-width digits into plain ones."""
     return unicodedata.normalize("NFKC", text).strip()
@@ -170,7 +180,7 @@ def _parse_size(text: str, examples: str) -> float:
         raise ValueError(
             f'"{text}" could be bits or bytes; write "{number:g} {prefix}B" for bytes, or "{number:g} {prefix}bit"'
         )
-    return number * _scale(prefix) / (8 if word.lower().startswith("bit") else 1)
+    return _at_most(LARGEST_NUMBER, number * _scale(prefix) / (8 if word.lower().startswith("bit") else 1), text)
 
 
 def _split_data_unit(text: str, unit: str, examples: str) -> tuple[str, str]:

@@ -12,7 +12,7 @@ from skerry.data.options import column_key
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import list_names
-from skerry.tasks.loading import SiteInfo, Task, load_task
+from skerry.tasks.loading import SiteInfo, load_task
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ class FleetColumns:
 
 def fleet_columns(fleet: Fleet) -> FleetColumns:
     task = load_task(fleet.run.task)
-    if not _mentions_read_rows(task):
+    if not _mentions_read_rows(fleet.run.task):
         return FleetColumns()  # `site_data` may then be slow, or work only at a site
     by_site: dict[str, list[str]] = {}
     for index, site in enumerate(fleet.sites):
@@ -67,9 +67,10 @@ def columns_for_bundles(fleet: Fleet) -> list[str] | None:
     return found.columns
 
 
-def _mentions_read_rows(task: Task) -> bool:
+def _mentions_read_rows(task: str) -> bool:
     """In the task's file, or in a module beside it that it imported."""
-    names = (vars(module).get("__file__") for module in list(sys.modules.values()) if hasattr(module, "__dict__"))
-    files = [Path(name) for name in names if isinstance(name, str) and name.startswith(str(task.folder))]
-    own = [file for file in files if "site-packages" not in file.relative_to(task.folder.parent).parts]
+    folder = Path(task if task.endswith(".py") else str(sys.modules[task].__file__)).parent
+    names = (getattr(module, "__dict__", {}).get("__file__") for module in list(sys.modules.values()))
+    files = [Path(name) for name in names if isinstance(name, str) and Path(name).is_relative_to(folder)]
+    own = [file for file in files if "site-packages" not in file.relative_to(folder).parts]
     return any(b"read_rows" in file.read_bytes() for file in own if file.suffix == ".py" and file.is_file())
