@@ -4,10 +4,11 @@ import textwrap
 import pytest
 import torch
 
-from skerry.data.batches import Rows, label_counts, shuffled
+from skerry.data.batches import Rows, as_data, label_counts, shuffled
 from skerry.errors import BadInput
+from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
-from skerry.tasks.scoring import check_fit, score
+from skerry.tasks.scoring import score
 
 SITE = SiteInfo(index=1, count=4, name="north-1", data="", seed=7)
 HEAD = """
@@ -101,6 +102,8 @@ TEN_ROWS = Rows(torch.arange(10), torch.arange(10) % 3)
 )
 @pytest.mark.parametrize("size", [4, 25])
 def test_batches_visit_every_row_once_a_pass_and_resume_anywhere(data, size):
+    data = as_data(data, "")
+
     def rows(start, batches):
         stream = shuffled(data, size, (1, 2), start)
         return [row for _ in range(batches) for row in next(stream)[0].tolist()]

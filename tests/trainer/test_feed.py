@@ -24,6 +24,7 @@ class Augmented(Dataset):
 LOADERS = {
     "global generator": lambda: DataLoader(Augmented(), 3, shuffle=True),
     "own generator": lambda: DataLoader(Augmented(), 3, shuffle=True, generator=torch.Generator().manual_seed(1)),
+    "persistent workers": lambda: DataLoader(Augmented(), 3, shuffle=True, num_workers=1, persistent_workers=True),
     "list": lambda: list(torch.arange(4.0)),
     "function": lambda: lambda start: map(torch.tensor, itertools.count(start)),
 }

@@ -37,6 +37,9 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     drift: float | None = None
     exchanges: int = 0
     rollbacks: int = 0
+    skipped_batches: int = 0  # which are not among the steps
+    skipped_rows: int = 0  # that could not be read, or that hold or give NaN; each counts once
+    skip_cause: str | None = None  # of the first
 
 
 class Progress(Struct, frozen=True):

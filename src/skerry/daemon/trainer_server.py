@@ -146,7 +146,9 @@ class TrainerServer:
         self._heard_at_s = time.monotonic()
         match message:
             case messages.Report(status):
-                self._update(replace(status, problem=status.problem or self._status.problem))
+                before = self._status  # which may be that of an earlier trainer
+                kept = {name: getattr(status, name) or getattr(before, name) for name in ("problem", "skip_cause")}
+                self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
                 self._on_report()
             case messages.Event(name, fields):
                 self._emit(name, **fields)

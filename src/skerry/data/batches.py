@@ -2,18 +2,20 @@
 
 import itertools
 from abc import abstractmethod
-from collections.abc import Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from typing import Any, cast
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.utils.data import DataLoader, Dataset, IterableDataset, Subset, TensorDataset, default_collate
+from torch.utils.data import Dataset, IterableDataset, Subset, TensorDataset, default_collate
 
+from skerry.data.skipping import Collate, Guarded, GuardedStream, SkippedRows
 from skerry.errors import BadInput
 
 Data = Dataset[Any]
 MOST_CLASSES = 2**24
+MOST_UNUSABLE_IN_A_ROW = 1024  # of rows drawn at random; past this, the data itself has gone
 IGNORED = -100  # the label that torch's losses skip
 
 
@@ -50,19 +52,53 @@ class Rows(Table):
         return count_classes(self.labels)
 
 
-def as_data(given: object, place: str) -> Data:
-    """Checks what a task's function returned. `place` names that function in messages."""
-    if isinstance(given, TensorDataset) and len(given.tensors) == 2:
+def as_data(
+    given: object, place: str, collate: Collate | None = None, takes_gaps: Callable[[Any], bool] = lambda _: False
+) -> Data:
+    """Checks what a task's function returned. `place` names that function in messages. See `Guarded` for the rest."""
+    if type(given) is TensorDataset and len(given.tensors) == 2:
         given = given.tensors
-    if isinstance(given, tuple | list) and len(given) == 2:
+    if isinstance(given, list) and given and collate is not None:
+        given = Subset(cast(Data, given), range(len(given)))
+    elif isinstance(given, tuple | list) and len(given) == 2:
         given = _as_rows(given[0], given[1], place)
+    elif isinstance(given, tuple) and given:
+        given = _as_tensors(given, place)
+    elif isinstance(given, Tensor | np.ndarray):
+        given = _as_tensors([given], place)
     if not isinstance(given, Dataset):
         raise BadInput(f"{place} returned {type(given).__name__}. Return a torch Dataset, or (features, labels).")
     if not isinstance(given, Sized):
         raise BadInput(f"{place} returned a Dataset without a length. Give it __len__: a site's weight is its rows.")
     if len(given) == 0:
         raise BadInput(f"{place} returned no rows. Give it data, or take the site off the roster.")
-    return given
+    if collate is None and isinstance(_whole(given), Table):
+        return given
+    return (GuardedStream if isinstance(given, IterableDataset) else Guarded)(given, place, collate, takes_gaps)
+
+
+def unguarded(data: Data) -> Data:
+    """The Dataset as the task gave it."""
+    if isinstance(data, Subset) and isinstance(data.dataset, Guarded):
+        return Subset(data.dataset.dataset, data.indices)
+    return data.dataset if isinstance(data, Guarded) else data
+
+
+def skipped_rows(data: Data) -> SkippedRows:
+    """The record of the rows that were left out so far. A Table has checked its rows, and gets a new one."""
+    whole = _whole(data)
+    return whole.skipped if isinstance(whole, Guarded) else SkippedRows(row_count(whole))
+
+
+def _whole(data: Data) -> Data:
+    return _whole(data.dataset) if type(data) is Subset else data
+
+
+def _as_tensors(given: Sequence[object], place: str) -> TensorDataset:
+    tensors = [_as_tensor(each, f"{place}: the values of array {number}") for number, each in enumerate(given, 1)]
+    if len({len(tensor) for tensor in tensors}) > 1:
+        raise BadInput(f"{place} returned arrays of {[len(tensor) for tensor in tensors]} rows. Make them equal.")
+    return TensorDataset(*tensors)
 
 
 def _as_rows(given_features: object, given_labels: object, place: str) -> Rows:
@@ -99,41 +135,72 @@ def row_count(data: Data) -> int:
 
 
 def take(data: Data, indexes: Tensor) -> Any:
-    """The batch that a DataLoader would make of these rows."""
-    if isinstance(data, Table):
+    """The batch that a DataLoader would make of those of these rows that can be used, or None if none can."""
+    if isinstance(data, Table | Guarded):
         return data.take(indexes)
-    if isinstance(data, Subset) and isinstance(data.dataset, Table):
-        return data.dataset.take(torch.tensor([int(data.indices[index]) for index in indexes.tolist()]))
+    if type(data) is Subset:
+        return take(data.dataset, torch.tensor([int(data.indices[index]) for index in indexes.tolist()]))
     return default_collate([data[index] for index in indexes.tolist()])
 
 
 def in_order(data: Data, size: int) -> Iterator[Any]:
-    """Every row once, in batches of at most `size`."""
-    if isinstance(data, IterableDataset):
-        return iter(DataLoader(data, size, generator=torch.Generator()))
-    rows = row_count(data)
-    return (take(data, torch.arange(first, min(first + size, rows))) for first in range(0, rows, size))
+    """Every usable row once, in batches of at most `size`."""
+    if isinstance(data, GuardedStream):
+        batches = data.batches(iter(data), size)
+    else:
+        rows = row_count(data)
+        batches = (take(data, torch.arange(first, min(first + size, rows))) for first in range(0, rows, size))
+    found = False
+    for batch in batches:
+        if batch is not None:
+            found = True
+            yield batch
+    if not found and row_count(data):
+        raise _no_usable_rows(data)
 
 
 def shuffled(data: Data, size: int, seed: Sequence[int], start: int = 0) -> Iterator[Any]:
-    """Full batches without end, from batch number `start`. Each pass visits every row once, in a new order.
+    """Batches without end, from batch number `start`. Each pass visits every row once, in a new order.
 
-    A batch depends only on the seed and its number, so a count of steps is all that a checkpoint needs. A site with
+    A batch depends only on the seed and its number, so a count of batches is all that a checkpoint needs. A site with
     fewer rows than a batch repeats them. An IterableDataset keeps its own order, and is replayed up to `start`.
     """
+    return (batch for _, batch in shuffled_with_indexes(data, size, seed, start) if batch is not None)
+
+
+def shuffled_with_indexes(
+    data: Data, size: int, seed: Sequence[int], start: int = 0
+) -> Iterator[tuple[Tensor | None, Any]]:
+    """A stream's rows have no indexes, and a batch of which no row can be used is None."""
     rows = row_count(data)
     first_pass, skipped = divmod(start * size, rows)
-    if isinstance(data, IterableDataset):
+    batches: Iterator[tuple[Tensor | None, Any]]
+    if isinstance(data, GuardedStream):
         stream = itertools.islice(itertools.chain.from_iterable(itertools.repeat(data)), skipped, None)
-        while True:
-            yield default_collate(list(itertools.islice(stream, size)))
+        batches = ((None, batch) for batch in data.batches(stream, size, skipped))
+    else:
+        batches = ((indexes, take(data, indexes)) for indexes in _orders(rows, size, seed, first_pass, skipped))
+    unusable_rows = 0
+    for indexes, batch in batches:
+        unusable_rows = unusable_rows + size if batch is None else 0
+        if unusable_rows >= (2 * rows if indexes is None else min(2 * rows, MOST_UNUSABLE_IN_A_ROW)):
+            raise _no_usable_rows(data)
+        yield indexes, batch
+
+
+def _orders(rows: int, size: int, seed: Sequence[int], first_pass: int, skipped: int) -> Iterator[Tensor]:
     waiting = torch.empty(0, dtype=torch.int64)
     for number in itertools.count(first_pass):
         order = torch.from_numpy(np.random.default_rng([*seed, number]).permutation(rows))
         waiting, skipped = torch.cat([waiting, order[skipped:]]), 0
         while len(waiting) >= size:
-            yield take(data, waiting[:size])
+            yield waiting[:size]
             waiting = waiting[size:]
+
+
+def _no_usable_rows(data: Data) -> Exception:
+    whole = cast(Guarded, _whole(data))
+    return whole.skipped.give_up(whole.place)
 
 
 def labels_of(batch: Any) -> Tensor | None:

@@ -17,7 +17,7 @@ from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
-from skerry.tasks.scoring import class_axis
+from skerry.tasks.objective import class_axis
 
 CLIP_MEMORY_STEPS = 50
 

@@ -157,11 +157,10 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
 def _initial_weights(bundle: Bundle, path: Path) -> State:
     if path.exists():
         return read_state(path)
-    from skerry.tasks.loading import load_task  # imports torch
     from skerry.tasks.model import state_of
-    from skerry.trainer.initial import planned_model
+    from skerry.trainer.initial import planned_model, site_task
 
-    state = state_of(planned_model(bundle, load_task(bundle.task)))
+    state = state_of(planned_model(bundle, site_task(bundle)))
     write_state(path, bundle.plan.layout, state)
     return state
 

@@ -24,9 +24,10 @@ from skerry.data.batches import Data
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.model import unconverted_model
-from skerry.tasks.scoring import check_fit, score
+from skerry.tasks.scoring import score
 
 LARGEST_BATCH = 256
 LEAST_HEAT_STEPS = 256
@@ -155,5 +156,5 @@ class _Race:
         scores, best = score(self.task, model, self.heldout), entrant.best
         best.steps = entrant.trainer.steps
         best.accuracy = max(best.accuracy, scores["accuracy"])
-        best.balanced_accuracy = max(best.balanced_accuracy, scores.get("balanced_accuracy", scores["accuracy"]))
+        best.balanced_accuracy = max(best.balanced_accuracy, scores.get("balanced_accuracy") or scores["accuracy"])
         self.on_score(best)

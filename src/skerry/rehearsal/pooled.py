@@ -13,7 +13,7 @@ from torch.utils.data import ConcatDataset, IterableDataset
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
 from skerry.tasks.loading import Task
-from skerry.tasks.scoring import class_axis
+from skerry.tasks.objective import class_axis
 
 WARM_UP_STEPS = 30
 CLIP = 1.0

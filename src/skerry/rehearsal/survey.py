@@ -7,16 +7,18 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from skerry.data.batches import for_model, label_counts, shuffled
+from skerry.data.batches import label_counts, shuffled_with_indexes
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
 from skerry.learning.recipe import Recipe
 from skerry.rehearsal.forks import free_cores, in_fork
+from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import describe, initial_model, load_state, state_of
-from skerry.tasks.scoring import check_fit, score
+from skerry.tasks.scoring import score
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State
+from skerry.trainer.stepper import Stepper
 
 TIMED_STEPS, MOST_TIMING_S = 20, 2.0
 PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
@@ -72,15 +74,18 @@ def _survey(fleet: Fleet, cores: float) -> Survey:
     task = load_task(fleet.run.task)
     model = initial_model(task, seed, fleet.training.init_from)
     data = task.site_data(SiteInfo(0, len(fleet.sites), site.name, site.data, seed))
-    check_fit(task, model, data, f"the data of {site.name}")
+    objective = check_fit(task, model, data, f"the data of {site.name}")
     load_s = time.process_time() - began_s
     initial = state_of(model)
     steps_s: list[float] = []
     with task.blamed("a training step"):
-        recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss, len(fleet.sites))
-        for batch in itertools.islice(shuffled(data, fleet.training.batch_size, seed=(seed, 0), start=0), TIMED_STEPS):
+        counts = label_counts(data) if objective.kind == "classes" else None
+        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, len(fleet.sites))
+        stepper = Stepper(model, recipe, data)
+        for drawn in itertools.islice(shuffled_with_indexes(data, fleet.training.batch_size, (seed, 0)), TIMED_STEPS):
             began_s = time.process_time()
-            recipe.step(for_model(batch, model), 0.0)
+            stepper.add(*drawn)
+            stepper.update(0.0)
             steps_s.append(time.process_time() - began_s)
             if sum(steps_s) > MOST_TIMING_S:
                 break

@@ -11,13 +11,16 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+import torch
 from blake3 import blake3
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 
-from skerry.data.batches import Data, as_data
+from skerry.data.batches import Data, as_data, for_model
 from skerry.errors import BadInput
 from skerry.tasks.failures import blamed
+from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
+from skerry.tasks.objective import Loss, Objective
 
 
 @dataclass(frozen=True)
@@ -42,14 +45,16 @@ class SiteInfo:
 class Task:
     """A task's functions. An optional one that the task leaves out is None."""
 
-    def __init__(self, name: str, module: ModuleType) -> None:
+    def __init__(self, name: str, module: ModuleType, check_names: bool = True) -> None:
         self.name, self._module = name, module
         for required in ("build_model", "site_data"):
             if not callable(getattr(module, required, None)):
                 raise BadInput(f"{name} has no function {required}. A task needs build_model() and site_data(site).")
+        if check_names:
+            refuse_near_misses(module, name)
         self._folder = Path(module.__file__ or name).parent
         self.build_optimizer: Callable[[Iterable[nn.Parameter]], Optimizer] | None = self._hook("build_optimizer")
-        self.loss: Callable[[nn.Module, Any], Tensor] | None = self._hook("loss")
+        self.loss: Loss | None = None if (loss := self._hook("loss")) is None else as_loss(loss, name)
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
 
     def build_model(self) -> nn.Module:
@@ -82,20 +87,31 @@ class Task:
             yield
 
     def _hook(self, name: str) -> Callable[..., Any] | None:
-        found = getattr(self._module, name, None)  # may be an import, such as sklearn's `metrics`
-        return found if callable(found) and not isinstance(found, nn.Module) else None
+        return find_hook(self._module, name)
 
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
         with self.blamed(doing):
-            return as_data(function(*arguments), f"{self.name}: {doing}")
+            return as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
+
+    def _takes_gaps(self, batch: Any) -> bool:
+        """Whether a batch with NaN or infinity in it gives a finite gradient. It is tried on a model of its own."""
+        with torch.random.fork_rng(devices=[]), torch.enable_grad():
+            model = self.build_model()
+            try:
+                loss = Objective(None, self.loss).loss(model, for_model(batch, model))
+                torch.autograd.backward(loss)
+            except Exception:
+                return False
+        gradients = (p.grad.to_dense() for p in model.parameters() if p.grad is not None)
+        return bool(loss.isfinite()) and all(gradient.isfinite().all() for gradient in gradients)
 
 
-def load_task(ref: str | Path) -> Task:
+def load_task(ref: str | Path, *, check_names: bool = True) -> Task:
     """Imports a task from a .py file, which may import the files beside it, or from a module's name."""
     if isinstance(ref, Path) or ref.endswith(".py"):
-        return Task(Path(ref).name, _import_file(Path(ref).absolute()))
+        return Task(Path(ref).name, _import_file(Path(ref).absolute()), check_names)
     with blamed(f"importing the task {ref!r} (a .py file or a module's name)", Path.cwd()):
-        return Task(ref, importlib.import_module(ref))
+        return Task(ref, importlib.import_module(ref), check_names)
 
 
 def _import_file(path: Path) -> ModuleType:

@@ -1,110 +1,48 @@
-"""How good a model is on some rows, and whether it can take them at all."""
+"""How good a model is on some rows."""
 
 import copy
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from numbers import Real
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import IGNORED, Data, Rows, add_counts, for_model, in_order, label_counts, labels_of, row_count
+from skerry.data.batches import IGNORED, Data, add_counts, for_model, in_order, row_count, unguarded
 from skerry.errors import BadInput
 from skerry.tasks.loading import Task
+from skerry.tasks.objective import Objective, class_axis, split
 
 BATCH_ROWS = 256
+LEAST_VARIANCE = 1e-12  # of a target's mean square; less is rounding, and the target is constant
+MOST_LISTED = 256  # targets or flags whose scores are given one by one
+
+Scores = dict[str, Any]
+Predictions = Iterable[tuple[Tensor, Tensor]]  # outputs and targets, batch by batch
 
 
-def score(task: Task, model: nn.Module, data: Data) -> dict[str, Any]:
-    """`rows`, the task's own metrics and, for a classifier, `accuracy`, `balanced_accuracy` and `recall`.
+def score(task: Task, model: nn.Module, data: Data) -> Scores:
+    """`rows`, the usual scores for the kind of task, and the task's own metrics, which replace those of the same name.
 
-    Those three are percentages. `recall` and `class_rows` have an entry for each class; a class without rows has a
-    recall of None, and no part in the balanced accuracy. The task's metrics replace ours of the same name.
+    A task that has neither gets `loss`, the mean of its own.
     """
-    with _evaluating(model), task.blamed("scoring the model"):
-        try:
-            scores = _classification(model, data)
-        except Exception:
-            if task.loss is None:
-                raise
-            scores = {}  # only the task's own loss knows how to call this model
-        own = task.metrics(_on_cpu(model), data) if task.metrics else {}
-        plain = {name: value.tolist() if hasattr(value, "tolist") else value for name, value in own.items()}
-    return {"rows": row_count(data), **scores, **plain}
-
-
-def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> None:
-    """Raises BadInput unless the model can learn from these rows. `place` names them, as in "the data of north-1"."""
-    with _evaluating(model), task.blamed(f"running the model on {place}"):
-        batch = for_model(next(in_order(data, 8)), model)
-        labels = labels_of(batch)
-        if task.loss is not None:
-            output = task.loss(model, batch)
-            if not isinstance(output, Tensor) or output.numel() != 1:
-                raise BadInput(f"{task.name}: loss() must return a tensor with one value. Take the batch's mean.")
-        elif labels is None:
-            raise BadInput(f"{task.name}: a row of {place} is not (features, label). Define loss(model, batch).")
-        else:
-            output = model(*batch[:-1])
-            if not isinstance(output, Tensor):
-                raise BadInput(f"{task.name}: the model returns {type(output).__name__}. Define loss(model, batch).")
-            _check_labels(output, labels, data, f"{task.name}: {place}")
-        if not output.isfinite().all():
-            raise BadInput(f"{task.name}: the first rows of {place} give NaN or infinity. Drop or fill such values.")
-
-
-def _check_labels(output: Tensor, labels: Tensor, data: Data, place: str) -> None:
-    shapes = f"labels of shape {list(labels.shape[1:])}, and the model returns {list(output.shape[1:])} for a row"
-    if labels.is_floating_point():
-        if output.numel() != labels.numel():
-            raise BadInput(f"{place} has float {shapes}. Make class labels integers, or define loss(model, batch).")
-        return
-    if (axis := class_axis(output, labels)) is None:
-        raise BadInput(f"{place} has {shapes}. Return one score for each class, or define loss(model, batch).")
-    classes, counts = output.shape[axis], label_counts(data)
-    if counts is None or len(counts) > classes:
-        seen = data.labels if isinstance(data, Rows) else labels
-        wrong = len(counts) - 1 if counts is not None else "below 0" if seen.min() < 0 else "out of range"
-        raise BadInput(
-            f"{place} has a label {wrong}, but the model has {classes} classes. Number them from 0 to {classes - 1}."
-        )
-
-
-def class_axis(output: object, labels: Tensor) -> int | None:
-    """Which axis of a model's output holds one score for each class, or None if it is no classifier's."""
-    if not isinstance(output, Tensor) or labels.is_floating_point() or output.ndim != labels.ndim + 1:
-        return None
-    fits = (axis for axis in (labels.ndim, 1) if output.shape[:axis] + output.shape[axis + 1 :] == labels.shape)
-    return next((axis for axis in fits if output.shape[axis] > 1), None)
-
-
-def _classification(model: nn.Module, data: Data) -> dict[str, Any]:
-    right = rows = torch.zeros(0, dtype=torch.int64)
-    for batch in in_order(data, BATCH_ROWS):
-        batch = for_model(batch, model)
-        if (labels := labels_of(batch)) is None or (axis := class_axis(output := model(*batch[:-1]), labels)) is None:
-            return {}
-        counted = labels != IGNORED
-        guesses, labels = output.argmax(axis)[counted].cpu(), labels[counted].long().cpu()
-        rows = add_counts(rows, labels.bincount(minlength=output.shape[axis]))
-        right = add_counts(right, labels[guesses == labels].bincount(minlength=len(rows)))
-    recall = [100 * hits / count if count else None for hits, count in zip(right.tolist(), rows.tolist(), strict=True)]
-    present = [value for value in recall if value is not None]
-    return {
-        "accuracy": 100 * int(right.sum()) / int(rows.sum()),
-        "balanced_accuracy": sum(present) / len(present),
-        "recall": recall,
-        "class_rows": rows.tolist(),
-    }
-
-
-def _on_cpu(model: nn.Module) -> nn.Module:
-    """A task's metrics are written for rows on the CPU, and may never have met a GPU in a rehearsal."""
-    return copy.deepcopy(model).cpu() if next(model.parameters()).is_cuda else model
+    with evaluating(model), task.blamed("scoring the model"):
+        objective = Objective.of(task.loss, model, data)
+        scores: Scores = {}
+        if objective.kind == "classes":
+            scores = _class_scores(_predictions(model, data))
+        elif objective.kind == "flags":
+            scores = _flag_scores((objective.logits(each), flags) for each, flags in _predictions(model, data))
+        elif objective.kind == "quantities":
+            scores = _quantity_scores(_predictions(model, data))
+        if task.metrics is not None:
+            scores |= _numbers(task.metrics(_on_cpu(model), unguarded(data)), task)
+        return {"rows": row_count(data), **(scores or _own_loss(task, model, data))}
 
 
 @contextmanager
-def _evaluating(model: nn.Module) -> Iterator[None]:
+def evaluating(model: nn.Module) -> Iterator[None]:
     modes = [(module, module.training) for module in model.modules()]
     model.eval()
     try:
@@ -113,3 +51,111 @@ def _evaluating(model: nn.Module) -> Iterator[None]:
     finally:
         for module, training in modes:
             module.training = training
+
+
+def _predictions(model: nn.Module, data: Data) -> Predictions:
+    for batch in in_order(data, BATCH_ROWS):
+        parts = split(for_model(batch, model))
+        assert parts is not None
+        yield model(*parts[0]).detach().float().cpu(), parts[1].cpu()
+
+
+def _class_scores(predictions: Predictions) -> Scores:
+    """Percentages. A class without rows has a recall of None, and no part in the balanced accuracy."""
+    right = rows = torch.zeros(0, dtype=torch.int64)
+    for output, labels in predictions:
+        axis, counted = class_axis(output, labels), labels != IGNORED
+        assert axis is not None
+        guesses, labels = output.argmax(axis)[counted], labels[counted].long()
+        rows = add_counts(rows, labels.bincount(minlength=output.shape[axis]))
+        right = add_counts(right, labels[guesses == labels].bincount(minlength=len(rows)))
+    recall = 100 * right.double() / rows
+    return {
+        "accuracy": 100 * int(right.sum()) / int(rows.sum()),
+        "balanced_accuracy": float(recall.nanmean()),
+        "recall": _listed(recall),
+        "class_rows": rows.tolist(),
+    }
+
+
+def _flag_scores(predictions: Predictions) -> Scores:
+    """Percentages. The balanced accuracy and F1 are means over the flags; a flag that is never up has no F1."""
+    counts = torch.zeros(())
+    for logits, flags in _in_columns(predictions):
+        raised, up, down = logits > 0, flags == 1, flags == 0
+        counts = _add_columns(counts, torch.stack([raised & up, up, ~raised & down, down]).sum(1).double())
+    found, up, spared, down = counts
+    f1 = torch.where(up > 0, 2 * found / (found + up + down - spared), torch.nan)
+    scores = {
+        "accuracy": 100 * float((found + spared).sum() / (up + down).sum()),
+        "balanced_accuracy": 100 * float(torch.stack([found / up, spared / down]).nanmean(0).nanmean()),
+    }
+    each = {"flag_recall": _listed(100 * found / up)} if len(up) <= MOST_LISTED else {}
+    return scores | ({"f1": 100 * float(f1.nanmean())} if up.any() else {}) | each
+
+
+def _quantity_scores(predictions: Predictions) -> Scores:
+    """`r2` is 100 x R², with each target that varies counting equally. `rmse` and `mae` are in the targets' units."""
+    sums = torch.zeros(())
+    for outputs, targets in _in_columns(predictions):
+        known, targets = targets.isfinite(), targets.double()
+        errors, targets = torch.where(known, outputs - targets, 0), torch.where(known, targets, 0)
+        terms = known.double(), errors.square(), errors.abs(), targets, targets.square()
+        sums = _add_columns(sums, torch.stack([term.sum(0) for term in terms]))
+    count, squared, absolute, total, total_squares = sums
+    spread = total_squares - total.square() / count
+    varies = spread > LEAST_VARIANCE * total_squares
+    r2 = torch.where(varies, 100 * (1 - squared / spread), torch.nan)
+    scores: Scores = {"r2": float(r2[varies].mean())} if varies.any() else {}
+    scores |= {"rmse": float((squared.sum() / count.sum()).sqrt()), "mae": float(absolute.sum() / count.sum())}
+    return scores | ({"target_r2": _listed(r2)} if 1 < len(r2) <= MOST_LISTED else {})
+
+
+def _in_columns(predictions: Predictions) -> Predictions:
+    """One column for each value of a row."""
+    for outputs, targets in predictions:
+        yield outputs.reshape(len(targets), -1), targets.reshape(len(targets), -1)
+
+
+def _add_columns(sums: Tensor, more: Tensor) -> Tensor:
+    """Once rows turn out to differ in length, all their values count as one column."""
+    fits = sums.ndim == 0 or sums.shape == more.shape
+    return sums + more if fits else sums.sum(1, keepdim=True) + more.sum(1, keepdim=True)
+
+
+def _own_loss(task: Task, model: nn.Module, data: Data) -> Scores:
+    """Empty if the loss exists only in training mode, or for rows of the training data's form."""
+    total = batches = 0.0
+    try:
+        with torch.enable_grad():  # it may take gradients itself
+            for batch in in_order(data, BATCH_ROWS):
+                total += float(Objective(None, task.loss).loss(model, for_model(batch, model)).detach())
+                batches += 1
+    except Exception:
+        return {}
+    return {"loss": total / batches}
+
+
+def _numbers(given: object, task: Task) -> Scores:
+    """Scores leave the site, so text, which may come from a row, is dropped."""
+
+    def plain(value: Any) -> Any:
+        value = value.tolist() if hasattr(value, "tolist") else value
+        if isinstance(value, Mapping):
+            return {str(name): plain(each) for name, each in value.items()}
+        if isinstance(value, list | tuple):
+            return [plain(each) for each in value]
+        return value if isinstance(value, Real) else None
+
+    if not isinstance(given, Mapping):
+        raise BadInput(f"{task.name}: metrics() returned {type(given).__name__}. Return a dict of names and numbers.")
+    return {name: value for name, value in plain(given).items() if value is not None}
+
+
+def _listed(values: Tensor) -> list[float | None]:
+    return [float(value) if value.isfinite() else None for value in values]
+
+
+def _on_cpu(model: nn.Module) -> nn.Module:
+    """A task's metrics are written for rows on the CPU, and may never have met a GPU in a rehearsal."""
+    return copy.deepcopy(model).cpu() if next(model.parameters()).is_cuda else model

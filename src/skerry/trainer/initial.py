@@ -15,6 +15,11 @@ from skerry.tensors.state import State, state_digest
 from skerry.trainer.feed import random_state_kept
 
 
+def site_task(bundle: Bundle) -> Task:
+    """A run that an earlier release planned goes on, whatever its functions are called."""
+    return load_task(bundle.task, check_names=bundle.plan.version > 1)
+
+
 def build_model(bundle: Bundle, task: Task) -> nn.Module:
     """The task's model. Afterwards the state folder holds the initial weights, which the daemon needs as well."""
     plan, folder = bundle.plan, StateFolder(bundle.state_dir)
@@ -45,7 +50,7 @@ def planned_model(bundle: Bundle, task: Task) -> nn.Module:
 def initial_weights(bundle: Bundle) -> State:
     folder = StateFolder(bundle.state_dir)
     while (state := folder.initial_weights(bundle.plan)) is None:
-        build_model(bundle, load_task(bundle.task))
+        build_model(bundle, site_task(bundle))
     return state
 
 

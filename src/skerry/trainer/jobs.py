@@ -4,22 +4,23 @@ import sys
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import torch
 
 from skerry.daemon.workers import Failure, Job
-from skerry.data.batches import for_model, label_counts, row_count, shuffled
+from skerry.data.batches import in_order, label_counts, row_count, shuffled_with_indexes
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
-from skerry.tasks.loading import load_task
-from skerry.tasks.scoring import check_fit
+from skerry.tasks.fit import check_fit
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.feed import seed_random_state
-from skerry.trainer.initial import build_model
+from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info
+from skerry.trainer.stepper import Stepper
 
 
 class UnreadableData(QuotingError):
@@ -41,7 +42,7 @@ def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | Non
 
 def train(bundle: Bundle, device: str) -> None:
     """An ordinary client of `join`."""
-    plan, task = bundle.plan, load_task(bundle.task)
+    plan, task = bundle.plan, site_task(bundle)
     model = build_model(bundle, task).to(device).train()
     spotcheck = Spotcheck(task, site_info(bundle))
     seed = (plan.seed, bundle.index)
@@ -49,14 +50,26 @@ def train(bundle: Bundle, device: str) -> None:
     torch.set_flush_denormal(True)  # a confident model's gradients underflow, which halves a CPU's speed
     with _reading_data():
         data = task.site_data(site_info(bundle))
-    check_fit(task, model, data, f"the data of {bundle.name}")
+        next(in_order(data, 1))
+    objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
         pretrained = bundle.settings.parent is not None
-        recipe = Recipe(model, label_counts(data), task.build_optimizer, task.loss, len(plan.sites), pretrained)
+        counts = label_counts(data) if objective.kind == "classes" else None
+        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained)
+    stepper = Stepper(model, recipe, data)
     with join(bundle, model, recipe.optimizer, rows=row_count(data), extra={"recipe": recipe}) as run:
-        for batch in run.batches(lambda start: shuffled(data, plan.training.batch_size, seed, start)):
-            run.record_accuracy(spotcheck.accuracy(model, run.progress))
-            run.record_loss(recipe.step(for_model(batch, model), run.progress))
+        for indexes, batch in run.batches(partial(shuffled_with_indexes, data, plan.training.batch_size, seed)):
+            if (scores := spotcheck.scores(model, run.progress)) is not None:
+                run.record_accuracy(scores.get("accuracy"))
+            run.record_problem(spotcheck.problem)
+            loss = stepper.add(indexes, batch)
+            run.record_skipped_rows(stepper.skipped)
+            if loss is None:
+                run.skip(stepper.last_cause)
+            else:
+                run.record_loss(loss)
+            if run.ends_update:
+                stepper.update(run.progress)
 
 
 @contextmanager

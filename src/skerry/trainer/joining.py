@@ -7,13 +7,16 @@ from contextlib import closing, contextmanager
 from functools import partial
 from numbers import Integral
 from pathlib import Path
+from typing import cast
 
+import torch
 from torch import nn
 from torch.optim import Optimizer
 
 from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.formats.layout import Layout
 from skerry.tasks.batchnorm import convert
 from skerry.tasks.failures import describe_error
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
@@ -38,7 +41,7 @@ def join(
     this program. SIGTERM writes a checkpoint and exits with status 0.
     """
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(bundle)
-    model = getattr(model, "_orig_mod", model)  # torch.compile wraps the model, and renames its tensors
+    model = _named_as_planned(model, bundle.plan.layout)
     _check_arguments(model, optimizer, rows)
     check_layout(convert(model), bundle.plan.layout, "The model given to skerry.join")
     with closing(DaemonLink(bundle)) as link, link.attached(), _on_sigterm(link.interrupt):
@@ -46,7 +49,8 @@ def join(
         run = Run(bundle, trainee, link)
         StateFolder(bundle.state_dir).joined.touch()
         try:
-            yield run
+            with run.watching():
+                yield run
         except (Stopped, DaemonGone):
             run.leave(None)
             raise
@@ -54,6 +58,14 @@ def join(
             run.leave(describe_error(error))
             raise
         run.leave(None)
+
+
+def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:
+    """torch.compile wraps a model and so renames its tensors. The task may have called it, or the loop, or both."""
+    plain: nn.Module = getattr(model, "_orig_mod", model)
+    if not planned.tensors[0].name.startswith("_orig_mod."):
+        return plain
+    return cast(nn.Module, torch.compile(plain, backend="eager")) if model is plain else model
 
 
 def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object) -> None:

@@ -1,14 +1,17 @@
 """What a trainer tells its daemon about itself, for the site's status."""
 
 import math
+import sys
 import time
 from collections import deque
+from contextlib import suppress
 
 from torch import Tensor
 
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
 from skerry.daemon.trainer_messages import Report
 from skerry.formats.plan import Plan
+from skerry.tasks.failures import describe_error
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
 from skerry.trainer.trainee import Trainee
@@ -26,6 +29,8 @@ class Reporter:
         self.accuracy: float | None = None
         self.step_s = 0.0
         self.rollbacks = 0
+        self._skipped_rows = 0
+        self._skip_cause: str | None = None
         self.every_s = min(REPORT_EVERY_S, plan.cutoff_s / FEWEST_REPORTS)
         self._trainee, self._checkpointer, self._link = trainee, checkpointer, link
         self._warned = False
@@ -34,6 +39,15 @@ class Reporter:
     def enter(self, state: TrainerState) -> None:
         self.state = state
         self._report()
+
+    def note_skip(self, what: str, cause: Exception | str, rows: int = 0) -> None:
+        """Only the first of a life is described, in the status and, with its whole text, in the site's own log."""
+        self._skipped_rows = max(self._skipped_rows, rows)
+        if self._skip_cause is None:
+            self._skip_cause = f"{what}: {describe_error(cause) if isinstance(cause, Exception) else cause}"
+            self._link.emit("skipped", problem=self._skip_cause)
+            with suppress(OSError):
+                print(f"skerry: skipping {what}: {cause!r}", file=sys.stderr)
 
     def report_if_due(self) -> None:
         if time.monotonic() >= self._due_at_s:
@@ -58,5 +72,8 @@ class Reporter:
             drift=gossip.drift if gossip.exchanges else None,
             exchanges=gossip.exchanges,
             rollbacks=self.rollbacks,
+            skipped_batches=self._trainee.feed.skipped,
+            skipped_rows=self._skipped_rows,
+            skip_cause=self._skip_cause,
         )
         self._link.send(Report(status))

@@ -2,19 +2,25 @@
 
 Everything here happens on the user's thread, between two of its steps, so nothing races with a step and a checkpoint is
 always consistent. While it waits for a step to fall due, the run takes gossip turns and reports to the daemon.
+
+The weights never change between a forward pass and its backward pass. A loop that keeps one open over several batches
+gets them without a wait, and does its waiting once the backward pass is done.
 """
 
 import math
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerState
+from skerry.data.skipping import SkippedRows
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
@@ -25,7 +31,9 @@ from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
+from skerry.trainer.graphs import GraphWatch
 from skerry.trainer.initial import initial_weights
+from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.pace import Pace
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.scoring import score_final_model
@@ -39,11 +47,16 @@ class Run:
 
     def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink) -> None:
         self.manifest: Manifest | None = None
+        self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self._bundle, self._plan, self._trainee, self._link = bundle, bundle.plan, trainee, link
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index), Exchanges(link.emit)
         self._reporter = Reporter(bundle.plan, trainee, self._checkpointer, link)
+        self._optimizers, self._graphs = OptimizerWatch(trainee.model), GraphWatch(trainee.model)
+        self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
+        self._waits_after_optimizer = False  # since the loop opens its next forward pass before it asks for a batch
+        self._optimizer_stepped = self._is_skipped = self._owes_mixer = False
         self._start_monotonic_s = math.inf
         self._step_began_s: float | None = None  # set while the user's loop holds a batch
         self._check_at_s = 0.0
@@ -65,8 +78,7 @@ class Run:
     @property
     def progress(self) -> float:
         """From 0 at the start to 1 at the cutoff."""
-        drawn = self._trainee.feed.drawn - (self._step_began_s is not None)
-        return 1.0 if self._frozen else self._pace.progress(drawn, self._elapsed_s())
+        return 1.0 if self._frozen else self._pace.progress(self._trainee.feed.updates, self._elapsed_s())
 
     def record_loss(self, loss: Tensor | float) -> None:
         """Show this step's loss in the site's status and history. Does not wait for the GPU."""
@@ -76,6 +88,19 @@ class Run:
         """Show how the site's own model does on held-out rows."""
         self._reporter.accuracy = percent
 
+    def record_problem(self, problem: str | None) -> None:
+        """Show something that went wrong in the site's status. It must quote no row."""
+        self._reporter.problem = self._reporter.problem or problem
+
+    def skip(self, cause: Exception | str = "the loop skipped it") -> None:
+        """Say that the loop has learned nothing from this batch. It is counted in the status, and not as a step."""
+        self._is_skipped = True
+        self._reporter.note_skip(f"batch {self._trainee.feed.drawn:,}", cause)
+
+    def record_skipped_rows(self, skipped: SkippedRows) -> None:
+        if skipped.first is not None:
+            self._reporter.note_skip(f"row {skipped.first[0]}", skipped.first[1], skipped.count)
+
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
         """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
 
@@ -84,16 +109,27 @@ class Run:
         """
         self._begin()
         batches = self._trainee.feed.batches(loader)
-        while self._await_step():
+        self._graphs.note_idle(self._trainee.model.parameters())
+        while self._await_batch():
             began_s = time.monotonic()
             try:
                 batch = next(batches)
             except StopIteration:
                 break
             self._step_began_s = began_s
-            yield batch
+            self._optimizers.begin_batch(self._trainee.feed.updates, self.ends_update)
+            if isinstance(batch, Exception):
+                self.skip(batch)
+            else:
+                yield batch
             self._end_step()
         self._freeze()
+
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        """Entered by `join`."""
+        with self._optimizers.watching(self._after_optimizer):
+            yield
 
     def final_model(self) -> nn.Module:
         """Wait for the merge, load its result into the model that was given to `join`, and return that model."""
@@ -131,16 +167,34 @@ class Run:
             self._trainee.mixer.resume(self._clock_progress())
             self._follow_mixer()
 
-    def _await_step(self) -> bool:
+    def _await_batch(self) -> bool:
         """False once there are no more steps to take."""
+        is_pending = self._graphs.is_pending()
+        self._waits_after_optimizer = is_pending and (self._waits_after_optimizer or self._optimizer_stepped)
+        self._optimizer_stepped = False
+        if self._frozen or not is_pending:
+            return self._await_step()
+        self._listen(0, hold_turns=True)
+        return not self._pace.is_over(self._trainee.feed.updates, self._elapsed_s())
+
+    def _after_optimizer(self, optimizer: Optimizer) -> None:
+        self._optimizer_stepped = True
+        self._graphs.note_idle(weight for group in optimizer.param_groups for weight in group["params"])
+        if self._waits_after_optimizer and self._step_began_s is not None and not self._graphs.is_pending():
+            began_s, self._checked = time.monotonic(), False
+            self._settle()
+            self._await_step()
+            self._step_began_s += time.monotonic() - began_s
+
+    def _await_step(self) -> bool:
         feed = self._trainee.feed
         if not self._frozen:
             self._listen(0)
-        while not (self._frozen or self._pace.is_over(feed.drawn, self._elapsed_s())):
+        while not (self._frozen or self._pace.is_over(feed.updates, self._elapsed_s())):
             if self._stepped and self._checkpointer.is_due():
                 self._checkpoint()
             behind = self._trainee.mixer.behind
-            wait_s = (self._plan.cutoff_s if behind else self._pace.due_s(feed.drawn)) - self._elapsed_s()
+            wait_s = (self._plan.cutoff_s if behind else self._pace.due_s(feed.updates)) - self._elapsed_s()
             if wait_s <= 0:
                 return not behind
             self._listen(wait_s)
@@ -150,12 +204,29 @@ class Run:
         if self._step_began_s is None:
             return
         self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
+        self._optimizers.end_batch()
+        if self._optimizers.skipped:
+            self.skip("its gradient is NaN or infinite")
         if not self._stepped:
             self._trainee.check_buffers()
         self._stepped, self._checked = True, False
-        self._trainee.steps += 1
-        self._trainee.mixer.after_step(self.progress)
-        self._pace.note_step(self._elapsed_s())
+        if self._is_skipped:
+            self._trainee.feed.skipped += 1
+            self._is_skipped, self._check_at_s = False, 0.0  # the weights may be why
+        else:
+            self._trainee.steps += 1
+        if self.ends_update:
+            self._trainee.feed.updates += 1
+            self._owes_mixer = True
+            self._pace.note_step(self._elapsed_s())
+        if not self._graphs.is_pending():
+            self._settle()
+
+    def _settle(self) -> None:
+        """What follows a step, and may change the weights."""
+        if self._owes_mixer:
+            self._owes_mixer = False
+            self._trainee.mixer.after_step(self.progress)
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
 
@@ -194,23 +265,27 @@ class Run:
     def _roll_back(self) -> None:
         bad_steps, reporter = self.steps, self._reporter
         self._exchanges.drop_all()
-        self._trainee.roll_back(self._checkpointer.last())
+        self._trainee.roll_back(self._checkpointer.last(), self._optimizers.optimizers)
+        self._optimizers.forget_gradients()
+        self._optimizers.screens = True  # a site that has met one bad batch is likely to meet more
         self._trainee.mixer.resume(self._clock_progress())
-        self._pace.note_rollback(self._trainee.feed.drawn, self._elapsed_s())
+        self._pace.note_rollback(self._trainee.feed.updates, self._elapsed_s())
         self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
         reporter.losses.clear()
         reporter.rollbacks += 1
         reporter.problem = f"its weights were non-finite or exploding at step {bad_steps}, and were rolled back"
         self._follow_mixer()
 
-    def _listen(self, timeout_s: float) -> None:
+    def _listen(self, timeout_s: float, *, hold_turns: bool = False) -> None:
         """Wait that long at most for the daemon to say something, and deal with all that it has said."""
         self._reporter.report_if_due()
-        message = self._link.receive(min(timeout_s, self._reporter.every_s))
+        message = self._next_message(min(timeout_s, self._reporter.every_s), hold_turns)
         while message is not None:
             match message:
                 case messages.Clock(start_monotonic_s):
                     self._start_monotonic_s = start_monotonic_s
+                case messages.Turn() | messages.Drop() if hold_turns:
+                    self._held_turns.append(message)
                 case messages.Turn():
                     self._link.send(messages.Said(message.exchange, self._take_turn(message)))
                 case messages.Drop(exchange):
@@ -218,7 +293,10 @@ class Run:
                 case messages.Finished():
                     self._finished = True
                     return
-            message = self._link.receive(0)
+            message = self._next_message(0, hold_turns)
+
+    def _next_message(self, timeout_s: float, hold_turns: bool) -> messages.FromDaemon | None:
+        return self._held_turns.pop(0) if self._held_turns and not hold_turns else self._link.receive(timeout_s)
 
     def _take_turn(self, turn: messages.Turn) -> bytes | None:
         if self._reporter.state not in ("training", "fetching_model"):

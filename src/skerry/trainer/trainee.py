@@ -41,11 +41,13 @@ class Trainee:
         extra: Mapping[str, Stateful],
         initial: Callable[[], State],
     ) -> None:
-        self.model, self.feed = model, Feed()
-        self._plan, self._optimizer, self._rows, self._initial = plan, optimizer, rows, initial
+        self.model, self.rows = model, rows
+        self.feed = Feed(exact=plan.training.steps is not None and not plan.gossip.rounds)
+        self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
         self._devices = _devices(model)
         self._loop_state: dict[str, Any] | None = None
+        self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
         self._reset()
 
     def capture(self, clock_progress: float, *, weights_only: bool = False) -> Checkpoint:
@@ -58,7 +60,7 @@ class Trainee:
         mixer = self.mixer
         typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
         label = Label(
-            steps=self.steps, weight=self._rows, typical_weight=typical_weight, behind=not mixer.may_contribute
+            steps=self.steps, weight=self.rows, typical_weight=typical_weight, behind=not mixer.may_contribute
         )
         if weights_only:
             return Checkpoint(label, state_of(self.model), {})
@@ -83,8 +85,11 @@ class Trainee:
         """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots."""
         if self._plan.gossip.rounds and _devices(self.model) != self._devices:
             raise BadInput("The model has moved to another device since skerry.join. Move it before you call join.")
-        self._extra |= _schedulers_of(self._optimizer, self._extra.values())
-        flatten(self._extra_state())  # refuse now what a checkpoint could not hold
+        for name, optimizer in {"": self._optimizer, **self._extra}.items():
+            if isinstance(optimizer, Optimizer):
+                found = _schedulers_of(optimizer, self._extra.values())
+                self._extra |= {f"{name}/{kind}" if name else kind: each for kind, each in found.items()}
+        self._first_extra = flatten(self._extra_state())  # also refuses now what a checkpoint could not hold
         if (saved := self._loop_state) is not None:
             self._loop_state = None
             for name in self._extra.keys() & saved["extra"].keys():
@@ -92,22 +97,33 @@ class Trainee:
             _apply(saved["settings"], self._optimizer)
             set_random_state(saved["random"])
 
-    def roll_back(self, checkpoint: Checkpoint | None) -> None:
-        """The data, the random state and the rate go on, or the same steps would only go wrong in the same way."""
-        settings = _settings(self._optimizer)
-        self._optimizer.state.clear()
-        self._optimizer.zero_grad()
+    def roll_back(self, checkpoint: Checkpoint | None, others: Iterable[Optimizer] = ()) -> None:
+        """The data, the random state and the rates go on, or the same steps would only go wrong in the same way.
+
+        `others` are optimizers that have stepped the model. Those that no checkpoint holds start afresh.
+        """
+        optimizers = {self._optimizer, *others, *(each for each in self._extra.values() if isinstance(each, Optimizer))}
+        settings = {optimizer: _settings(optimizer) for optimizer in optimizers}
+        self.model.zero_grad()
+        for optimizer in optimizers:
+            optimizer.state.clear()
+            optimizer.zero_grad()
         self._reset()
-        if checkpoint is not None:
-            self._load(checkpoint)
-        _apply(settings, self._optimizer)
+        extra = unflatten({name: array.copy() for name, array in self._first_extra.items()})
+        if checkpoint is not None and (rest := self._load(checkpoint)):
+            extra |= rest["loop"]["extra"]
+        for name, item in self._extra.items():
+            if name in extra and not isinstance(item, LRScheduler):
+                item.load_state_dict(extra[name])
+        for optimizer, values in settings.items():
+            _apply(values, optimizer)
 
     def _reset(self) -> None:
         load_state(self.model, self._initial())
         self.steps = 0
         self.soundness = Soundness(self.model, self._plan.layout)
         plan, others = self._plan, self._extra.values()
-        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self._rows, others)
+        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self.rows, others)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         load_state(self.model, checkpoint.weights)

@@ -5,7 +5,7 @@ from typing import Any
 from torch import Tensor, nn
 from torch.nn.functional import cross_entropy, mse_loss
 
-from skerry.tasks.scoring import class_axis
+from skerry.tasks.objective import class_axis
 
 
 class PassLoss:

@@ -1,0 +1,150 @@
+"""Rows of a user's own Dataset, of which some may be unreadable or hold gaps. Those are left out, and counted."""
+
+import itertools
+import traceback
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sized
+from typing import Any, cast
+
+import numpy as np
+from torch import Tensor
+from torch.utils._pytree import tree_leaves
+from torch.utils.data import Dataset, IterableDataset, TensorDataset, default_collate
+
+from skerry.errors import BadInput
+
+Collate = Callable[[list[Any]], Any]
+RAGGED = "its shape differs from that of other rows, and the task has no collate(rows)"
+GAP = "it holds NaN or infinity"
+
+
+class SkippedRows:
+    """Which rows were left out, each counted once however many passes meet it."""
+
+    def __init__(self, rows: int) -> None:
+        self.count = 0
+        self.first: tuple[int, Exception | str] | None = None  # a row's number, and why
+        self.last_cause: Exception | str = ""
+        self._marks = np.zeros(rows, bool)  # takes no memory until it is written to
+
+    def add(self, row: int, cause: Exception | str) -> None:
+        self.first, self.last_cause = self.first or (row, cause), cause
+        self.count += not self._marks[row]
+        self._marks[row] = True
+
+    def give_up(self, place: str) -> Exception:
+        """What to raise when no row can be used."""
+        if isinstance(self.last_cause, Exception):
+            return self.last_cause
+        return BadInput(f"{place} returned rows that all hold NaN or infinity. Drop that column, or fill it.")
+
+
+class Guarded(Dataset[Any]):
+    """A Dataset, and the function that makes a batch of its rows.
+
+    `takes_gaps` says whether the model can learn from a batch that holds NaN or infinity, as a masked loss can.
+    """
+
+    def __init__(
+        self, dataset: Dataset[Any], place: str, collate: Collate | None, takes_gaps: Callable[[Any], bool]
+    ) -> None:
+        self.dataset, self.place, self.collate, self.takes_gaps = dataset, place, collate, takes_gaps
+        self.skipped = SkippedRows(len(self))
+        self.ragged_rows = 0
+        self._verdicts: dict[tuple[bool, ...], bool] = {}  # by which parts of a row hold gaps
+
+    def __len__(self) -> int:
+        return len(cast(Sized, self.dataset))
+
+    def __getitem__(self, index: int) -> Any:
+        return self.dataset[index]
+
+    def take(self, indexes: Tensor) -> Any:
+        """A batch of those rows that can be used, or None if none can."""
+        if type(self.dataset) is TensorDataset and self.collate is None:
+            batch = [tensor.index_select(0, indexes) for tensor in self.dataset.tensors]
+            if not any(_gaps(batch)):
+                return batch
+        rows = []
+        for index in indexes.tolist():
+            try:
+                rows.append((index, self.dataset[index]))
+            except Exception as error:
+                self.skipped.add(index, without_locals(error))
+        return self.batch_of(rows)
+
+    def batch_of(self, numbered_rows: Iterable[tuple[int, Any]]) -> Any:
+        if not (rows := list(numbered_rows)):
+            return None
+        try:
+            batch = self._collate([row for _, row in rows])
+        except Exception:
+            if not (rows := self._that_stack(rows)):
+                return None
+            batch = self._collate([row for _, row in rows])
+        if not any(_gaps(batch)):
+            return batch
+        usable = [row for index, row in rows if self._is_usable(index, row)]
+        return self._collate(usable) if usable else None
+
+    def _that_stack(self, rows: list[tuple[int, Any]]) -> list[tuple[int, Any]]:
+        """Without the rows that fail by themselves, or that have other shapes than most."""
+        by_shapes = defaultdict(list)
+        for index, row in rows:
+            try:
+                parts = tree_leaves(self._collate([row]))
+            except Exception as error:
+                self.skipped.add(index, without_locals(error))
+            else:
+                shapes = None if self.collate else tuple(getattr(part, "shape", None) for part in parts)
+                by_shapes[shapes].append((index, row))
+        usual, *others = sorted(by_shapes.values(), key=len, reverse=True) or [[]]
+        for index, _ in itertools.chain(*others):
+            self.skipped.add(index, RAGGED)
+            self.ragged_rows += 1
+        return usual
+
+    def _is_usable(self, index: int, row: Any) -> bool:
+        pair = self._collate([row, row])  # BatchNorm refuses a single row
+        if not any(gaps := _gaps(pair)):
+            return True
+        if gaps not in self._verdicts:
+            self._verdicts[gaps] = self.takes_gaps(pair)
+        if not self._verdicts[gaps]:
+            self.skipped.add(index, GAP)
+        return self._verdicts[gaps]
+
+    def _collate(self, rows: list[Any]) -> Any:
+        if self.collate is not None:
+            return self.collate(rows)
+        try:
+            return default_collate(rows)
+        except (RuntimeError, TypeError) as error:
+            raise BadInput(
+                f"{self.place} returned rows that cannot be stacked. "
+                "Define collate(rows), which makes a batch from a list of rows."
+            ) from error
+
+
+class GuardedStream(Guarded, IterableDataset[Any]):
+    """An exception ends a stream, so only rows with gaps can be skipped."""
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(cast(Iterable[Any], self.dataset))
+
+    def batches(self, rows: Iterator[Any], size: int, first: int = 0) -> Iterator[Any]:
+        """One batch, or None, for each `size` of the rows, which begin with row number `first`."""
+        numbered = ((number % len(self), row) for number, row in enumerate(rows, first))
+        while some := list(itertools.islice(numbered, size)):
+            yield self.batch_of(some)
+
+
+def without_locals(error: Exception) -> Exception:
+    """An exception that is kept must not keep a batch or its graph alive."""
+    traceback.clear_frames(error.__traceback__)
+    return error
+
+
+def _gaps(batch: Any) -> tuple[bool, ...]:
+    floats = (part for part in tree_leaves(batch) if isinstance(part, Tensor) and part.is_floating_point())
+    return tuple(not part.is_sparse and not part.isfinite().all() for part in floats)

@@ -1,0 +1,78 @@
+"""One batch of a task's training. A row that breaks a batch is found and left out, and the rest are trained on."""
+
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from skerry.data.batches import Data, for_model, skipped_rows, take
+from skerry.data.skipping import without_locals
+from skerry.learning.recipe import Recipe
+from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
+from skerry.trainer.gradients import GradientMean
+
+MOST_ERRORS_IN_A_ROW = 4  # of batches; past this, the trainer fails and is started again
+NOT_FINITE = "its loss or its gradient is NaN or infinite"
+
+
+class Stepper:
+    def __init__(self, model: nn.Module, recipe: Recipe, data: Data) -> None:
+        self.skipped = skipped_rows(data)
+        self.last_cause: Exception | str = ""  # of a batch that was skipped whole
+        self.mean = GradientMean(model.parameters())
+        self._model, self._recipe, self._data = model, recipe, data
+        self._owners = [module for module in model.modules() if list(module.buffers(recurse=False))]
+        self._errors_in_a_row = 0
+
+    def add(self, indexes: Tensor | None, batch: Any) -> float | None:
+        """Add the batch's gradient to the mean, and return its loss. None means that none of it could be used."""
+        if batch is None:
+            self.last_cause = self.skipped.last_cause
+            return None
+        outcome = self._try(batch, self.mean)
+        if not isinstance(outcome, float) and (kept := self._without_bad_rows(indexes)) is not None:
+            outcome = self._try(take(self._data, kept), self.mean)
+        self._errors_in_a_row = self._errors_in_a_row + 1 if isinstance(outcome, Exception) else 0
+        if isinstance(outcome, Exception) and self._errors_in_a_row >= MOST_ERRORS_IN_A_ROW:
+            raise outcome
+        if not isinstance(outcome, float):
+            self.last_cause = outcome
+        return outcome if isinstance(outcome, float) else None
+
+    def update(self, progress: float) -> None:
+        if self.mean.release():
+            self._recipe.update(progress)
+
+    def _without_bad_rows(self, indexes: Tensor | None) -> Tensor | None:
+        """None if all rows fail or none does. The fault then lies with the model, or with the batch as a whole."""
+        if indexes is None:
+            return None
+        scratch, causes = GradientMean(self._model.parameters()), {}
+        for index in dict.fromkeys(indexes.tolist()):
+            pair = take(self._data, torch.tensor([index, index]))  # BatchNorm refuses a single row
+            if pair is not None and not isinstance(outcome := self._try(pair, scratch), float):
+                causes[index] = outcome
+        if not (causes and scratch.count):
+            return None
+        for index, cause in causes.items():
+            self.skipped.add(index, cause)
+        kept = indexes[~torch.isin(indexes, torch.tensor(list(causes)))]
+        return kept if len(kept) > 1 else kept.repeat(2)
+
+    def _try(self, batch: Any, mean: GradientMean) -> float | str | Exception:
+        """The loss, or why there is none. Only a batch that is trained on leaves its mark on the model's buffers."""
+        buffers = [(owner, *named) for owner in self._owners for named in owner.named_buffers(recurse=False)]
+        before = [(owner, name, each.clone()) for owner, name, each in buffers if each.numel() <= LARGEST_EXACT_BUFFER]
+        outcome: float | str | Exception = NOT_FINITE
+        try:
+            loss = self._recipe.loss(for_model(batch, self._model))
+            torch.autograd.backward(loss)
+            if loss.isfinite() and mean.add():
+                outcome = loss.item()
+        except Exception as error:
+            outcome = without_locals(error)
+        if mean is not self.mean or not isinstance(outcome, float):
+            self._model.zero_grad()
+            for owner, name, values in before:
+                owner.get_buffer(name).data = values
+        return outcome

@@ -1,0 +1,164 @@
+"""Loops that are less plain than `own_loop`, on real sites."""
+
+import json
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.functional import cross_entropy
+from torch.utils.data import DataLoader, Dataset, TensorDataset
+
+import skerry
+from skerry.trainer.graphs import GraphWatch
+from skerry.trainer.optimizers import OptimizerWatch
+from tests.trainer import task
+from tests.trainer.sites import running_fleet, wait_until
+
+STEPS = 600
+
+
+def parts():
+    model = task.build_model()
+    return model, torch.optim.Adam(model.parameters(), 0.01), DataLoader(TensorDataset(*task.rows(0, 400)), 16, True)
+
+
+def sums_losses(path, steps_first):
+    model, optimizer, loader = parts()
+    losses = []
+
+    def step_if_due():
+        if len(losses) == 4:
+            sum(losses).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            losses.clear()
+
+    with skerry.join(path, torch.compile(model, backend="eager"), optimizer, rows=400) as run:
+        for features, labels in run.batches(loader):
+            if steps_first:  # so that a forward pass is open whenever the loop asks for a batch
+                step_if_due()
+            losses.append(cross_entropy(model(features), labels))
+            if not steps_first:
+                step_if_due()
+        run.final_model()
+
+
+def meets_bad_batches(path):
+    """With a second optimizer and an average of the weights in `extra`, and a third optimizer that is not."""
+    model, _, loader = parts()
+    first, second, third = (
+        torch.optim.Adam(p, 0.01) for p in ([model[0].weight], [model[0].bias], model[3].parameters())
+    )
+    average = torch.optim.swa_utils.AveragedModel(model)
+    with skerry.join(path, model, first, rows=400, extra={"second": second, "average": average}) as run:
+        for number, (features, labels) in enumerate(run.batches(loader), 1):
+            model.zero_grad()
+            cross_entropy(model(features / (number % 100 != 0)), labels).backward()
+            for optimizer in (first, second, third):
+                optimizer.step()
+            average.update_parameters(model)
+        assert all(each.isfinite().all() for each in average.parameters())
+        run.final_model()
+
+
+class OneUnreadable(Dataset):
+    rows = TensorDataset(*task.rows(0, 400))
+
+    def __len__(self):
+        return 400
+
+    def __getitem__(self, index):
+        return float(task.SECRET) if index == 77 else self.rows[index]
+
+
+def reads_a_bad_row(path):
+    model, optimizer, _ = parts()
+    with skerry.join(path, model, optimizer, rows=400) as run:
+        for features, labels in run.batches(DataLoader(OneUnreadable(), 16)):
+            optimizer.zero_grad()
+            cross_entropy(model(features), labels).backward()
+            optimizer.step()
+        run.final_model()
+
+
+LOOPS = {
+    "sums": (sums_losses, False),
+    "steps first": (sums_losses, True),
+    "bad batches": (meets_bad_batches,),
+    "bad row": (reads_a_bad_row,),
+}
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    sites = dict(zip(LOOPS, running_fleet(tmp_path_factory.mktemp("run"), 4, training_s=25, steps=STEPS), strict=True))
+    try:
+        for name, site in sites.items():
+            site.fork(*LOOPS[name])
+        assert [site.wait() for site in sites.values()] == [0] * 4
+        for site in sites.values():
+            wait_until(lambda site=site: site.status.score, "its score")
+        yield sites
+    finally:
+        for site in sites.values():
+            site.clean_up()
+
+
+on_the_fleet = pytest.mark.xdist_group("own loops")
+
+
+@on_the_fleet
+@pytest.mark.parametrize("name", ["sums", "steps first"])
+def test_a_loop_that_sums_losses_gossips_and_trains(fleet, name):
+    status = fleet[name].status
+    assert status.trainer.exchanges > 0 and not status.trainer.problem
+    assert status.score["accuracy"] > 70
+
+
+@on_the_fleet
+def test_the_first_bad_batch_rolls_everything_back_and_later_ones_are_skipped(fleet):
+    trainer = fleet["bad batches"].status.trainer
+    assert trainer.rollbacks == 1
+    assert 0 < trainer.skipped_batches <= STEPS // 100
+
+
+@on_the_fleet
+def test_a_batch_that_cannot_be_read_is_counted_and_is_no_step(fleet):
+    site = fleet["bad row"]
+    trainer = site.status.trainer
+    assert trainer.skipped_batches == (trainer.steps + trainer.skipped_batches + 20) // 25 > 0
+    assert "batch 5: ValueError" in trainer.skip_cause
+    assert task.SECRET not in json.dumps(site.events("skipped")) + site.output("status.json")
+
+
+@pytest.mark.parametrize("backend", [None, "aot_eager"])
+def test_a_forward_pass_is_pending_until_its_backward_pass(backend):
+    model = nn.Sequential(nn.Conv1d(1, 2, 3), nn.Flatten(), nn.Linear(4, 1))
+    watch, forward = GraphWatch(model), torch.compile(model, backend=backend) if backend else model
+    for _ in range(2):
+        loss = forward(torch.ones(2, 1, 4)).sum()
+        assert watch.is_pending()
+        loss.backward()
+        watch.note_idle(model.parameters())
+    loss = forward(torch.ones(2, 1, 4)).sum()
+    loss.backward()
+    assert not watch.is_pending()
+
+
+def test_steps_within_one_update_are_one_step_on_the_mean_gradient():
+    features, labels = task.rows(0, 96)
+
+    def weights(batches_an_update):
+        torch.manual_seed(0)
+        model = nn.Linear(16, 4)
+        optimizer, watch = torch.optim.AdamW(model.parameters(), 0.1), OptimizerWatch(model)
+        with watch.watching(lambda _: None):
+            for number, rows in enumerate(torch.arange(96).chunk(2 * batches_an_update)):
+                watch.begin_batch(number // batches_an_update, (number + 1) % batches_an_update == 0)
+                optimizer.zero_grad(set_to_none=False)
+                cross_entropy(model(features[rows]), labels[rows]).backward()
+                optimizer.step()
+                assert model.weight.grad is not None
+        return model.weight
+
+    torch.testing.assert_close(weights(3), weights(1))
