@@ -30,15 +30,15 @@ def move(fleet, host):
 @needs_filter
 @pytest.mark.parametrize(("host", "resolved"), [("::1", None), ("site.invalid", "::1"), ("site.invalid", "127.0.0.1")])
 @on_loop
-async def test_peers_get_through_a_shut_door_that_bars_a_thief(tmp_path, monkeypatch, host, resolved):
+async def test_peers_get_through_the_token_filter_that_blocks_a_thief(tmp_path, monkeypatch, host, resolved):
     name_resolves_to(monkeypatch, resolved)
     async with fleet_of(tmp_path, sites=3) as fleet:
         move(fleet, host)
         a, b = await fleet.start(0), await fleet.start(1)
         a.meter.caps[Purpose.STRANGERS] = 0
-        a.transport._door.review()
+        a.transport._listener.review()
         assert len(await b.pull(0, 100_000)) == 100_000
-        assert a.connections[0].stream.bill.cost(1) == (53 if resolved == "127.0.0.1" else 73)
+        assert a.connections[0].stream.meter.cost(1) == (53 if resolved == "127.0.0.1" else 73)
 
         thief = await fleet.start(2, identity=fleet.identity(1))
         for cause in ("site-0", "no reply"):

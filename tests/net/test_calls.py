@@ -12,7 +12,7 @@ from skerry.formats.messages import Urgency
 from skerry.formats.plan import OBSERVER
 from skerry.net import tcp
 from skerry.net.flow import pacing
-from skerry.net.sockets import listener as door
+from skerry.net.sockets import listener
 from skerry.net.transport import Parcel, Unreachable
 from tests.net.harness import fleet_of, on_loop, until
 
@@ -76,7 +76,7 @@ async def test_a_held_answer_costs_nothing_while_it_waits(tmp_path):
     async with fleet_of(tmp_path) as fleet:
         a, b = await fleet.start_all()
         call = asyncio.create_task(a.ask(1, b"hold", patience_s=3600))
-        await until(lambda: b.holding and not a.transport._wire._timer and not b.transport._wire._timer)
+        await until(lambda: b.holding and not a.transport._link_state._timer and not b.transport._link_state._timer)
         spent = a.meter.spent.total(), b.meter.spent.total()
         await asyncio.sleep(1)
         for site in a, b:
@@ -248,7 +248,7 @@ async def test_a_listener_without_descriptors_rests_and_then_lets_the_dialler_in
             patch.setattr(socket.socket, "accept", fail)
             call = asyncio.create_task(a.ask(1))
             await until(lambda: len(attempts) >= 2)
-        assert attempts[1] - attempts[0] > door._REST_S / 2
+        assert attempts[1] - attempts[0] > listener._REST_S / 2
         assert await call == b"ping"
 
 

@@ -162,7 +162,7 @@ async def test_without_a_filter_strangers_still_use_up_only_their_allowance(tmp_
 
 
 @on_loop
-async def test_a_stolen_bundle_is_barred_once_the_allowance_is_gone(tmp_path):
+async def test_a_stolen_bundle_is_blocked_once_the_allowance_is_gone(tmp_path):
     async with fleet_of(tmp_path, sites=3) as fleet:
         a, thief = await fleet.start(0), await fleet.start(1, identity=fleet.identity(2))
         a.meter.caps[Purpose.STRANGERS] = STRANGERS_CAP

@@ -144,7 +144,7 @@ class _EmulatedStream(Stream):
         await super()._open(address, first_bytes, purpose)
 
     def _depart(self, data: bytes) -> None:
-        self._up.carry(self.bill.cost(len(data)), partial(super()._depart, data))
+        self._up.carry(self.meter.cost(len(data)), partial(super()._depart, data))
 
     def _arrive(self, data: bytes | str) -> None:
-        self._down.carry(self.bill.cost(len(data)), partial(super()._arrive, data))
+        self._down.carry(self.meter.cost(len(data)), partial(super()._arrive, data))

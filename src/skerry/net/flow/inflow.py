@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from skerry.formats.messages import Urgency
-from skerry.net.flow.pacing import Bucket
+from skerry.net.flow.pacing import TokenBucket
 
 _UNASKED_S = 0.25  # of the link
 _FEWEST_SENDERS = 3
@@ -56,7 +56,7 @@ def next_in_turn(flows: list[Inflow]) -> Inflow:
 
 class Scheduler(ABC):
     def __init__(self, rate_bytes_s: float) -> None:
-        self._bucket = Bucket(rate_bytes_s)
+        self._bucket = TokenBucket(rate_bytes_s)
         self._unasked_room_bytes = round(_UNASKED_S * rate_bytes_s)
 
     @contextmanager

@@ -24,7 +24,7 @@ def is_long(rate_bytes_s: float, round_trip_s: float) -> bool:
     return round_trip_s >= _LONG_ROUND_TRIP_S and rate_bytes_s * round_trip_s >= _LONG_PACKETS * SEGMENT_BYTES
 
 
-class Bucket:
+class TokenBucket:
     """A token bucket that can go into debt. It fills more slowly while the link carries far less than was planned."""
 
     def __init__(self, rate_bytes_s: float, burst_s: Callable[[], float] = lambda: _BURST_S) -> None:
@@ -58,41 +58,41 @@ class Bucket:
             self._slowed_at_s = time.monotonic()
 
 
-class Place(NamedTuple):
+class Priority(NamedTuple):
     """How bulk bytes wait for the uplink."""
 
     urgency: Urgency
-    reassure: Callable[[], None]  # tells the peer that they are still to come
-    granted: bool = False  # only those keep to the pace that the peer has set
+    keepalive: Callable[[], None]  # tells the peer that the bytes are still to come
+    granted: bool = False  # only granted answers keep to the pace that the peer has set
 
 
 class _Waiter(NamedTuple):
     amount: int
     turn: asyncio.Future[None]
-    place: Place
+    priority: Priority
 
 
-class Line:
+class PacedQueue:
     """Waiters for one bucket: the most urgent first, and those in the order in which they came."""
 
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: TokenBucket) -> None:
         self._bucket = bucket
         self._queues: list[deque[_Waiter]] = [deque() for _ in Urgency]
         self._timer: asyncio.Handle | None = None
 
-    async def take(self, amount: int, place: Place) -> None:
+    async def take(self, amount: int, priority: Priority) -> None:
         if self._timer is None:
             self._serve_when_free()
-        waiter = _Waiter(amount, asyncio.get_running_loop().create_future(), place)
-        self._queues[place.urgency].append(waiter)
+        waiter = _Waiter(amount, asyncio.get_running_loop().create_future(), priority)
+        self._queues[priority.urgency].append(waiter)
         await waiter.turn
 
     @property
     def rate_bytes_s(self) -> float:
         return self._bucket.planned_bytes_s
 
-    def places(self) -> list[Place]:
-        return [waiter.place for queue in self._queues for waiter in queue if not waiter.turn.done()]
+    def priorities(self) -> list[Priority]:
+        return [waiter.priority for queue in self._queues for waiter in queue if not waiter.turn.done()]
 
     def set_rate(self, rate_bytes_s: float) -> None:
         self._bucket.set_rate(rate_bytes_s)
@@ -129,20 +129,20 @@ class Uplink:
     def __init__(self, rate_bytes_s: float, round_trip_s: float) -> None:
         self._is_long, self._is_tight = is_long(rate_bytes_s, round_trip_s), False
         self.most_part_bytes = int(rate_bytes_s * _HEADROOM * (_LONG_PART_S if self._is_long else _PART_S))
-        self.shared, self._control = Bucket(rate_bytes_s, self._burst_s), Bucket(rate_bytes_s)
-        self._bulk_line = Line(self.shared)
+        self.shared, self._control = TokenBucket(rate_bytes_s, self._burst_s), TokenBucket(rate_bytes_s)
+        self._bulk_queue = PacedQueue(self.shared)
 
-    def paced_line(self, rate_bytes_s: float) -> Line:
+    def paced_queue(self, rate_bytes_s: float) -> PacedQueue:
         """For the bulk of one stream, whose peer has set it a pace."""
-        return Line(Bucket(rate_bytes_s, self._burst_s))
+        return PacedQueue(TokenBucket(rate_bytes_s, self._burst_s))
 
     def note_losses(self) -> None:
         self._is_tight = self._is_long
 
-    async def turn(self, amount: int, place: Place | None) -> None:
-        """Bytes without a place are control messages."""
-        if place:
-            await self._bulk_line.take(amount, place)
+    async def turn(self, amount: int, priority: Priority | None) -> None:
+        """Bytes without a priority are control messages."""
+        if priority:
+            await self._bulk_queue.take(amount, priority)
         else:
             delay_s = self._control.delay_s()
             self._control.debit(amount)
@@ -150,9 +150,9 @@ class Uplink:
                 await asyncio.sleep(delay_s)
             self.shared.debit(amount)
 
-    def reassure_waiters(self) -> None:
-        for place in self._bulk_line.places():
-            place.reassure()
+    def send_keepalives(self) -> None:
+        for priority in self._bulk_queue.priorities():
+            priority.keepalive()
 
     def _burst_s(self) -> float:
         return _TIGHT_BURST_S if self._is_tight else _BURST_S

@@ -7,9 +7,9 @@ from typing import NamedTuple, Protocol
 
 from skerry.budget.meter import Meter, Purpose
 from skerry.formats.plan import LinkPlan
-from skerry.net.flow.gauge import Gauge
 from skerry.net.flow.inflow import Scheduler
-from skerry.net.flow.pacing import Place, Uplink
+from skerry.net.flow.pacing import Priority, Uplink
+from skerry.net.flow.slow_link import SlowLinkDetector
 from skerry.net.packets import SEGMENT_BYTES
 
 _FLOOD_SHARE = 0.1  # of what was sent, what was sent again; of what arrived, what came behind a gap
@@ -31,7 +31,7 @@ class Reading(NamedTuple):
 class Watched(Protocol):
     def read_counters(self) -> Reading: ...
 
-    def reassure_waiters(self) -> None: ...
+    def send_keepalives(self) -> None: ...
 
 
 class UplinkState:
@@ -46,16 +46,18 @@ class UplinkState:
         self.plan, self.meter = plan, meter
         self.uplink, self._downlink = Uplink(up_bytes_s, plan.round_trip_s), downlink
         self._sample_s = 0.5 + 1.5 * plan.round_trip_s  # a healthy link delivers what it is handed well within this
-        self.gauge = Gauge(up_bytes_s, max(plan.patience_s, _RAMP_ROUND_TRIPS * plan.round_trip_s), self._sample_s)
+        self.slow_link = SlowLinkDetector(
+            up_bytes_s, max(plan.patience_s, _RAMP_ROUND_TRIPS * plan.round_trip_s), self._sample_s
+        )
         self._after_settling = after_settling
         self._busy: set[Watched] = set()
         self._timer: asyncio.TimerHandle | None = None
 
-    async def spend(self, amount: int, purpose: Purpose, place: Place | None = None) -> None:
-        """Wait until these bytes are paid for, and it is their turn on the uplink. Only bulk has a place."""
-        await self.meter.spend(amount, purpose, bulk=place is not None)
+    async def spend(self, amount: int, purpose: Purpose, priority: Priority | None = None) -> None:
+        """Wait until these bytes are paid for, and it is their turn on the uplink. Only bulk has a priority."""
+        await self.meter.spend(amount, purpose, bulk=priority is not None)
         try:
-            await self.uplink.turn(amount, place)
+            await self.uplink.turn(amount, priority)
         except asyncio.CancelledError:
             self.meter.record(-amount, purpose)
             raise
@@ -74,16 +76,16 @@ class UplinkState:
         readings = {stream: stream.read_counters() for stream in self._busy}
         self._busy, self._timer = set(), None
         for stream, reading in readings.items():
-            stream.reassure_waiters()
+            stream.send_keepalives()
             if reading.busy:
                 self.watch(stream)
         took_s, total = time.monotonic() - since_s, Reading(*map(sum, zip(*readings.values(), strict=True)))
-        self.gauge.sample(took_s, max(total.delivered_bytes, total.received_bytes), total.strained)
+        self.slow_link.sample(took_s, max(total.delivered_bytes, total.received_bytes), total.strained)
         if total.resent_bytes > max(SEGMENT_BYTES, _LOSS_SHARE * total.delivered_bytes):
             self.uplink.note_losses()
         is_resending = total.resent_bytes > _FLOOD_SHARE * total.delivered_bytes
-        self.uplink.shared.observe(total.delivered_bytes / took_s, is_overrun=is_resending and self.gauge.is_slow())
+        self.uplink.shared.observe(total.delivered_bytes / took_s, is_overrun=is_resending and self.slow_link.is_slow())
         is_losing = total.packets_out_of_order * SEGMENT_BYTES > _FLOOD_SHARE * total.received_bytes
         self._downlink.observe(total.received_bytes / took_s, is_losing=is_losing)
-        self.uplink.reassure_waiters()
+        self.uplink.send_keepalives()
         self._after_settling()

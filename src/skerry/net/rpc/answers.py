@@ -25,10 +25,12 @@ class _Answer:
 
 class Answers:
     def __init__(self, channel: Channel) -> None:
-        self._channel, self._stream, self._terms = channel, channel.stream, channel.terms
+        self._channel, self._stream, self._settings = channel, channel.stream, channel.settings
         self._answers: dict[int, _Answer] = {}
         self._unfinished_bytes = 0  # of requests
-        self._most_request_bytes = _MOST_OBSERVER_BYTES if channel.peer == OBSERVER else self._terms.most_payload_bytes
+        self._most_request_bytes = (
+            _MOST_OBSERVER_BYTES if channel.peer == OBSERVER else self._settings.most_payload_bytes
+        )
 
     def __len__(self) -> int:
         return len(self._answers)
@@ -63,7 +65,7 @@ class Answers:
 
     async def _answer(self, last: Frame, request: bytes, answer: _Answer) -> None:
         try:
-            await self._send_answer(last, await self._terms.handler(self._channel.peer, request), answer)
+            await self._send_answer(last, await self._settings.handler(self._channel.peer, request), answer)
         except Refusal as refusal:
             self._refuse(last.call, str(refusal))
         except OverBudget:
@@ -81,12 +83,12 @@ class Answers:
 
     async def _send_answer(self, last: Frame, parcel: Parcel, answer: _Answer) -> None:
         part_bytes, size_bytes = self._stream.part_bytes, len(parcel.payload)
-        if last.kind == Kind.PULL and parcel.bulk and size_bytes > self._stream.bill.packets.segment_bytes:
+        if last.kind == Kind.PULL and parcel.bulk and size_bytes > self._stream.meter.packets.segment_bytes:
             answer.granted = asyncio.Event()
             await self._stream.send(Frame(Kind.OFFER, parcel.purpose, last.call, pack_sizes(size_bytes, part_bytes)))
-        place = self._channel.place(parcel, granted=answer.granted is not None)
+        priority = self._channel.priority(parcel, granted=answer.granted is not None)
         for part, frame in enumerate(cut(Kind.ANSWER, last.call, parcel, part_bytes)):
             while answer.granted and answer.granted_bytes <= part * part_bytes:
                 answer.granted.clear()
                 await answer.granted.wait()
-            await self._stream.send(frame, place)
+            await self._stream.send(frame, priority)

@@ -35,7 +35,7 @@ class _Call:
 
 class Calls:
     def __init__(self, channel: Channel, name: str) -> None:
-        self._channel, self._stream, self._terms, self._name = channel, channel.stream, channel.terms, name
+        self._channel, self._stream, self._settings, self._name = channel, channel.stream, channel.settings, name
         self._calls: dict[int, _Call] = {}
         self._last_call = 0
 
@@ -54,7 +54,7 @@ class Calls:
         outcome: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
         call = self._calls[number] = _Call(request.purpose, request.urgency, patience_s, outcome, answer)
         try:
-            with self._terms.downlink.expecting(expect_bytes) as must_offer:
+            with self._settings.downlink.expecting(expect_bytes) as must_offer:
                 call.sending = self._channel.tasks.spawn(
                     self._request(Kind.PULL if must_offer else Kind.REQUEST, number, request)
                 )
@@ -66,7 +66,7 @@ class Calls:
                 if pending:
                     pending.cancel()
             if call.inflow:
-                self._terms.downlink.remove(call.inflow)
+                self._settings.downlink.remove(call.inflow)
             if not call.answered:
                 self._channel.notify(Kind.CANCEL, number)
             self._channel.call_ended.fire()
@@ -80,32 +80,32 @@ class Calls:
             return
         if frame.kind == Kind.OFFER:
             size_bytes, part_bytes = unpack_sizes(frame, 2)
-            if call.inflow or size_bytes > self._terms.most_payload_bytes or not 0 < part_bytes <= MOST_BODY_BYTES:
+            if call.inflow or size_bytes > self._settings.most_payload_bytes or not 0 < part_bytes <= MOST_BODY_BYTES:
                 raise Malformed(f"an offer of {size_bytes} bytes in parts of {part_bytes}")
             cost_bytes, grant = self._stream.part_cost_bytes(part_bytes), partial(self._grant, frame.call)
             call.inflow = Inflow(
                 self._channel.peer, call.urgency, size_bytes, part_bytes, cost_bytes, grant, self._set_pace
             )
-            self._terms.downlink.add(call.inflow)
+            self._settings.downlink.add(call.inflow)
         else:
             call.answer += frame.body
-            if len(call.answer) > self._terms.most_payload_bytes:
-                raise Malformed(f"an answer of more than {self._terms.most_payload_bytes} bytes")
+            if len(call.answer) > self._settings.most_payload_bytes:
+                raise Malformed(f"an answer of more than {self._settings.most_payload_bytes} bytes")
             if call.inflow:
-                self._terms.downlink.received(call.inflow, len(frame.body))
+                self._settings.downlink.received(call.inflow, len(frame.body))
             if not frame.more:
                 call.answered = True
                 call.outcome.set_result(bytes(call.answer))
                 return
-        if call.patience_s > self._terms.patience_s:
-            call.patience_s = self._terms.patience_s
+        if call.patience_s > self._settings.patience_s:
+            call.patience_s = self._settings.patience_s
             self._watch(call)
 
     async def _request(self, kind: Kind, number: int, request: Parcel) -> None:
         call = self._calls[number]
         try:
             for frame in cut(kind, number, request, self._stream.part_bytes):
-                await self._stream.send(frame, self._channel.place(request))
+                await self._stream.send(frame, self._channel.priority(request))
                 call.since_s = time.monotonic()
         except OverBudget as error:
             call.fail(error)
@@ -127,7 +127,7 @@ class Calls:
 
     def _watch_after_reading(self, call: _Call, due_s: float) -> None:
         """After a stall of our own, timers fire before the sockets are read. The stall is not the peer's fault."""
-        stall_s = min(time.monotonic() - due_s, self._terms.patience_s)
+        stall_s = min(time.monotonic() - due_s, self._settings.patience_s)
         call.timer = asyncio.get_running_loop().call_later(max(0.01, stall_s), self._watch, call)
 
     def _grant(self, number: int, granted_bytes: int) -> None:

@@ -1,4 +1,4 @@
-"""What the calling and the answering half of a connection share: its stream, its tasks and the site's terms."""
+"""What the calling and the answering half of a connection share: its stream, its tasks and the site's settings."""
 
 import time
 from collections.abc import Iterator
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.plan import OBSERVER
 from skerry.net.flow.inflow import Scheduler
-from skerry.net.flow.pacing import Place
+from skerry.net.flow.pacing import Priority
 from skerry.net.frames import Frame, Kind
 from skerry.net.rpc.tasks import Tasks
 from skerry.net.tls.stream import Stream
@@ -19,7 +19,7 @@ _QUIET_PATIENCES = 0.3  # the rest is for the probe to arrive, even if it is los
 
 
 @dataclass(frozen=True, slots=True)
-class Terms:
+class CallSettings:
     """What all of a site's connections have in common."""
 
     handler: Handler
@@ -29,8 +29,8 @@ class Terms:
 
 
 class Channel:
-    def __init__(self, stream: Stream, peer: int, terms: Terms) -> None:
-        self.stream, self.peer, self.terms = stream, peer, terms
+    def __init__(self, stream: Stream, peer: int, settings: CallSettings) -> None:
+        self.stream, self.peer, self.settings = stream, peer, settings
         self.tasks = Tasks(ConnectionError)  # a failed stream is reported by whoever reads it
         self.call_ended = Signal()
 
@@ -46,13 +46,13 @@ class Channel:
 
         self.tasks.spawn(send())
 
-    def place(self, parcel: Parcel, *, granted: bool = False) -> Place | None:
-        return Place(parcel.urgency, self._reassure, granted) if parcel.bulk else None
+    def priority(self, parcel: Parcel, *, granted: bool = False) -> Priority | None:
+        return Priority(parcel.urgency, self._keepalive, granted) if parcel.bulk else None
 
-    def _reassure(self) -> None:
-        """While more urgent transfers keep ours from the link, tell the peer now and then that we are still here."""
-        if time.monotonic() - self.stream.spoke_s > _QUIET_PATIENCES * self.terms.patience_s:
-            self.stream.spoke_s = time.monotonic()
+    def _keepalive(self) -> None:
+        """While more urgent transfers keep this one from the link, an occasional probe shows that the site is up."""
+        if time.monotonic() - self.stream.wrote_s > _QUIET_PATIENCES * self.settings.patience_s:
+            self.stream.wrote_s = time.monotonic()
             self.notify(Kind.PROBE)
 
 

@@ -18,18 +18,18 @@ from skerry.formats.plan import OBSERVER
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.rpc.answers import Answers
 from skerry.net.rpc.calls import Calls
-from skerry.net.rpc.channel import Channel, Terms
-from skerry.net.tls.handshake import Met
+from skerry.net.rpc.channel import CallSettings, Channel
+from skerry.net.tls.handshake import PeerInfo
 from skerry.net.tls.stream import Stream
 from skerry.waiting import until
 
 
 class Connection:
-    def __init__(self, stream: Stream, peer: int, name: str, met: Met, terms: Terms) -> None:
-        self.stream, self.peer, self.name, self._downlink = stream, peer, name, terms.downlink
-        self.process, self.generation = met.process, met.generation
+    def __init__(self, stream: Stream, peer: int, name: str, info: PeerInfo, settings: CallSettings) -> None:
+        self.stream, self.peer, self.name, self._downlink = stream, peer, name, settings.downlink
+        self.process, self.generation = info.process, info.generation
         self.retired = False  # we make no new calls here
-        self._channel = Channel(stream, peer, terms)
+        self._channel = Channel(stream, peer, settings)
         self.calls, self._answers = Calls(self._channel, name), Answers(self._channel)
 
     @property
@@ -62,7 +62,7 @@ class Connection:
     def _receive(self, frame: Frame) -> None:
         if self.peer == OBSERVER:
             frame = frame._replace(purpose=Purpose.OBSERVER)
-        self.stream.bill.acknowledge(len(frame.body) + 1, frame.purpose)
+        self.stream.meter.acknowledge(len(frame.body) + 1, frame.purpose)
         if not (frame.kind == Kind.ANSWER and self.calls.is_granted(frame.call)):
             self._downlink.received_unasked(self.stream.part_cost_bytes(len(frame.body)))
         match frame.kind:

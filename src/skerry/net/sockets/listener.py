@@ -1,15 +1,15 @@
-"""The listening socket, which strangers may knock on.
+"""The listening socket, and what keeps strangers from spending the site's budget.
 
-A dialler's first bytes are the *knock*: a token that only the fleet knows. Without it, a connection is closed before
-we pay for a handshake. Even so, the kernel has answered it with a few packets. Once those have used up the strangers'
-allowance, the door is *shut*: a filter in the kernel drops every SYN that does not carry the token inside it, as
-our own diallers' do. Strangers then cost nothing, and peers still get in.
+A dialler's first bytes are a preamble with a token that only the fleet knows. A connection without the token is closed
+before the site pays for a handshake. Even so, the kernel has answered it with a few packets. Once those have used up
+the strangers' allowance, a filter in the kernel drops every SYN that does not carry the token, as the fleet's own SYNs
+do. Strangers then cost nothing, and peers still get in.
 
-Whoever has the token and still fails the handshake (a stolen bundle, a replayed knock) meets a shut door by having
-their address barred, for twice as long each time.
+A dialler that has the token and still fails the handshake (a stolen bundle, a replayed preamble) has its address
+blocked while the filter is on, for twice as long each time.
 
-Recent kernels allow such a filter only with CAP_NET_ADMIN. Without it the budget comes first: a shut door accepts
-nobody, so that its queue fills and the kernel drops every SYN. The site keeps its connections, and can still dial.
+Recent kernels allow such a filter only with CAP_NET_ADMIN. Without it the budget comes first: the listener stops
+accepting, so that its queue fills and the kernel drops every SYN. The site keeps its connections, and can still dial.
 """
 
 import asyncio
@@ -30,11 +30,11 @@ from skerry.formats.plan import LinkPlan
 from skerry.net.sockets.kernel import Address, new_socket, plain_address
 
 _TOKEN_BYTES = 8
-KNOCK = struct.Struct(f">{_TOKEN_BYTES}si")  # the token, and the index that the dialler will prove
+PREAMBLE = struct.Struct(f">{_TOKEN_BYTES}si")  # the token, and the index that the dialler will prove
 
 _BACKLOG = 128
 _VISIT_BYTES = 4000  # about the most that one more connection can cost before it has proved anything
-_MOST_BARRED = 64
+_MOST_BLOCKED = 64
 _SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM
 _REST_S = 0.5
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
@@ -48,7 +48,7 @@ _PASS: _Instruction = (_RETURN, 0, 0, 2**32 - 1)
 _DROP: _Instruction = (_RETURN, 0, 0, 0)
 
 
-def knock_token(knock_key: bytes) -> bytes:
+def fleet_token(knock_key: bytes) -> bytes:
     return blake3(b"token", key=knock_key).digest(_TOKEN_BYTES)
 
 
@@ -67,21 +67,21 @@ class Listener:
         self._loop = asyncio.get_running_loop()
         self._sock = _listen(address, link)
         self._program, self._can_filter = [_PASS], can_filter()
-        self._barred: dict[str, tuple[float, float]] = {}  # by address: until when, and for how long
+        self._blocked: dict[str, tuple[float, float]] = {}  # by address: until when, and for how long
         self._timer: asyncio.TimerHandle | None = None
         self._watch()
         self.review()
 
-    def bar(self, host: str) -> None:
-        """Note that someone knocked rightly from this address, but was not let in."""
+    def block(self, host: str) -> None:
+        """Note that a dialler at this address had the token, and failed the handshake."""
         if not self._affords(Purpose.STRANGERS):
-            _, last_s = self._barred.pop(host, (0, self._link.patience_s / 2))
-            self._barred[host] = (time.monotonic() + 2 * last_s, 2 * last_s)
-            if len(self._barred) > _MOST_BARRED:
-                del self._barred[next(iter(self._barred))]
+            _, last_s = self._blocked.pop(host, (0, self._link.patience_s / 2))
+            self._blocked[host] = (time.monotonic() + 2 * last_s, 2 * last_s)
+            if len(self._blocked) > _MOST_BLOCKED:
+                del self._blocked[next(iter(self._blocked))]
 
     def review(self) -> None:
-        """Open, shut or lock the door, as the budget allows."""
+        """Let in everyone, only those with the token, or nobody, as the budget allows."""
         if self._sock.fileno() < 0:
             return
         if not self._affords(Purpose.UPKEEP):
@@ -89,8 +89,8 @@ class Listener:
         elif self._affords(Purpose.STRANGERS):
             program = [_PASS]
         else:
-            barred = [host for host, (until_s, _) in self._barred.items() if until_s > time.monotonic()]
-            program = _shut(self._token, barred)
+            blocked = [host for host, (until_s, _) in self._blocked.items() if until_s > time.monotonic()]
+            program = _token_filter(self._token, blocked)
         if program != self._program:
             self._program = program
             if self._can_filter:
@@ -160,10 +160,10 @@ def _listen(address: Address, link: LinkPlan) -> socket.socket:
     return sock
 
 
-def _shut(token: bytes, barred: list[str]) -> list[_Instruction]:
+def _token_filter(token: bytes, blocked: list[str]) -> list[_Instruction]:
     """Pass all but SYNs, and those only with the token. Loading past a packet's end drops it."""
     program = [(_LOAD_BYTE, 0, 0, 13), (_IF_ANY_BIT, 1, 0, 0x02), _PASS]
-    for host in barred:
+    for host in blocked:
         source = plain_address(host)
         last_word = _IP_HEADER + (12 if source.version == 4 else 20)
         program += [(_LOAD_WORD, 0, 0, last_word), (_IF_EQUAL, 0, 1, int(source) % 2**32), _DROP]

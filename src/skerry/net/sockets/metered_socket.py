@@ -9,7 +9,7 @@ import time
 from collections import deque
 
 from skerry.budget.meter import Purpose
-from skerry.net.flow.pacing import Line, Place
+from skerry.net.flow.pacing import PacedQueue, Priority
 from skerry.net.flow.uplink_state import Reading, UplinkState
 from skerry.net.frames import Malformed
 from skerry.net.sockets.kernel import Address, acknowledge_lazily, counters, dial, space_packets
@@ -23,16 +23,16 @@ _LEAST_KERNEL_SHARE = 0.125  # of the uplink, since control messages wait behind
 
 
 class MeteredSocket:
-    """Every method but `close` raises `OSError` once the pipe has failed."""
+    """Every method but `close` raises `OSError` once the connection has failed."""
 
-    def __init__(self, sock: socket.socket, wire: UplinkState) -> None:
-        self._sock, self._descriptor, self._wire = sock, sock.fileno(), wire
+    def __init__(self, sock: socket.socket, link_state: UplinkState) -> None:
+        self._sock, self._descriptor, self._link_state = sock, sock.fileno(), link_state
         self._loop = asyncio.get_running_loop()
         self._spaced_bytes_s = 0.0
         self._space_packets()
-        self.bill = SocketMeter(sock, wire.plan.packet_overhead_bytes, wire.record)
+        self.meter = SocketMeter(sock, link_state.plan.packet_overhead_bytes, link_state.record)
         self.proven = False
-        self.heard_s = self.spoke_s = time.monotonic()
+        self.heard_s = self.wrote_s = time.monotonic()
         self._failure: str | None = None
 
         self._arrived: deque[bytes | str] = deque()  # ends with the reason why nothing more will
@@ -45,7 +45,7 @@ class MeteredSocket:
         self._written_bytes = 0
         self._flowing = asyncio.Event()
         self._flowing.set()
-        self._pace: Line | None = None
+        self._pace: PacedQueue | None = None
         self._counted = (0, 0, 0, 0, 0)  # at the last reading
         self._delivered_s = 0.0
 
@@ -63,7 +63,7 @@ class MeteredSocket:
         self._loop.remove_writer(self._descriptor)
         if outcome := self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             raise OSError(outcome, os.strerror(outcome))
-        self.bill.connected(purpose, accepted=False)
+        self.meter.connected(purpose, accepted=False)
         self._start_reading()
         self._transmit(first_bytes[self._written_bytes :])
 
@@ -78,17 +78,17 @@ class MeteredSocket:
 
     def set_pace(self, rate_bytes_s: int) -> None:
         """The most that the peer wants of the answers that it grants."""
-        self._pace = self._pace or self._wire.uplink.paced_line(rate_bytes_s)
+        self._pace = self._pace or self._link_state.uplink.paced_queue(rate_bytes_s)
         self._pace.set_rate(rate_bytes_s)
 
-    def reassure_waiters(self) -> None:
-        for place in self._pace.places() if self._pace else ():
-            place.reassure()
+    def send_keepalives(self) -> None:
+        for priority in self._pace.priorities() if self._pace else ():
+            priority.keepalive()
 
     def read_counters(self) -> Reading:
         if self._failure is not None:
             return Reading()
-        kernel = self.bill.settle(self._waiting_bytes)
+        kernel = self.meter.settle(self._waiting_bytes)
         counts = (
             self._written_bytes,
             kernel.bytes_acked,
@@ -101,15 +101,15 @@ class MeteredSocket:
         now_s, unacked = time.monotonic(), self._written_bytes - kernel.bytes_acked
         if delivered:
             self._delivered_s = now_s
-        is_alive = now_s - self._delivered_s < self._wire.plan.patience_s / 2
+        is_alive = now_s - self._delivered_s < self._link_state.plan.patience_s / 2
         strained = is_alive and (self.is_blocked or unacked > written)
-        busy = unacked > 0 or received + out_of_order > 0 or bool(self._pace and self._pace.places())
+        busy = unacked > 0 or received + out_of_order > 0 or bool(self._pace and self._pace.priorities())
         return Reading(delivered, resent, received, out_of_order, strained, busy)
 
     async def delivered(self) -> None:
-        """Wait until the peer's kernel has all that was sent, or the pipe has failed. Closing would drop the rest."""
+        """Wait until the peer's kernel has all that was sent, or the connection fails. Closing would drop the rest."""
         while self._failure is None and counters(self._sock).bytes_acked < self._written_bytes:
-            await asyncio.sleep(0.02 + self._wire.plan.round_trip_s / 2)
+            await asyncio.sleep(0.02 + self._link_state.plan.round_trip_s / 2)
 
     def close(self, reason: str) -> None:
         if self._failure is not None:
@@ -118,8 +118,8 @@ class MeteredSocket:
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         if not self.proven:
-            self.bill.refused()
-        self.bill.settle(0, closing=True)
+            self.meter.refused()
+        self.meter.settle(0, closing=True)
         self._sock.close()
         self._arrived.clear()
         if self._pace:
@@ -132,12 +132,12 @@ class MeteredSocket:
         if self._failure is not None:
             raise ConnectionError(self._failure)
 
-    async def _make_way(self, size_bytes: int, place: Place) -> None:
+    async def _wait_for_room(self, size_bytes: int, priority: Priority) -> None:
         """Keep to the pace. Then wait while TCP holds back earlier bytes, or they would leave as one burst."""
         self._check()
-        if self._pace and place.granted:
-            self._wire.watch(self)
-            await self._pace.take(size_bytes, place)
+        if self._pace and priority.granted:
+            self._link_state.watch(self)
+            await self._pace.take(size_bytes, priority)
             self._check()
             if counters(self._sock).bytes_unsent > size_bytes:
                 self._flowing.clear()
@@ -149,24 +149,24 @@ class MeteredSocket:
 
     def _space_packets(self, rate_bytes_s: float = math.inf) -> None:
         """The kernel is held to a pace too, since it is the one that sends again what was lost."""
-        link_bytes_s = self._wire.uplink.shared.planned_bytes_s
+        link_bytes_s = self._link_state.uplink.shared.planned_bytes_s
         rate_bytes_s = min(max(rate_bytes_s, _LEAST_KERNEL_SHARE * link_bytes_s), link_bytes_s)
         if rate_bytes_s != self._spaced_bytes_s:
             self._spaced_bytes_s = rate_bytes_s
             space_packets(self._sock, rate_bytes_s)
 
-    async def _pay(self, size_bytes: int, purpose: Purpose, place: Place | None = None) -> None:
+    async def _pay(self, size_bytes: int, purpose: Purpose, priority: Priority | None = None) -> None:
         self._check()
-        amount = self.bill.cost(size_bytes)
-        await self._wire.spend(amount, purpose, place)
+        amount = self.meter.cost(size_bytes)
+        await self._link_state.spend(amount, purpose, priority)
         if self._failure is not None:
-            self._wire.record(-amount, purpose)
+            self._link_state.record(-amount, purpose)
         self._check()
-        self.bill.paid(amount, purpose)
-        self._wire.watch(self)
+        self.meter.paid(amount, purpose)
+        self._link_state.watch(self)
 
     def _transmit(self, data: bytes) -> None:
-        self.spoke_s = time.monotonic()
+        self.wrote_s = time.monotonic()
         self._written_bytes += len(data)
         self._waiting_bytes += len(data)
         self._depart(data)
@@ -202,7 +202,7 @@ class MeteredSocket:
 
     def _read(self) -> None:
         """Reads until the socket is empty, because uvloop reports a reset only once, even with data before it."""
-        self._wire.watch(self)
+        self._link_state.watch(self)
         while self._reading:
             try:
                 data: bytes | str = self._sock.recv(_READ_BYTES) or "it closed the connection"

@@ -1,7 +1,7 @@
 """From a bare socket to a peer that has proved who it is and agrees on the run.
 
     dialler                                  listener
-    knock, TLS hello        ------------>    checks the token (see `skerry.net.sockets.listener`)
+    preamble, TLS hello     ------------>    checks the token (see `skerry.net.sockets.listener`)
     checks the certificate  <------------    TLS hello and certificate
     certificate, GREETING   ------------>    checks both
     checks it               <------------    GREETING
@@ -21,7 +21,7 @@ from skerry.budget.meter import Purpose
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.sockets.kernel import Address
-from skerry.net.sockets.listener import KNOCK, knock_token
+from skerry.net.sockets.listener import PREAMBLE, fleet_token
 from skerry.net.tls.greeting import Greeting, Mismatch
 from skerry.net.tls.identity import OBSERVER_NAME, Generations, Identity, holder
 from skerry.net.tls.stream import Stream
@@ -31,7 +31,7 @@ _OTHER_FLEET = "it belongs to another fleet; provision both with the same author
 _RETIRED = "its key was retired when the site's machine was replaced; stop the old machine"
 
 
-class Met(NamedTuple):
+class PeerInfo(NamedTuple):
     process: int | None
     generation: int
     frames: list[Frame]  # that came right behind the greeting
@@ -44,16 +44,16 @@ class Handshakes:
     def __init__(self, plan: Plan, index: int, identity: Identity, generations: Generations, listening: bool) -> None:
         self._plan, self._index, self._identity, self._generations = plan, index, identity, generations
         self._greeting = Greeting.of(plan, listening=listening)
-        self.token = knock_token(identity.knock_key)
+        self.token = fleet_token(identity.knock_key)
 
     def name_of(self, peer: int) -> str:
         if peer == OBSERVER:
             return OBSERVER_NAME
         return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
 
-    async def dial(self, stream: Stream, peer: int, address: Address) -> Met:
+    async def dial(self, stream: Stream, peer: int, address: Address) -> PeerInfo:
         async with asyncio.timeout(self._plan.link.patience_s + self._plan.link.round_trip_s):
-            await stream.connect(address, KNOCK.pack(self.token, self._index), Purpose.UPKEEP)
+            await stream.connect(address, PREAMBLE.pack(self.token, self._index), Purpose.UPKEEP)
         name, generation = await _handshake(stream, self._identity.dialling, Purpose.UPKEEP, listening=False)
         if name != self.name_of(peer):
             raise Mismatch(f"{name} answers at its address; correct the roster, or give that machine its own bundle")
@@ -62,17 +62,17 @@ class Handshakes:
         self._generations.meet(name, generation)
         await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=self._greeting.encode()))
         greeting, frames = await _greeting(stream)
-        return Met(self._greeting.check(greeting).process, generation, frames)
+        return PeerInfo(self._greeting.check(greeting).process, generation, frames)
 
-    async def hear_knock(self, stream: Stream) -> int:
+    async def read_preamble(self, stream: Stream) -> int:
         """Returns the index that the dialler claims."""
-        token, peer = KNOCK.unpack(await stream.accept(KNOCK.size))
+        token, peer = PREAMBLE.unpack(await stream.accept(PREAMBLE.size))
         if not hmac.compare_digest(token, self.token):
             await stream.send_raw(_UNKNOWN_AUTHORITY_ALERT, Purpose.STRANGERS)
             raise Mismatch(_OTHER_FLEET)
         return int(peer)
 
-    async def welcome(self, stream: Stream, peer: int, purpose: Purpose, earlier_plans: Iterable[str]) -> Met:
+    async def accept(self, stream: Stream, peer: int, purpose: Purpose, earlier_plans: Iterable[str]) -> PeerInfo:
         name, generation = await _handshake(stream, self._identity.listening, purpose, listening=True)
         greeting, frames = await _greeting(stream)
         retired = generation < self._generations.least(name)
@@ -84,10 +84,10 @@ class Handshakes:
         self._generations.meet(name, generation)
         process = own.check(greeting).process
         if earlier_plan:  # the roster may have changed since, so its index says nothing
-            return Met(None, 0, frames, earlier_plan)
+            return PeerInfo(None, 0, frames, earlier_plan)
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
-        return Met(None if peer in (OBSERVER, self._index) else process, generation, frames)
+        return PeerInfo(None if peer in (OBSERVER, self._index) else process, generation, frames)
 
 
 async def _handshake(stream: Stream, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> tuple[str, int]:

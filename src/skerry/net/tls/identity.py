@@ -1,4 +1,4 @@
-"""Who is who in a fleet: an authority that stays ashore, and one certificate for each machine.
+"""Who is who in a fleet: a certificate authority that stays with the operator, and one certificate for each machine.
 
 A certificate names a site and a generation. It never expires, because a site's clock may be years off. A key is
 retired instead by issuing the site's next generation, which every later bundle then demands.

@@ -13,7 +13,7 @@ from contextlib import suppress
 
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
-from skerry.net.flow.pacing import Place
+from skerry.net.flow.pacing import Priority
 from skerry.net.flow.uplink_state import Reading, UplinkState
 from skerry.net.frames import HEADER_BYTES, MOST_BODY_BYTES, Decoder, Frame
 from skerry.net.sockets.metered_socket import MeteredSocket
@@ -23,8 +23,8 @@ _MOST_RECORD_BYTES = 2**14
 
 
 class Stream(MeteredSocket):
-    def __init__(self, sock: socket.socket, wire: UplinkState) -> None:
-        super().__init__(sock, wire)
+    def __init__(self, sock: socket.socket, link_state: UplinkState) -> None:
+        super().__init__(sock, link_state)
         self._tls: ssl.SSLObject
         self._from_peer, self._to_peer = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._decoder = Decoder()
@@ -33,7 +33,7 @@ class Stream(MeteredSocket):
 
     async def accept(self, size_bytes: int) -> bytes:
         """Read the first bytes of a connection that someone else dialled."""
-        self.bill.connected(Purpose.STRANGERS, accepted=True)
+        self.meter.connected(Purpose.STRANGERS, accepted=True)
         self._start_reading()
         while self._from_peer.pending < size_bytes:
             self._from_peer.write(await self._take())
@@ -56,23 +56,23 @@ class Stream(MeteredSocket):
     @property
     def part_bytes(self) -> int:
         """The body of a frame that fills an even number of packets, since the peer acknowledges them in pairs."""
-        pair_bytes = 2 * self.bill.packets.segment_bytes
-        pairs = max(1, min(self._wire.uplink.most_part_bytes, MOST_BODY_BYTES) // pair_bytes)
+        pair_bytes = 2 * self.meter.packets.segment_bytes
+        pairs = max(1, min(self._link_state.uplink.most_part_bytes, MOST_BODY_BYTES) // pair_bytes)
         return pairs * pair_bytes - _RECORD_BYTES - HEADER_BYTES
 
     def part_cost_bytes(self, part_bytes: int) -> int:
         """What a part takes of a downlink that also carries the acknowledgements of as much going the other way."""
         size_bytes = part_bytes + _RECORD_BYTES + HEADER_BYTES
-        return self.bill.cost(size_bytes) + self.bill.packets.ack_bytes(size_bytes)
+        return self.meter.cost(size_bytes) + self.meter.packets.ack_bytes(size_bytes)
 
-    async def send(self, frame: Frame, place: Place | None = None) -> None:
-        """Control frames of one turn of the event loop share a record. Bulk has a place, and waits its turn."""
+    async def send(self, frame: Frame, priority: Priority | None = None) -> None:
+        """Control frames of one turn of the event loop share a record. A bulk frame waits its turn by priority."""
         data = frame.encode()
         size_bytes = self._to_peer.pending + len(data) + _RECORD_BYTES
-        if place:
-            async with self._bulk_turns[place.urgency]:  # so that peers take turns, however many calls each has
-                await self._make_way(len(frame.body), place)
-                await self._pay(size_bytes, frame.purpose, place)
+        if priority:
+            async with self._bulk_turns[priority.urgency]:  # so that peers take turns, however many calls each has
+                await self._wait_for_room(len(frame.body), priority)
+                await self._pay(size_bytes, frame.purpose, priority)
                 self._gathered.append(data)
                 self.flush()
         else:

@@ -18,7 +18,7 @@ _FEWEST_SAMPLES = 4
 _REMEMBERED_PERIODS = 10  # work moves away from a slow site, and the evidence goes with it
 
 
-class Gauge:
+class SlowLinkDetector:
     def __init__(self, planned_bytes_s: float, period_s: float, sample_s: float) -> None:
         self._planned_bytes_s, self._period_s = planned_bytes_s, period_s
         self._samples: deque[tuple[float, int, bool]] = deque(
