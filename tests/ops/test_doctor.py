@@ -14,7 +14,7 @@ from skerry.daemon.port import kept_for_node
 from skerry.fleet.bundle import Bundle
 from skerry.ops.probe import probing
 from tests.ops.projects import SITES, skerry, skerry_json
-from tests.trainer.sites import wait_until
+from tests.trainer.sites import free_ports, wait_until
 
 ROW_1500_IS_NAN = (
     "return torch.utils.data.StackDataset([torch.ones(32) / (row - 1500) for row in range(2000)], [0] * 2000)"
@@ -76,7 +76,7 @@ def test_a_short_disk_an_open_key_another_version_and_a_taken_port(project, monk
         assert failures(project.site("north")).keys() == {"disk", "bundle", "version", "port"}
 
 
-def test_a_disk_too_full_for_the_tab_is_a_finding_and_nothing_is_sent(project, monkeypatch):
+def test_a_disk_too_full_to_record_the_cost_is_a_finding_and_nothing_is_sent(project, monkeypatch):
     def no_space(*_):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
@@ -94,7 +94,7 @@ def test_a_clock_that_is_wrong_by_years_needs_no_peers(project, monkeypatch):
     assert "1970" in failures(project.site("north"))["clock"]
 
 
-def test_doctors_answer_each_other_and_run_a_tab(project):
+def test_doctors_answer_each_other_and_record_what_they_sent(project):
     project.provision()
     assert probe(*map(project.bundle, SITES)) == ""
     assert all(2000 < DoctorUsage(project.site(name)).owed_bytes() < 48_000 for name in SITES)
@@ -112,6 +112,21 @@ def test_a_wrong_clock_and_a_peers_version(project, monkeypatch):
     monkeypatch.setattr("skerry.daemon.inspection.version", lambda _: "9.9")
     found = probe(*map(project.bundle, SITES))
     assert "clock: 3 h behind" in found and "east has 9.9" in found
+
+
+def test_another_pytorch_than_a_peers_or_the_shores(project, monkeypatch):
+    project.provision()
+    for module in ("probe", "doctor"):
+        monkeypatch.setattr(f"skerry.ops.{module}.torch_version", lambda: "1.0")
+    assert "this site has PyTorch 1.0, but east has 2." in probe(*map(project.bundle, SITES))
+
+
+def test_a_site_that_its_peers_cannot_dial_is_told_so(project):
+    project.provision()
+    north, *others = map(project.bundle, SITES)
+    for other in others:
+        other.addresses[0] = ("127.0.0.1", *free_ports(1))
+    assert probe(north, *others).startswith("incoming: this site can only dial out")
 
 
 def test_a_peer_with_another_plan(project):

@@ -21,10 +21,16 @@ _HISTORY_POINTS = {STATUS: 12, SUMMARY: 120}
 class Pulse(Struct, frozen=True, array_like=True):
     unix_s: float
     version: str
+    torch_version: str
+
+
+def torch_version() -> str:
+    """Without the build, such as "+cpu": one site may have a GPU and another not."""
+    return version("torch").partition("+")[0]
 
 
 def pulse() -> bytes:
-    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry")))
+    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version()))
 
 
 def answer_inspection(question: Inspect, snapshot: Callable[[], Snapshot]) -> bytes | None:

@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Callable
 from importlib.metadata import version
 
+from skerry.daemon.inspection import torch_version
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes
@@ -49,7 +50,12 @@ def _check_version(bundle: Bundle) -> str:
     ours, theirs = version("skerry"), bundle.settings.skerry_version
     if ours != theirs:
         raise BadInput(f"this machine has skerry {ours}, but the bundle is from {theirs}; install that version")
-    return f"skerry {ours}, as ashore"
+    if bundle.settings.torch_version not in (None, torch_version()):
+        raise BadInput(
+            f"this machine has PyTorch {torch_version()}, but the bundle was made with "
+            f"{bundle.settings.torch_version}; install that version"
+        )
+    return f"skerry {ours} and PyTorch {torch_version()}, as ashore"
 
 
 def _check_disk(bundle: Bundle) -> str:

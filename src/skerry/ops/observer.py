@@ -16,6 +16,7 @@ import uvloop
 
 from skerry import linux
 from skerry.budget.meter import Meter, Purpose
+from skerry.daemon.call_back import refuse
 from skerry.daemon.inspection import read_answer
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
@@ -24,7 +25,7 @@ from skerry.formats.messages import Inspect, Request
 from skerry.formats.plan import OBSERVER
 from skerry.net.tcp import TcpTransport, Unmetered
 from skerry.net.tls.identity import Identity
-from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachable
+from skerry.net.transport import Handler, Parcel, Transport, Unreachable
 
 SITES_A_SHARE = 128
 
@@ -38,10 +39,10 @@ class Caller:
         self._transport = transport
         self._purpose = Purpose.OBSERVER if bundle.index == OBSERVER else Purpose.UPKEEP
 
-    async def ask(self, site: int, request: Request, form: type[T], expect_bytes: int = 0) -> T:
-        """Raises `Unreachable`, with the reason."""
+    async def ask(self, site: int, request: Request, form: type[T], expect_bytes: int = 0, hold_s: float = 0) -> T:
+        """Raises `Unreachable`, with the reason. `hold_s` is how long the site may take to start its answer."""
         parcel = Parcel(msgspec.msgpack.encode(request), self._purpose)
-        patience_s = self.plan.link.patience_s
+        patience_s = self.plan.link.patience_s + hold_s
         try:
             answer = await self._transport.call(site, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
             return msgspec.msgpack.decode(answer, type=form)
@@ -76,7 +77,7 @@ async def calling(bundle: Bundle, meter: Meter, handler: Handler | None = None) 
     transport = TcpTransport(
         bundle.plan, bundle.index, bundle.addresses, identity, lambda *_, **__: None, listen=handler is not None
     )
-    await transport.start(meter, handler or _refuse)
+    await transport.start(meter, handler or refuse)
     try:
         yield Caller(bundle, transport)
     finally:
@@ -114,7 +115,3 @@ def _inspect_share(bundle_path: Path, question: Inspect, sites: range) -> Answer
             return await observer.inspect(question, sites)
 
     return uvloop.run(inspect())
-
-
-async def _refuse(peer: int, request: bytes) -> Parcel:
-    raise Refusal("the observer answers no questions")

@@ -6,23 +6,28 @@ Before a run, a peer may be running a waiting node or a `doctor` of its own, so 
 import asyncio
 import errno
 import os
+import random
+import socket
 import statistics
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from importlib.metadata import version
 
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.daemon.call_back import CALL_BACK, call_back
 from skerry.daemon.doctor_usage import DoctorUsage
-from skerry.daemon.inspection import PULSE, Pulse, pulse
+from skerry.daemon.inspection import PULSE, Pulse, pulse, torch_version
 from skerry.daemon.port import borrowed
 from skerry.errors import RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.cells import Topology
+from skerry.fleet.roster import Address
 from skerry.fleet.units import format_address, format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER
 from skerry.net.transport import Parcel, Refusal, Unreachable
@@ -32,12 +37,13 @@ from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 NOT_LISTENING = os.strerror(errno.ECONNREFUSED)
+_NAT_REMEDY = "Forward or open that port, or add [overlay] to the fleet file"
 
 
 @dataclass(frozen=True)
 class _Reply:
     ahead_s: float  # our clock, of the peer's
-    version: str
+    versions: dict[str, str]  # by program
 
 
 @asynccontextmanager
@@ -48,15 +54,15 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
         async with observing(bundle) as observer:
             yield await probe.ask_all(observer, list(range(len(bundle.plan.sites))))
         return
-    peers, tab = Topology(bundle.plan.cells).neighbours(bundle.index), DoctorUsage(bundle.path)
-    limit_bytes = min(PEER_BYTES * len(peers), _spare_bytes(bundle) - tab.owed_bytes())
+    peers, usage = Topology(bundle.plan.cells).neighbours(bundle.index), DoctorUsage(bundle.path)
+    limit_bytes = min(PEER_BYTES * len(peers), _spare_bytes(bundle) - usage.owed_bytes())
     if limit_bytes < PEER_BYTES * len(peers) / 3:
         detail = "asking them again would use up bytes that the merge needs; see `skerry status`"
         yield [Finding("peers", "not checked", detail), _check_clock(bundle, [])]
         return
     async with AsyncExitStack() as stack:
         try:
-            allowance = stack.enter_context(tab.running_up(limit_bytes))
+            allowance = stack.enter_context(usage.running_up(limit_bytes))
         except OSError as error:
             yield [
                 Finding("disk", "failed", f"cannot write to {bundle.path}: {error.strerror}"),
@@ -66,6 +72,8 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
         else:
             caller, port = await probe.open(stack, allowance)
             findings = await probe.ask_all(caller, peers)
+            if port.verdict == "ok":
+                findings += await probe.check_incoming(caller)
             cost = f"asking sent {format_bytes(allowance.sent_bytes)}, which the site's budget will pay"
             yield [port, *findings, Finding("budget", "ok", cost)]
 
@@ -82,6 +90,7 @@ class _Probe:
         self._bundle = bundle
         self._deadline = time.monotonic() + wait_s
         self._called: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
+        self._answered: list[int] = []
 
     async def open(self, stack: AsyncExitStack, meter: Meter) -> tuple[Caller, Finding]:
         bundle = self._bundle
@@ -92,7 +101,7 @@ class _Probe:
             port = Finding("port", "not checked", f"this site's node is starting, or another doctor has {address}")
         else:
             try:
-                caller = await stack.enter_async_context(calling(bundle, meter, self._answer))
+                caller = await stack.enter_async_context(calling(bundle, meter, partial(self._answer, meter)))
                 return caller, Finding("port", "ok", f"can listen on {address}")
             except RunFailed as error:
                 port = Finding("port", "failed", str(error))
@@ -105,7 +114,26 @@ class _Probe:
         clock = _check_clock(self._bundle, [reply.ahead_s for reply in replies.values()])
         return [*self._judge(silent, len(peers)), clock, *_check_versions(replies)]
 
-    async def _answer(self, peer: int, request: bytes) -> Parcel:
+    async def check_incoming(self, caller: Caller) -> list[Finding]:
+        """Has a peer dial this site, and a second one if that fails."""
+        bundle, failures = self._bundle, []
+        own = bundle.addresses[bundle.index]
+        for peer in random.sample(self._answered, min(2, len(self._answered))):
+            with suppress(Unreachable, OverBudget):
+                if not (reason := await caller.ask(peer, CALL_BACK, bytes, hold_s=2 * bundle.plan.link.patience_s)):
+                    return [Finding("incoming", "ok", f"{self._name(peer)} can dial this site")]
+                failures.append(f"{self._name(peer)} ({reason.decode()})")
+        if failures:
+            detail = f"this site can only dial out: {list_names(failures)} could not call it at {format_address(own)}"
+            return [Finding("incoming", "failed", f"{detail}. {_NAT_REMEDY}")]
+        if not self._answered and await asyncio.to_thread(_is_behind_nat, own):
+            detail = f"{own[0]} is not an address of this machine, so behind NAT it can probably only dial out"
+            return [Finding("incoming", "not checked", f"{detail}. {_NAT_REMEDY}")]
+        return []
+
+    async def _answer(self, meter: Meter, peer: int, request: bytes) -> Parcel:
+        if peer != OBSERVER and request == msgspec.msgpack.encode(CALL_BACK):
+            return Parcel(msgspec.msgpack.encode(await call_back(self._bundle, meter, peer)), Purpose.UPKEEP)
         if request != msgspec.msgpack.encode(PULSE):
             raise Refusal("it is running `skerry doctor`, not its node")
         self._called[peer].set()
@@ -118,7 +146,8 @@ class _Probe:
             self._called[peer].clear()
             try:
                 theirs = msgspec.msgpack.decode(await caller.ask(peer, PULSE, bytes), type=Pulse)
-                return _Reply(time.time() - theirs.unix_s, theirs.version)
+                self._answered.append(peer)
+                return _Reply(time.time() - theirs.unix_s, {"skerry": theirs.version, "PyTorch": theirs.torch_version})
             except (Unreachable, OverBudget) as error:
                 left_s = self._deadline - time.monotonic()
                 if str(error) != NOT_LISTENING or left_s <= 0:
@@ -166,6 +195,20 @@ def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:
 
 
 def _check_versions(replies: dict[str, _Reply]) -> list[Finding]:
-    ours = version("skerry")
-    others = list_names([f"{name} has {reply.version}" for name, reply in replies.items() if reply.version != ours])
-    return [Finding("version", "failed", f"this site has skerry {ours}, but {others}; install one")] if others else []
+    findings = []
+    for program, ours in (("skerry", version("skerry")), ("PyTorch", torch_version())):
+        theirs = {name: reply.versions[program] for name, reply in replies.items()}
+        if others := list_names([f"{name} has {found}" for name, found in theirs.items() if found != ours]):
+            findings.append(Finding("version", "failed", f"this site has {program} {ours}, but {others}; install one"))
+    return findings
+
+
+def _is_behind_nat(address: Address) -> bool:
+    """Whether the address belongs to another machine, which may or may not forward the port."""
+    try:
+        family, kind, _, _, (host, *_) = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)[0]
+        with socket.socket(family, kind) as unused:
+            unused.bind((host, 0))
+    except OSError as error:
+        return error.errno == errno.EADDRNOTAVAIL
+    return False
