@@ -7,8 +7,8 @@ import click
 
 from skerry.cli.options import json_option
 from skerry.cli.output import print_json
+from skerry.report.data import read_run
 from skerry.report.page import render_page
-from skerry.report.story import read_story
 from skerry.storage.files import write_atomically
 
 
@@ -21,11 +21,11 @@ def command(folder: Path, out: Path | None, as_json: bool) -> None:
 
     The page is written whatever the verdict. Exits with 1 if a promise is broken.
     """
-    story = read_story(folder)
+    run = read_run(folder)
     path = out or folder / "report.html"
-    write_atomically(path, render_page(story).encode())
+    write_atomically(path, render_page(run).encode())
     if as_json:
-        print_json({"report": path, "ok": story.verdict.ok})
+        print_json({"report": path, "ok": run.verdict.ok})
     else:
-        click.echo(f"Wrote {path}{'' if story.verdict.ok else ', which shows a broken promise'}.")
-    sys.exit(0 if story.verdict.ok else 1)
+        click.echo(f"Wrote {path}{'' if run.verdict.ok else ', which shows a broken promise'}.")
+    sys.exit(0 if run.verdict.ok else 1)

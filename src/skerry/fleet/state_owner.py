@@ -60,7 +60,7 @@ def record_occupant(folder: Path, occupant: Occupant) -> None:
 
 
 def _records(folder: Path) -> tuple[Path, Path]:
-    """The first counts, since it goes wherever the state goes."""
+    """The first record counts, since it goes wherever the state goes."""
     return folder / STATE_DIR / _FILE, folder / _FILE
 
 

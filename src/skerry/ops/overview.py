@@ -22,7 +22,7 @@ class Need:
     what: str
     sites: list[str]  # unreachable, and able to supply it
     waiting_sites: int
-    waiting_at: list[str]  # their names
+    waiting_at: list[str]  # the names of the waiting sites
 
 
 @dataclass(frozen=True)

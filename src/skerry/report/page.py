@@ -8,8 +8,8 @@ import jinja2
 from skerry.budget.meter import MERGE_PURPOSES
 from skerry.fleet.units import format_bytes, format_duration, format_time
 from skerry.planning.forecast import forecast
+from skerry.report.data import RunData, SiteData
 from skerry.report.plots import draw_plots
-from skerry.report.story import SiteStory, Story
 
 
 @dataclass(frozen=True)
@@ -19,7 +19,7 @@ class Headline:
     note: str
 
 
-def render_page(story: Story) -> str:
+def render_page(run: RunData) -> str:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader("skerry.report", "."),
         autoescape=True,
@@ -28,14 +28,14 @@ def render_page(story: Story) -> str:
         lstrip_blocks=True,
     )
     environment.filters |= {"bytes": format_bytes, "duration": format_duration, "time": format_time, "url": _data_url}
-    manifest = story.verdict.manifest
+    manifest = run.verdict.manifest
     return environment.get_template("page.html").render(
-        story=story,
+        run=run,
         manifest=manifest,
         contributors={entry.site: entry for entry in manifest.contributors} if manifest else {},
-        headlines=_headlines(story),
-        plots=draw_plots(story),
-        troubles=[(site.plan.name, trouble) for site in story.sites if (trouble := _trouble(site))],
+        headlines=_headlines(run),
+        plots=draw_plots(run),
+        troubles=[(site.plan.name, trouble) for site in run.sites if (trouble := _trouble(site))],
     )
 
 
@@ -43,26 +43,26 @@ def _data_url(svg: bytes) -> str:
     return f"data:image/svg+xml;base64,{base64.b64encode(svg).decode()}"
 
 
-def _headlines(story: Story) -> list[Headline]:
-    plan, manifest = story.plan, story.verdict.manifest
+def _headlines(run: RunData) -> list[Headline]:
+    plan, manifest = run.plan, run.verdict.manifest
     headlines = []
     if manifest:
         counts = f"{len(manifest.contributors):,} of {len(plan.sites):,}"
         headlines.append(Headline("Contributors", counts, f"{len(manifest.excluded):,} excluded"))
     else:
         headlines.append(Headline("Final model", "none", "no site holds a sound one"))
-    if (accuracy := story.score("accuracy")) is not None:
-        baseline = story.baseline.get("accuracy")
+    if (accuracy := run.score("accuracy")) is not None:
+        baseline = run.baseline.get("accuracy")
         note = "on held-out rows" if baseline is None else f"centralized: {baseline:.1f}%"
         headlines.append(Headline("Accuracy", f"{accuracy:.1f}%", note))
-    busiest = max(story.sites, key=lambda site: site.sent_bytes / site.plan.budget_bytes)
+    busiest = max(run.sites, key=lambda site: site.sent_bytes / site.plan.budget_bytes)
     budget = f"of a budget of {format_bytes(busiest.plan.budget_bytes)}"
     headlines.append(Headline("Most sent by a site", format_bytes(busiest.sent_bytes), budget))
-    if sent_bytes := sum(site.sent_bytes for site in story.sites):
-        by_purpose = story.bytes_by_purpose
+    if sent_bytes := sum(site.sent_bytes for site in run.sites):
+        by_purpose = run.bytes_by_purpose
         share = sum(by_purpose[purpose.name.lower()] for purpose in MERGE_PURPOSES) / sent_bytes
         headlines.append(Headline("Bytes in the merge", f"{share:.0%}", f"of {format_bytes(sent_bytes)} in all"))
-    if (window_s := story.window_s) is not None:
+    if (window_s := run.window_s) is not None:
         expected = forecast(plan)
         floor_s, model_s = expected.floor_s, expected.model_time_s
         note = f"{window_s / model_s:.2f} T; the floor is {floor_s / model_s:.2f} T"
@@ -70,7 +70,7 @@ def _headlines(story: Story) -> list[Headline]:
     return headlines
 
 
-def _trouble(site: SiteStory) -> str:
+def _trouble(site: SiteData) -> str:
     """What an operator should know about this site, if anything."""
     notes = [f"{fault.kind.replace('_', ' ')} injected at {format_duration(fault.elapsed_s)}" for fault in site.faults]
     if site.snapshot is None:

@@ -13,7 +13,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 from numpy.typing import NDArray
 
-from skerry.report.story import SiteStory, Story
+from skerry.report.data import RunData, SiteData
 
 MOST_NAMED_SITES = 24
 TIME_BINS = 24
@@ -45,33 +45,33 @@ class Plot:
     wide: bool
 
 
-def draw_plots(story: Story) -> list[Plot]:
-    """Leaves out those for which the sites reported nothing."""
+def draw_plots(run: RunData) -> list[Plot]:
+    """Leaves out the plots for which the sites reported nothing."""
     spread = "The median site, and the middle 80% of sites."
     own = "Each site's own model on its held-out rows."
     distance = "The distance to a peer, as a share of the distance from the start."
-    plots: list[tuple[str, str, Callable[[Axes, Story], bool], bool]] = [
+    plots: list[tuple[str, str, Callable[[Axes, RunData], bool], bool]] = [
         ("Accuracy over time", f"{own} {spread}", _accuracy, False),
-        ("Drift over time", f"{distance} {spread}", lambda axes, story: _history(axes, story, "drift"), False),
-        ("Training loss", spread, lambda axes, story: _history(axes, story, "loss"), False),
+        ("Drift over time", f"{distance} {spread}", lambda axes, run: _history(axes, run, "drift"), False),
+        ("Training loss", spread, lambda axes, run: _history(axes, run, "loss"), False),
         ("Recall by class", "Of the final model, over all sites' held-out rows.", _recall, False),
-        ("Bytes against budget", "What each site sent in all of its lives, the most first.", _bytes, True),
+        ("Bytes against budget", "What each site sent over all of its restarts, the most first.", _bytes, True),
         ("The merge, site by site", "In the order in which the sites got the final model.", _timeline, True),
     ]
-    drawn = [Plot(title, caption, _render(draw, story, wide), wide) for title, caption, draw, wide in plots]
+    drawn = [Plot(title, caption, _render(draw, run, wide), wide) for title, caption, draw, wide in plots]
     return [plot for plot in drawn if plot.svg]
 
 
-def _render(draw: Callable[[Axes, Story], bool], story: Story, wide: bool) -> bytes:
+def _render(draw: Callable[[Axes, RunData], bool], run: RunData, wide: bool) -> bytes:
     with matplotlib.rc_context(), warnings.catch_warnings():
         matplotlib.rcdefaults()
         matplotlib.rcParams.update({"svg.fonttype": "none", "text.parse_math": False, "font.size": 9})
         warnings.filterwarnings("ignore", "Glyph")  # the browser draws the text, in its own fonts
-        height = max(3.2, 0.17 * min(len(story.sites), MOST_NAMED_SITES)) if wide else 2.5
+        height = max(3.2, 0.17 * min(len(run.sites), MOST_NAMED_SITES)) if wide else 2.5
         figure = Figure((10 if wide else 4.9, height), layout="constrained")
         axes = figure.add_subplot()
         axes.spines[["top", "right"]].set_visible(False)
-        if not draw(axes, story):
+        if not draw(axes, run):
             return b""
         if labels := axes.get_legend_handles_labels()[1]:
             figure.legend(loc="outside upper left", ncols=len(labels), frameon=False, columnspacing=1.2)
@@ -80,40 +80,40 @@ def _render(draw: Callable[[Axes, Story], bool], story: Story, wide: bool) -> by
         return svg.getvalue()
 
 
-def _history(axes: Axes, story: Story, measure: str) -> bool:
+def _history(axes: Axes, run: RunData, measure: str) -> bool:
     bins = defaultdict(list)
-    for site in story.sites:
+    for site in run.sites:
         for point in site.snapshot.history if site.snapshot else ():
             if (value := getattr(point, measure)) is not None:
-                bins[int(TIME_BINS * point.elapsed_s / story.plan.cutoff_s)].append((point.elapsed_s, value))
+                bins[int(TIME_BINS * point.elapsed_s / run.plan.cutoff_s)].append((point.elapsed_s, value))
     if not bins:
         return False
-    unit, unit_s = _time_unit(story.plan.cutoff_s)
+    unit, unit_s = _time_unit(run.plan.cutoff_s)
     low, median, high = np.stack([np.percentile(bins[key], (10, 50, 90), axis=0) for key in sorted(bins)], axis=1)
     times = median[:, 0] / unit_s
     axes.fill_between(times, low[:, 1], high[:, 1], color=_BLUE, alpha=0.18, linewidth=0)
     axes.plot(times, median[:, 1], color=_BLUE, marker=".")
-    axes.set(xlabel=f"{unit} from the start", xlim=(0, 1.03 * story.plan.cutoff_s / unit_s))
+    axes.set(xlabel=f"{unit} from the start", xlim=(0, 1.03 * run.plan.cutoff_s / unit_s))
     axes.set_ylim(bottom=min(0, low[:, 1].min()))
     return True
 
 
-def _accuracy(axes: Axes, story: Story) -> bool:
-    if not _history(axes, story, "accuracy"):
+def _accuracy(axes: Axes, run: RunData) -> bool:
+    if not _history(axes, run, "accuracy"):
         return False
-    if (final := story.score("accuracy")) is not None:
-        cutoff = story.plan.cutoff_s / _time_unit(story.plan.cutoff_s)[1]
+    if (final := run.score("accuracy")) is not None:
+        cutoff = run.plan.cutoff_s / _time_unit(run.plan.cutoff_s)[1]
         axes.plot(cutoff, final, "D", color=_RED, label="final model", clip_on=False)
-    if "accuracy" in story.baseline:
-        axes.axhline(story.baseline["accuracy"], color=_INK, linestyle="--", linewidth=1, label="centralized")
+    if "accuracy" in run.baseline:
+        axes.axhline(run.baseline["accuracy"], color=_INK, linestyle="--", linewidth=1, label="centralized")
     axes.set_ylim(0, 100)
     axes.yaxis.set_major_formatter(PercentFormatter())
     return True
 
 
-def _recall(axes: Axes, story: Story) -> bool:
+def _recall(axes: Axes, run: RunData) -> bool:
     hits, rows = defaultdict[int, float](float), defaultdict[int, int](int)
-    for score in [story.summary.score] if story.summary and story.summary.score else (s.score for s in story.sites):
+    for score in [run.summary.score] if run.summary and run.summary.score else (s.score for s in run.sites):
         for label, (recall, count) in enumerate(
             zip(score.get("recall", ()), score.get("class_rows", ()), strict=False)
         ):
@@ -127,8 +127,8 @@ def _recall(axes: Axes, story: Story) -> bool:
     return bool(rows)
 
 
-def _bytes(axes: Axes, story: Story) -> bool:
-    sites = sorted(story.sites, key=lambda site: -site.sent_bytes / site.plan.budget_bytes)
+def _bytes(axes: Axes, run: RunData) -> bool:
+    sites = sorted(run.sites, key=lambda site: -site.sent_bytes / site.plan.budget_bytes)
     share = 100 / np.array([site.plan.budget_bytes for site in sites])
     start = np.zeros(len(sites))
     for purpose, colour in _PURPOSE_COLOURS.items():
@@ -142,9 +142,9 @@ def _bytes(axes: Axes, story: Story) -> bool:
     return any(site.sent_bytes for site in sites)
 
 
-def _timeline(axes: Axes, story: Story) -> bool:
-    cutoff_s = story.plan.cutoff_s
-    sites = sorted(story.sites, key=lambda site: site.milestones.get("finished", np.inf))
+def _timeline(axes: Axes, run: RunData) -> bool:
+    cutoff_s = run.plan.cutoff_s
+    sites = sorted(run.sites, key=lambda site: site.milestones.get("finished", np.inf))
     last_s = max((moment_s for site in sites for moment_s in site.milestones.values()), default=0)
     unit, unit_s = _time_unit(last_s - cutoff_s)
     start = np.zeros(len(sites))
@@ -176,7 +176,7 @@ def _bars(axes: Axes, starts: NDArray[np.float64], ends: NDArray[np.float64], la
         axes.stairs(ends, edges, baseline=starts, orientation="horizontal", fill=True, color=colour, label=label)
 
 
-def _label_sites(axes: Axes, sites: Sequence[SiteStory]) -> None:
+def _label_sites(axes: Axes, sites: Sequence[SiteData]) -> None:
     axes.set_xlim(left=0)
     axes.set_ylim(len(sites) - 0.5, -0.5)
     if len(sites) <= MOST_NAMED_SITES:

@@ -252,7 +252,7 @@ def _checksum(key: str, value: bytes) -> bytes:
 
 
 def _code(error: Exception) -> int:
-    """The extended one, whose last byte is the primary code."""
+    """SQLite's extended error code, whose last byte is the primary code."""
     return getattr(error, "sqlite_errorcode", 0)
 
 

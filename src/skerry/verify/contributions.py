@@ -1,4 +1,4 @@
-"""Finds the contributions that a manifest names, on the sites' shelves or in an audit, and adds them up by cell."""
+"""Finds the contributions that a manifest names, on the sites' disks or in an audit, and adds them up by cell."""
 
 import multiprocessing
 import os
@@ -34,7 +34,7 @@ def contributors_by_cell(plan: Plan, manifest: Manifest) -> list[list[tuple[int,
     return [[entry for entry in listed if entry[0] in cell] for cell in plan.cells]
 
 
-def sum_shelves(sites_folder: Path, plan: Plan, manifest: Manifest) -> list[CellSum]:
+def sum_stored(sites_folder: Path, plan: Plan, manifest: Manifest) -> list[CellSum]:
     cells = [
         _Cell(sites_folder, plan, *pair) for pair in zip(plan.cells, contributors_by_cell(plan, manifest), strict=True)
     ]
@@ -58,7 +58,7 @@ def sum_audit(fetched: FetchedFolder, plan: Plan, manifest: Manifest, pieces: Se
 
 
 def audited_pieces(fetched: FetchedFolder, plan: Plan, manifest: Manifest) -> list[int]:
-    """Those that came ashore for every contribution."""
+    """The pieces that were fetched of every contribution."""
     sites = [site for cell in contributors_by_cell(plan, manifest) for site, _ in cell]
     return [piece for piece in fetched.audit() if all(fetched.piece_path(site, piece).is_file() for site in sites)]
 
@@ -90,6 +90,6 @@ class _Cell:
     def _whole_copies(self, series: str) -> Iterator[tuple[str, list[bytes]]]:
         keys = [piece_key(series, piece) for piece in range(self.plan.merge.pieces)]
         for name in (self.plan.sites[member].name for member in self.members):
-            with suppress(OSError), SqliteReader(StateFolder(self.sites_folder / name / STATE_DIR).shelf) as shelf:
-                if len(shelf.keys(piece_key(series, 0)[:-1])) == len(keys) and all(copy := shelf.get(keys)):
+            with suppress(OSError), SqliteReader(StateFolder(self.sites_folder / name / STATE_DIR).shelf) as database:
+                if len(database.keys(piece_key(series, 0)[:-1])) == len(keys) and all(copy := database.get(keys)):
                     yield name, [piece for piece in copy if piece]

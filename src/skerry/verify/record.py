@@ -30,7 +30,7 @@ class Launch(Struct, kw_only=True):
     """What the launcher saw of one site from the outside."""
 
     version: int = RECORD_VERSION
-    exit_statuses: list[int] = []  # one for each life; minus the number of the signal, if one ended it
+    exit_statuses: list[int] = []  # one for each start; minus the number of the signal, if one ended it
     lost: bool = False  # killed, paused or cut off for good
     kernel_bytes: int | None = None  # billed bytes by the interface's counters, on kernel links
     peak_memory_bytes: int = 0

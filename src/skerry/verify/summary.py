@@ -39,10 +39,10 @@ class Summary(Struct, frozen=True, kw_only=True):
     model_bytes: int
     budget_bytes: int  # the largest
     over_budget: list[str]
-    max_bytes_sent: int  # the meter's upper bound over all of a site's lives, or the kernel's count if that is more
+    max_bytes_sent: int  # the meter's upper bound over all restarts, or the kernel's count if that is more
     max_metered_bytes: int
     max_kernel_bytes: int | None
-    bytes_by_purpose: dict[str, int]  # of the whole fleet; "unreported" is the most that killed lives sent unrecorded
+    bytes_by_purpose: dict[str, int]  # of the whole fleet; "unreported" is the most that killed nodes sent unrecorded
     merge_share_of_bytes: float
     T_s: float
     merge_window_s: float | None
@@ -59,7 +59,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     peak_memory_bytes: int  # of all sites together, sampled
     peak_site_memory_bytes: int
     peak_site_sockets: int
-    exit_statuses: dict[str, list[int]]  # of each life; minus the number of the signal, if one ended it
+    exit_statuses: dict[str, list[int]]  # of each start; minus the number of the signal, if one ended it
 
     @property
     def succeeded(self) -> bool:
@@ -68,7 +68,7 @@ class Summary(Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True)
 class Traffic:
-    """One site's bytes over all of its lives."""
+    """One site's bytes over all of its incarnations."""
 
     metered_bytes: int
     kernel_bytes: int | None
@@ -80,15 +80,17 @@ class Traffic:
 
 
 def traffic_of(site: SiteRecord) -> Traffic:
-    """A life that was killed never gave its last figure, so it counts as having sent all that it was allowed to."""
-    lives: list[dict[str, Any]] = []
+    """A node that was killed never gave its last figure, so it counts as having sent all that it was allowed to."""
+    incarnations: list[dict[str, Any]] = []
     for event in site.named("started", "bytes"):
         if event["event"] == "started":
-            lives.append({"spent": 0, "by_purpose": {}, "ceiling": 0})
+            incarnations.append({"spent": 0, "by_purpose": {}, "ceiling": 0})
         else:
-            lives[-1] = event
-    by_purpose = sum((Counter(life["by_purpose"]) for life in lives), Counter[str]())
-    by_purpose["unreported"] = sum(max(0, life["ceiling"] - life["spent"]) for life in lives if not life.get("final"))
+            incarnations[-1] = event
+    by_purpose = sum((Counter(last["by_purpose"]) for last in incarnations), Counter[str]())
+    by_purpose["unreported"] = sum(
+        max(0, last["ceiling"] - last["spent"]) for last in incarnations if not last.get("final")
+    )
     return Traffic(by_purpose.total(), site.launch.kernel_bytes, by_purpose)
 
 

@@ -14,7 +14,7 @@ from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.state import State, tensors_digest
 from skerry.verify import promises, record
 from skerry.verify.average import Average
-from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_shelves
+from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_stored
 from skerry.verify.fetched import FetchedFolder
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
 from skerry.verify.verdict import Check, Verdict, except_for, judged, listed, unchecked, verdict_of
@@ -56,12 +56,12 @@ def _verify_rehearsal(run: RunRecord) -> Verdict:
         return verdict_of("rehearsal", checks, None, gaps)
     checks.append(promises.manifest_matches_events(run, final.manifest))
     try:
-        sums = sum_shelves(run.folder / SITES_DIR, run.plan, final.manifest)
+        sums = sum_stored(run.folder / SITES_DIR, run.plan, final.manifest)
     except ValueError as error:
         sums = []
         checks.append(judged(1, "average", [f"a stored contribution is malformed: {error}"], ""))
     else:
-        checks.append(_check_shelves(run, final, sums))
+        checks.append(_check_stored(run, final, sums))
     holders = {site: names for cell in sums for site, names in cell.holders.items()}
     checks += [
         promises.saved_are_counted(run, final.manifest),
@@ -128,11 +128,11 @@ def _plan_problems(manifest: Manifest, state: State, plan: Plan) -> Iterator[str
         yield "the tensors are not those of the plan's model"
 
 
-def _check_shelves(run: RunRecord, final: _Final, sums: list[CellSum]) -> Check:
+def _check_stored(run: RunRecord, final: _Final, sums: list[CellSum]) -> Check:
     if altered := [site for cell in sums for site in cell.altered]:
         return judged(1, "average", [f"no stored copy of {site} matches its digest" for site in altered], "")
     if missing := [site for cell in sums for site in cell.missing]:
-        return unchecked(1, "average", f"no shelf holds the contribution of {listed(missing)} any more")
+        return unchecked(1, "average", f"no site holds the contribution of {listed(missing)} any more")
     return _check_average(run.folder, run.plan, final, range(run.plan.merge.pieces), sums)
 
 

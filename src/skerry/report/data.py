@@ -24,7 +24,7 @@ class Fault:
 
 
 @dataclass(frozen=True)
-class SiteStory:
+class SiteData:
     plan: SitePlan
     snapshot: Snapshot | None  # None if the site never reported
     sent_bytes: int
@@ -41,10 +41,10 @@ class SiteStory:
 
 
 @dataclass(frozen=True)
-class Story:
+class RunData:
     plan: Plan
     verdict: Verdict
-    sites: list[SiteStory]
+    sites: list[SiteData]
     summary: Summary | None = None  # only a rehearsal that ended has one, and only a rehearsal has a baseline
     baseline: dict[str, Any] = field(default_factory=dict)
 
@@ -68,7 +68,7 @@ class Story:
         return sum(score[name] * score["rows"] for score in scores) / rows if rows else None
 
 
-def read_story(folder: Path) -> Story:
+def read_run(folder: Path) -> RunData:
     if (fetched := FetchedFolder(folder)).summaries_path.is_file():
         return _fetched(fetched)
     if is_rehearsal(folder):
@@ -76,7 +76,7 @@ def read_story(folder: Path) -> Story:
     raise BadInput(f"{folder} is not a run's folder. Give the folder that `skerry local` or `skerry fetch` wrote.")
 
 
-def _rehearsal(folder: Path) -> Story:
+def _rehearsal(folder: Path) -> RunData:
     run = RunRecord(folder)
     sites = []
     for planned, site in zip(run.plan.sites, run.sites, strict=True):
@@ -86,19 +86,19 @@ def _rehearsal(folder: Path) -> Story:
             for fault in run.faults
             if fault.site == site.name and fault.action == "begin"
         ]
-        sites.append(SiteStory(planned, site.snapshot, traffic.sent_bytes, dict(traffic.by_purpose), faults))
+        sites.append(SiteData(planned, site.snapshot, traffic.sent_bytes, dict(traffic.by_purpose), faults))
     summary_path, baseline_path = folder / record.SUMMARY_FILE, folder / record.BASELINE_FILE
     summary = read_json(summary_path, Summary) if summary_path.is_file() else None
     baseline = read_json(baseline_path, dict[str, Any]) if baseline_path.is_file() else {}
-    return Story(run.plan, verify(folder), sites, summary, baseline)
+    return RunData(run.plan, verify(folder), sites, summary, baseline)
 
 
-def _fetched(folder: FetchedFolder) -> Story:
+def _fetched(folder: FetchedFolder) -> RunData:
     plan, snapshots = folder.plan(), folder.summaries()
     sites = [
-        SiteStory(site, snapshot, snapshot.site.bytes_spent, snapshot.site.bytes_by_purpose)
+        SiteData(site, snapshot, snapshot.site.bytes_spent, snapshot.site.bytes_by_purpose)
         if (snapshot := snapshots.get(site.name))
-        else SiteStory(site, None, 0, {})
+        else SiteData(site, None, 0, {})
         for site in plan.sites
     ]
-    return Story(plan, verify(folder.path), sites)
+    return RunData(plan, verify(folder.path), sites)
