@@ -33,8 +33,8 @@ from skerry.cli.verify import print_verdict
 from skerry.fleet import units
 from skerry.fleet.config import MergeTable, load_fleet
 from skerry.fleet.units import Budget
+from skerry.planning.align import commit_bits
 from skerry.planning.forecast import forecast
-from skerry.planning.planner import least_bits
 from skerry.rehearsal.baseline import Baseline
 from skerry.rehearsal.capacity_check import fitting_duration_s
 from skerry.rehearsal.forks import Job
@@ -121,7 +121,7 @@ def window(
     slow: 5% of sites drop to a quarter of their speed at the cutoff; others_window_T leaves them out.
     """
     fleet = with_budget(load_fleet(FLEET, sites, seed), budget)
-    precision = f"{least_bits(len(fleet.sites))} bits" if precision == "lean" else precision
+    precision = f"{commit_bits(len(fleet.sites)):.1f} bits" if precision == "lean" else precision
     merge = {key: value for key, value in {"precision": precision, "cell_size": cell_size}.items() if value}
     link = fleet.link if round_trip_s is None else fleet.link.model_copy(update={"round_trip_s": round_trip_s})
     fleet = replace(fleet, link=link, merge=MergeTable.model_validate(merge))

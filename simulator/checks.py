@@ -55,6 +55,7 @@ class Checks:
         require(not (crashes or self._faults), "\n".join([*self._faults, *crashes][:MOST_FAULTS_SHOWN]))
         self._stays_within_budget()
         self._healthy_sites_are_included(harmed)
+        self._aligning_spares_the_commit()
         if self._fleet.finals:
             manifest = self._fleet.finals[0].manifest
             self._one_model(manifest)
@@ -62,6 +63,7 @@ class Checks:
             self._keeps_what_was_saved(manifest)
             self._is_the_weighted_average(manifest)
             self._tells_the_excluded(manifest)
+            self._aligns_without_faults(manifest)
 
     def progress(self) -> str:
         """After healing, everyone finishes, or waits for a contribution whose holders are gone. Says which."""
@@ -166,6 +168,20 @@ class Checks:
             require(
                 sent.total() <= site.budget_bytes, f"budget: {site.name} sent {sent.total()} of {site.budget_bytes}"
             )
+
+    def _aligning_spares_the_commit(self) -> None:
+        budget = self._plan.budget
+        for site, sent in zip(self._plan.sites, self._fleet.network.sent_bytes, strict=True):
+            aligning_bytes = sent[Purpose.PREVIEW] + sent[Purpose.PASSES]
+            room_bytes = site.budget_bytes - budget.last_reserve_bytes - budget.merge_bytes - sent[Purpose.GOSSIP]
+            require(aligning_bytes <= room_bytes, f"aligning: {site.name} sent {aligning_bytes} of {room_bytes}")
+
+    def _aligns_without_faults(self, manifest: Manifest) -> None:
+        if self._plan.align and not any("FAULT" in event.name for event in self._fleet.history):
+            carried = {entry.correction for entry in manifest.contributors}
+            require(len(carried) == 1 and None not in carried, f"aligning: without faults, sites carry {carried}")
+            passes, planned = manifest.corrections[0].passes, self._plan.align.sums.passes
+            require(passes >= 0.8 * planned, f"aligning: without faults, {passes} of {planned} passes")
 
     def _healthy_sites_are_included(self, harmed: set[int]) -> None:
         """A healthy site needs a healthy majority, with two more to keep its contribution, for this to hold."""

@@ -12,6 +12,7 @@ from random import Random
 from typing import Any, NamedTuple, TypeVar
 from unittest import mock
 
+from simulator import aligner
 from simulator.disk import Platter, SimulatedDisk
 from simulator.loop import Process, Timeline
 from simulator.network import Link, Network
@@ -88,6 +89,7 @@ class Life:
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
         self._courier = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
         site.route(Gossip, self._courier.follow)
+        self.learner = learner
         process.create_task(self._run())
 
     def ask(self, question: Callable[[Site], T]) -> T:
@@ -96,7 +98,7 @@ class Life:
             return question(self.site)
 
     async def _run(self) -> None:
-        gossip = asyncio.create_task(self._gossip())
+        training = asyncio.create_task(self._train())
         try:
             await self.site.run()
             self._emit("exited")
@@ -105,14 +107,17 @@ class Life:
             if self.process.alive:
                 self._machine.failure = str(failure)
         finally:
-            gossip.cancel()
+            training.cancel()
             if self.process.alive:
                 self._machine.life = None
                 self.process.call_soon(self.process.crash)
 
-    async def _gossip(self) -> None:
+    async def _train(self) -> None:
         await self.site.caught_up.wait()
         await self._courier.run()
+        if self.site.align and (schedule := self._fleet.plan.align) and self.learner.may_align:
+            await self.site.clock.until(self._fleet.plan.cutoff_s)
+            await aligner.follow(self.site.align.trainer, schedule, self._machine.site, self.learner, self._emit)
 
     def _wall_clock(self) -> float:
         return self._fleet.plan.start_unix_s + self._fleet.now_s + self._machine.clock_error_s
@@ -208,6 +213,8 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
     fleet = Fleet(plan, seed, codec_type(plan))
     with (
         mock.patch("skerry.merge.merge.Codec", lambda *_: fleet.codec),
+        mock.patch("skerry.merge.align.stage.add", aligner.add_terms),
+        mock.patch("skerry.merge.align.stage.len", true_length, create=True),
         mock.patch(
             "skerry.merge.keeping.send_policy.len", true_length, create=True
         ),  # it prices an answer before sending it

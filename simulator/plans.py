@@ -30,6 +30,7 @@ class Setting:
     duration_s: float = HOUR_S
     linger_s: float | None = None
     steps: int | None = 96  # they bound the rounds of gossip
+    passes: int | None = 0  # the most; 0 does not align, and None leaves it to the planner
     coarse: bool = False  # the fewest pieces, in large batches: the same bytes in far fewer messages
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
 
@@ -64,6 +65,8 @@ class Setting:
                 packet_overhead_bytes=self.packet_overhead_bytes,
                 steps=self.steps,
                 precision=self.precision,
+                align=self.passes != 0,
+                most_passes=self.passes,
                 cell_size=self.cell_size,
                 linger_s=self.linger_s,
             )

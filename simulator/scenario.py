@@ -22,7 +22,19 @@ LONGEST_FAULT_S = 24 * HOUR_S
 SETTLING_S = 6 * 24 * HOUR_S  # retries back off in proportion to the outage, so healing can take days to be noticed
 SPARE_MODELS = 40
 DISK_FATES: list[DiskFate] = ["intact", "intact", "intact", "empty", "empty", "old", "old", "corrupt", "torn"]
-TRIGGERS = "caught_up", "frozen", "holding", "stored", "decided", "acknowledged_by", "saved", "manifest", "finished"
+TRIGGERS = (
+    "caught_up",
+    "aligning",
+    "aligned",
+    "frozen",
+    "holding",
+    "stored",
+    "decided",
+    "acknowledged_by",
+    "saved",
+    "manifest",
+    "finished",
+)
 
 
 @dataclass(frozen=True)
@@ -58,6 +70,7 @@ def draw_setting(random: Random, *, small: bool = False) -> Setting:
         packet_overhead_bytes=random.choice([0, 60]),
         linger_s=2 * SETTLING_S,
         steps=64,
+        passes=random.choice([0, 16, 16, 24]),
     )
 
 
@@ -67,7 +80,8 @@ class Storm:
     def __init__(self, fleet: Fleet, random: Random) -> None:
         self.trouble = Trouble(fleet)
         self._fleet, self._random = fleet, random
-        self._window_s = forecast(fleet.plan).window_s
+        expected = forecast(fleet.plan)
+        self._window_s, self._align_s = expected.commit_window_s, expected.window_s - expected.commit_window_s
         self._unhealed = 0
         self._gone: set[int] = set()
         self._over = False
@@ -98,7 +112,10 @@ class Storm:
 
     def run(self) -> None:
         """Let the faults strike and pass."""
-        self._fleet.run_for(self._fleet.plan.cutoff_s + 4 * self._window_s)
+        self._fleet.run_for(self._fleet.plan.cutoff_s + self._align_s + 4 * self._window_s)
+        if (align := self._fleet.plan.align) and not self._fleet.events("manifest"):
+            self._fleet.run_until(lambda: self._fleet.events("aligned"), align.duration_s)
+            self._fleet.run_for(4 * self._window_s)
         self._over = True
         while self._unhealed:
             self._fleet.run_for(self._window_s)
@@ -110,8 +127,10 @@ class Storm:
         choice = random.random()
         if choice < 0.15:
             fleet.timeline.at(random.choice([random.uniform(0, 5), random.uniform(0, fleet.plan.cutoff_s)]), strike)
+        elif choice < 0.3 and self._align_s:
+            fleet.timeline.at(fleet.plan.cutoff_s + random.uniform(0, self._align_s), strike)
         elif choice < 0.6:
-            fleet.timeline.at(fleet.plan.cutoff_s + random.uniform(-0.3, 1.5) * self._window_s, strike)
+            self._at_commit(random.uniform(-0.3, 1.5) * self._window_s, strike)
         else:
             name, witness = random.choice(TRIGGERS), random.choice([site, *fleet.topology.keepers(site)[:2]])
 
@@ -121,6 +140,20 @@ class Storm:
                     fleet.timeline.after(random.choice([0, 0, random.uniform(0, 2)]), strike)
 
             fleet.watchers.append(watch)
+
+    def _at_commit(self, delay_s: float, strike: Callable[[], None]) -> None:
+        """Counted from the moment at which the first site has finished aligning, if the plan aligns."""
+        fleet = self._fleet
+
+        def watch(_: Machine, event: Event) -> None:
+            if event.name == "aligned":
+                fleet.watchers.remove(watch)
+                fleet.timeline.after(delay_s, strike)
+
+        if self._align_s and delay_s > 0:
+            fleet.watchers.append(watch)
+        else:
+            fleet.timeline.at(fleet.plan.cutoff_s + self._align_s + delay_s, strike)
 
     def _strike(self, fault: Callable[[], Heal], lasts_s: float | None = None) -> None:
         if self._over:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence, Sized
 import numpy as np
 
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.manifest import Manifest
+from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.plan import Plan
 from skerry.merge.learner import NothingToContribute, Trained
 from skerry.planning.gossip import MESSAGES
@@ -116,12 +116,25 @@ class StandInLearner:
 
     def __init__(self, layout: Layout, site: int, steps: int, freeze_s: float, on_final: OnFinal) -> None:
         self._layout, self._site, self._steps, self._freeze_s, self._on_final = layout, site, steps, freeze_s, on_final
+        self.may_align = steps > 0
+        self.gradient_s = freeze_s / 4
+        self.heard: list[int] = []  # for each round that it applied, the fewest sites in any slice
+        self._correction: Correction | None = None
+        self._aligned = asyncio.Event()
+        self.aligning = False
+
+    def finish_aligning(self, correction: Correction | None) -> None:
+        self._correction = correction
+        self._aligned.set()
 
     async def freeze(self) -> Trained:
+        if self.aligning:
+            await self._aligned.wait()
         await asyncio.sleep(self._freeze_s)
         if not self._steps:
             raise NothingToContribute("its trainer is broken")
-        return Trained(weights_after(self._layout, self._site, self._steps), weight_of(self._site), self._steps, 250.0)
+        state = weights_after(self._layout, self._site, self._steps)
+        return Trained(state, weight_of(self._site), self._steps, 250.0, self._correction)
 
     async def initial(self) -> State:
         return weights_after(self._layout, self._site, 0)

@@ -7,7 +7,7 @@ mark, so a restart forfeits what was open, and no empty or old disk resets the c
 Bulk bytes never pass the witnessed mark. Control bytes may, because asking for a tranche takes some; they stay under
 the reserved mark, and the plan's margin covers those that a lost disk forgets.
 
-From the top, the budget is: the margin, the last reserve, the merge, the observer's share, and the rest for gossip.
+From the top, the budget is: the margin, the last reserve, the commit, the observer's share, aligning, and gossip.
 """
 
 from collections import Counter
@@ -65,6 +65,11 @@ class Ledger:
     def bulk_room(self) -> int:
         return self._bulk_limit - self.spent
 
+    @property
+    def align_room(self) -> int:
+        """What the site can spend without touching the commit's bytes or the observer's."""
+        return self.bulk_room - self._plan.merge_bytes - max(0, self._unused(Purpose.OBSERVER))
+
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)
 
@@ -111,7 +116,9 @@ class Ledger:
         bulk_room = self.bulk_room
         match purpose:
             case Purpose.GOSSIP:
-                return bulk_room - self._plan.merge_bytes - max(0, self._unused(Purpose.OBSERVER))
+                return self.align_room - self._plan.align_bytes
+            case Purpose.PREVIEW | Purpose.PASSES:
+                return self.align_room
             case Purpose.OBSERVER if self._finished:
                 return bulk_room
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled

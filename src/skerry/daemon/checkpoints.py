@@ -21,6 +21,7 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from skerry.formats.events import Emit
+from skerry.formats.manifest import Correction
 from skerry.storage.files import make_folder, replacing
 from skerry.tensors.state import State
 
@@ -35,6 +36,7 @@ class Label(Struct, frozen=True, kw_only=True):
     weight: int
     typical_weight: float
     behind: bool  # the site had not yet caught up with its peers' model
+    correction: Correction | None = None  # which the weights include
     version: int = CHECKPOINT_VERSION
 
 

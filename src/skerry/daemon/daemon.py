@@ -106,6 +106,7 @@ class Daemon:
         )
         site = Site(plan, index, host)
         self.site: Site = site
+        self.trainer.align_port = site.align.trainer if site.align else None
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._gossip_relay.follow)
         site.route(Inspect, self._answer_inspection)

@@ -18,6 +18,7 @@ class StateFolder:
         self.shelf = path / "shelf.db"
         self.generations = path / "generations.json"
         self.checkpoints = path / "checkpoints"
+        self.corrected = path / "corrected"  # the last checkpoint plus the correction, in the same format
         self.initial = path / "initial.safetensors"
         self.score = path / "score.json"
         self.trainer_lock = path / "trainer.lock"

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
@@ -20,21 +20,30 @@ class FolderLearner:
     def __init__(self, bundle: Bundle, trainer: TrainerServer, emit: Emit) -> None:
         self._bundle, self._trainer = bundle, trainer
         self._folder = StateFolder(bundle.state_dir)
-        self._checkpoints = Checkpoints(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).checkpoints, emit)
+        trained = StateFolder(bundle.salvaged_state_dir or bundle.state_dir)
+        self._checkpoints = [Checkpoints(folder, emit) for folder in (trained.corrected, trained.checkpoints)]
+
+    @property
+    def may_align(self) -> bool:
+        return self._trainer.attached and self._trainer.status.state in (*ACTIVE, *WRITING, "stalled")
 
     async def freeze(self) -> Trained:
         """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
         trainer, merge = self._trainer, self._bundle.plan.merge
         stepping = (*ACTIVE, "stalled")  # it also looks stalled when the whole machine has just woken up
         await trainer.wait_for(lambda: trainer.status.state not in stepping, min(trainer.patience_s, merge.grace_s / 2))
+        await trainer.wait_for(lambda: trainer.status.state != "aligning", merge.grace_s / 2)
         await trainer.wait_for(lambda: trainer.status.state not in WRITING, merge.store_deadline_s / 2)
-        checkpoint = await asyncio.to_thread(self._checkpoints.last, weights_only=True)
+        checkpoint = await asyncio.to_thread(self._last_checkpoint)
         if checkpoint is None or checkpoint.label.steps == 0:
             raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label
         if label.behind:
             raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
-        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight)
+        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, label.correction)
+
+    def _last_checkpoint(self) -> Checkpoint | None:
+        return next(filter(None, (each.last(weights_only=True) for each in self._checkpoints)), None)
 
     async def initial(self) -> State:
         """Only a trainer can derive them, so a site with an empty disk waits for its trainer to start."""

@@ -12,6 +12,7 @@ from skerry.cell.voter import Voter
 from skerry.errors import RunFailed
 from skerry.formats import messages as m
 from skerry.formats.plan import OBSERVER
+from skerry.merge.align import stage
 from skerry.merge.merge import Merge
 from skerry.merge.serve import purpose_of
 from skerry.net.transport import Parcel, Refusal
@@ -44,14 +45,15 @@ class Router:
             raise Refusal(str(error)) from error
         purpose = _purpose(peer, request)
         has_pieces = isinstance(answer, m.Pieces) and bool(answer.pieces) and purpose is not Purpose.DECIDE
-        bulk = has_pieces or (isinstance(request, m.Gossip) and answer is not None)
+        has_total = isinstance(answer, m.AlignReply) and bool(answer.total and answer.total.payload)
+        bulk = has_pieces or has_total or (isinstance(request, m.Gossip) and answer is not None)
         return Parcel(msgspec.msgpack.encode(answer), purpose, bulk, m.urgency_of(request))
 
     def _check_allowed(self, peer: int, request: m.Request) -> None:
         match request:
             case m.Hello() | m.Inspect() | m.Pull():
                 return
-            case m.Gossip() if peer != OBSERVER:
+            case m.Gossip() | m.Addend() | m.PollTotal() if peer != OBSERVER:
                 return
             case m.Prepare(site=site) | m.AskOpinion(site=site):
                 concerned = [site]
@@ -78,7 +80,10 @@ class Router:
                 self._merge.hear(request)
             case m.AskOpinion():
                 return self._merge.decide.opinion(request.site)
+            case m.Addend() | m.PollTotal() if self._merge.align:
+                return await self._merge.align.answer(peer, request)
             case m.Keep():
+                self._merge.note_commit()
                 return await self._merge.copies.answer(request)
             case m.Pull():
                 return await self._merge.server.answer(peer, request)
@@ -95,6 +100,8 @@ def _purpose(peer: int, request: m.Request) -> Purpose:
             return Purpose.OBSERVER
         case m.Gossip():
             return Purpose.GOSSIP
+        case m.Addend() | m.PollTotal():
+            return stage.purpose_of(request.name)
         case m.Keep() | m.Announce():
             return Purpose.STORE
         case m.Prepare() | m.Accept() | m.Learn() | m.AskOpinion():

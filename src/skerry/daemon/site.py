@@ -39,6 +39,7 @@ class Site:
             self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload
         )
         self._router = Router(self._context, self._voter, self._member, self._merge)
+        self.align = self._merge.align
         self.route = self._router.route
         self.caught_up = self._member.caught_up
         self.finished = asyncio.Event()
@@ -78,6 +79,7 @@ class Site:
             waiting=self._waiting(),
             unreachable=self._context.names(self.peers.health.down_since),
             model_digest=self.manifest.model_digest if self.manifest else None,
+            align=self.align.trainer.report if self.align else None,
         )
 
     async def _answer_itself(self, peer: int, request: Request) -> object:
@@ -100,7 +102,7 @@ class Site:
 
     async def _provide_for_latecomers(self) -> None:
         """A restart forfeits what this opens, so a site that has just restarted first waits to see that it lasts."""
-        if self.peers.standing.slow or not self._merge.past_cutoff.is_set():
+        if self.peers.standing.slow or not self._merge.committing.is_set():
             await asyncio.sleep(self.plan.merge.store_deadline_s)
         self.account.ledger.open_half()
         self.account.review()
@@ -118,7 +120,7 @@ class Site:
 
         So does one that has long been unable to reach what its share needs, since the others may be able to.
         """
-        await self._merge.past_cutoff.wait()
+        await self._merge.committing.wait()
         checks, able_at = self._context.backoff(0.125, growth=1.05), now()
         while not self.finished.is_set() and (self.peers.standing.late or not self.peers.standing.slow):
             await checks.sleep()
@@ -149,7 +151,7 @@ class Site:
     def _phase(self) -> Phase:
         if self.finished.is_set():
             return "finished"
-        if self._merge.past_cutoff.is_set() or self._merge.pieces_held():
+        if self._merge.has_begun or self._merge.pieces_held():
             return self._merge.phase()
         if not self.caught_up.is_set():
             return "catching_up"
@@ -162,4 +164,4 @@ class Site:
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
                 return (Waiting("a new run, as its budget is spent", ()),)
             return (Waiting("a quorum of its cell", self._context.names_down(self._context.members)),)
-        return tuple(self._merge.waiting()) if self._merge.past_cutoff.is_set() else ()
+        return tuple(self._merge.waiting()) if self._merge.has_begun else ()

@@ -21,6 +21,7 @@ TrainerState = Literal[
     "stopping",  # writing a checkpoint before it leaves
     "stopped",  # left before the cutoff
     "freezing",  # writing its last checkpoint
+    "aligning",
     "done",
 ]
 

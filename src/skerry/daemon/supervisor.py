@@ -51,7 +51,7 @@ class Supervisor:
         daemon.snapshot()  # which logs the score
 
     async def _keep_training(self, daemon: Daemon) -> None:
-        """Nobody is there to restart a trainer. After the cutoff, one is needed only for the initial weights.
+        """Nobody is there to restart a trainer. Once aligning is over, one is needed only for the initial weights.
 
         Only a task that is wrong from the first start ends the site. Data may yet be mounted, and a disk be cleared.
         """
@@ -70,7 +70,7 @@ class Supervisor:
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, longest_s)
             past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
-            is_over = past_cutoff or trainer.status.state == "done"
+            is_over = (past_cutoff and site.status().phase != "aligning") or trainer.status.state == "done"
             has_initial = is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan) is not None
             if trainer.dismissed or has_initial:
                 return

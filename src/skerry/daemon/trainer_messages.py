@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from skerry.daemon.snapshot import TrainerStatus
+from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 
 LINK_VERSION = 1
 LENGTH = struct.Struct("!Q")
@@ -74,8 +75,8 @@ class Failed(Struct, tag=True):
     reason: str
 
 
-FromTrainer = Attach | Report | Event | Said
-FromDaemon = Welcome | Clock | Turn | Drop | Stop | Finished | Failed
+FromTrainer = Attach | Report | Event | Said | Offer
+FromDaemon = Welcome | Clock | Turn | Drop | Stop | Finished | Failed | Totals | Replay | Aligned
 
 
 def frame(message: FromTrainer | FromDaemon) -> bytes:

@@ -16,9 +16,10 @@ from skerry.daemon import trainer_messages as messages
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
+from skerry.merge.align.trainer_port import Offer, TrainerPort
 from skerry.waiting import Signal, until
 
-ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training")
+ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training", "aligning")
 WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
 LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
@@ -31,6 +32,8 @@ class TrainerServer:
     def __init__(self, plan: Plan, emit: Emit, last_status: TrainerStatus, on_report: Callable[[], None]) -> None:
         self.visits = 0  # how many trainers have attached
         self.dismissed = False
+        self.align_port: TrainerPort | None = None
+        self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
         self._plan, self._emit, self._on_report = plan, emit, on_report
         self._start_monotonic_s = math.inf
         self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
@@ -154,6 +157,14 @@ class TrainerServer:
                 self._emit(name, **fields)
             case messages.Said(exchange, payload):
                 self._answer(exchange, payload)
+            case Offer() if self.align_port:
+                self._exchange = asyncio.create_task(self._answer_offer(self.align_port, message))
+
+    async def _answer_offer(self, port: TrainerPort, offer: Offer) -> None:
+        asker = self._trainer
+        answer = await port.exchange(offer)
+        if self._trainer is asker:
+            self._send(answer)
 
     def _update(self, status: TrainerStatus) -> None:
         before, self._status = self._status, status

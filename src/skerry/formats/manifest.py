@@ -1,5 +1,6 @@
 """What a cell decides about each of its sites, and the manifest that the final model carries."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -13,6 +14,16 @@ MANIFEST_VERSION = 2
 METADATA_KEY = "skerry"
 
 
+class Correction(Struct, frozen=True):
+    """What aligning added to a site's model. Sites that applied the same rounds have the same one."""
+
+    id: str  # the lineage of those rounds
+    passes: int
+    best_pass: int  # 0 if none helped, and nothing was added
+    loss_before: float | None  # the fleet's, on withheld training rows
+    loss_after: float | None
+
+
 class Record(Struct, frozen=True, array_like=True, tag=0):
     """A frozen contribution. `keepers` are the peers that held its bytes when it was proposed."""
 
@@ -21,6 +32,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     weight: int
     steps: int
     keepers: tuple[int, ...] = ()
+    correction: Correction | None = None
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -37,6 +49,7 @@ class Contributor(Struct, frozen=True):
     steps: int
     digest: str
     keepers: tuple[str, ...]
+    correction: str | None = None  # the id of one of the manifest's corrections
 
 
 class Excluded(Struct, frozen=True):
@@ -56,6 +69,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     bits: float | None
     contributors: tuple[Contributor, ...]
     excluded: tuple[Excluded, ...]
+    corrections: tuple[Correction, ...] = ()  # the most common first
     seal: str = ""  # a checksum of the other fields
 
     def sealed(self) -> "Manifest":
@@ -76,6 +90,7 @@ def total_weight(decisions: Iterable[Decision]) -> int:
 
 def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str) -> Manifest:
     names = [site.name for site in plan.sites]
+    records = [decision for decision in decisions if isinstance(decision, Record)]
     return Manifest(
         version=plan.version,  # so a run ends with the same file at every site, whichever release finished it there
         run=plan.name,
@@ -85,9 +100,16 @@ def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str)
         model_digest=model_digest,
         bits=plan.merge.bits,
         contributors=tuple(
-            Contributor(names[d.site], d.weight, d.steps, d.digest.hex(), tuple(names[k] for k in d.keepers))
-            for d in decisions
-            if isinstance(d, Record)
+            Contributor(
+                names[r.site],
+                r.weight,
+                r.steps,
+                r.digest.hex(),
+                tuple(names[k] for k in r.keepers),
+                r.correction.id if r.correction else None,
+            )
+            for r in records
         ),
+        corrections=tuple(each for each, _ in Counter(r.correction for r in records if r.correction).most_common()),
         excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
     ).sealed()

@@ -183,8 +183,68 @@ class Inspect(Message, frozen=True, tag=11):
     topic: str
 
 
+class SliceName(NamedTuple):
+    """One slice of one round of the align stage."""
+
+    round: Count
+    slice: Count
+    lineage: bytes  # of the rounds before it: see `merge.align.log`
+
+
+class Addend(Message, frozen=True, tag=20):
+    """The sum of a subtree. The answer is held until the total is known."""
+
+    name: SliceName
+    payload: bytes
+    sites: Count  # that were heard from, with or without a payload
+    trainers: Count  # of those, the ones whose trainers kept up or whose bytes are spent
+    rounds_left: Count  # the sum of how many more rounds each of those can afford
+    missing: tuple[int, ...] = ()  # sites that were given up on, or that can relay no more
+    back: tuple[int, ...] = ()  # absent sites that ask to be counted in again
+
+
+class PollTotal(Message, frozen=True, tag=21):
+    """Answered at once, with the total if the peer has it."""
+
+    name: SliceName
+    least_rounds: Count = 0  # the total is wanted only from a log of this length or more
+
+
+class Total(Message, frozen=True):
+    payload: bytes
+    progress: float  # the share of the stage that is over after this round
+    elapsed_s: float  # on the run's clock, when it was added up
+    missing: tuple[int, ...] = ()
+    back: tuple[int, ...] = ()
+
+
+class AlignReply(Message, frozen=True):
+    """The answer to `Addend` and `PollTotal`."""
+
+    rounds: int  # in the peer's log
+    total: Total | None = None
+    working: bool = False  # the peer is at work on the slice, or soon will be
+    forked: bool = False  # its log has another lineage
+    lineage: bytes = b""  # of its whole log, if forked
+
+
 def urgency_of(request: "Request") -> Urgency:
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
 
 
-Request = Hello | Join | Witness | Prepare | Accept | Learn | Announce | AskOpinion | Keep | Pull | Gossip | Inspect
+Request = (
+    Hello
+    | Join
+    | Witness
+    | Prepare
+    | Accept
+    | Learn
+    | Announce
+    | AskOpinion
+    | Keep
+    | Pull
+    | Gossip
+    | Inspect
+    | Addend
+    | PollTotal
+)

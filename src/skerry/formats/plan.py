@@ -5,6 +5,7 @@ from typing import Literal
 from blake3 import blake3
 from msgspec import Struct
 
+from skerry.formats.align import AlignPlan
 from skerry.formats.canonical import canonical_json
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
@@ -46,6 +47,20 @@ class MergePlan(Struct, frozen=True):
     linger_s: float  # how long a finished site stays for latecomers
 
 
+class AlignSchedule(Struct, frozen=True):
+    sums: AlignPlan
+    allowance_bytes: int  # for the whole stage, with some to spare
+    pass_bytes: int  # what one pass should cost a site
+    duration_s: float  # the commit begins this long after the cutoff at the latest
+    preview_s: float  # how long the preview should take
+    pass_s: float  # and one pass
+    gradient_s: float  # the processor time that a site may spend on its gradient in one pass
+
+    @property
+    def expected_s(self) -> float:
+        return self.preview_s + self.sums.passes * self.pass_s
+
+
 class BudgetPlan(Struct, frozen=True):
     """Amounts held back from the top of each site's budget, and the steps in which the rest is released."""
 
@@ -54,6 +69,7 @@ class BudgetPlan(Struct, frozen=True):
     merge_bytes: int  # below that: the merge's fault-free cost plus slack, out of reach until the cutoff
     observer_bytes: int  # the most that a site sends the observer before it holds the final model
     tranche_bytes: int
+    align_bytes: int = 0  # below the observer's: out of gossip's reach
 
 
 class Plan(Struct, frozen=True):
@@ -72,6 +88,7 @@ class Plan(Struct, frozen=True):
     gossip: GossipPlan
     merge: MergePlan
     budget: BudgetPlan
+    align: AlignSchedule | None = None  # None commits the sites' own models at the cutoff
     version: int = PLAN_VERSION
 
     @property

@@ -4,7 +4,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-Phase = Literal["catching_up", "waiting_for_start", "training", "storing", "summing", "spreading", "finished"]
+from skerry.formats.align import AlignReport
+
+Phase = Literal[
+    "catching_up", "waiting_for_start", "training", "aligning", "storing", "summing", "spreading", "finished"
+]
 
 
 class Waiting(Struct, frozen=True):
@@ -28,3 +32,4 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     waiting: tuple[Waiting, ...]
     unreachable: tuple[str, ...]
     model_digest: str | None
+    align: AlignReport | None = None  # once the trainer has begun to align

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
-from skerry.formats.manifest import Manifest
+from skerry.formats.manifest import Correction, Manifest
 from skerry.tensors.state import State
 
 T = TypeVar("T")
@@ -21,6 +21,7 @@ class Trained:
     weight: int
     steps: int
     typical_weight: float  # of the peers met in gossip, or the site's own; only steers the rounding
+    correction: Correction | None = None  # which `state` includes
 
 
 class NothingToContribute(Exception):
@@ -28,6 +29,10 @@ class NothingToContribute(Exception):
 
 
 class Learner(Protocol):
+    @property
+    def may_align(self) -> bool:
+        """Whether a trainer is there to take part in aligning, as far as the daemon can tell."""
+
     async def freeze(self) -> Trained:
         """Stop training and return the last sound weights, within a bounded time even if the trainer hangs."""
 

@@ -1,4 +1,4 @@
-"""One site's way through the merge: when each of store, decide, sum and spread starts, and what it is waiting for."""
+"""One site's way through the merge: when each stage starts, and what the site is waiting for."""
 
 import asyncio
 from dataclasses import replace
@@ -12,6 +12,7 @@ from skerry.errors import RunFailed
 from skerry.formats.manifest import Decision, Manifest, Record, total_weight
 from skerry.formats.messages import Announce
 from skerry.formats.status import Phase, Waiting
+from skerry.merge.align.stage import Align
 from skerry.merge.decide import Decide
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.learner import Learner, NothingToContribute, Offload
@@ -50,7 +51,14 @@ class Merge:
         self.sum = Sum(context, piece_store, self.copies, self._codec, offload)
         self.spread = Spread(context, piece_store, self.decide, self.sum)
         self.server = Server(context, piece_store, voter, self.copies, self._fetcher)
-        self.past_cutoff = asyncio.Event()
+        self.align = plan.align and Align(context, plan.align, clock, piece_store, learner, offload)
+        self.aligning = False
+        self._commit_s = plan.cutoff_s  # when the fleet began the commit, on the run's clock
+        self.committing = asyncio.Event()
+
+    @property
+    def has_begun(self) -> bool:
+        return self.aligning or self.committing.is_set()
 
     async def open(self) -> None:
         await self._piece_store.open()
@@ -95,11 +103,15 @@ class Merge:
         return len(self._piece_store.held[self.spread.totals.series]) if self.spread.totals else 0
 
     def phase(self) -> Phase:
+        if self.aligning:
+            return "aligning"
         if not self._voter.decided(self._context.me):
             return "storing"
         return "spreading" if self.pieces_held() else "summing"
 
     def waiting(self) -> list[Waiting]:
+        if self.align and self.aligning:
+            return self.align.waiting()
         context, waiting = self._context, self.out_of_reach()
         if any(not item.sites for item in waiting):
             waiting.append(Waiting("peers that answer, but lack the bytes or the pieces", ()))
@@ -151,14 +163,31 @@ class Merge:
     async def _take_part(self) -> None:
         context = self._context
         await self._member.caught_up.wait()
+        if self.align:
+            await self.align.open()
         await self._clock.until(context.plan.cutoff_s)
-        self.past_cutoff.set()
+        if self.align:
+            await self._align(self.align)
+        self.committing.set()
         context.account.ledger.start_merge()
         context.account.review()
-        if self._clock.elapsed_s() > context.plan.cutoff_s + context.patience_s:
+        if self._clock.elapsed_s() > self._commit_s + context.patience_s:
             context.peers.hand_off_work(late=True)  # others have taken over our work, and are further along with it
         context.tasks.spawn(self.sum.take_over())
         await self.decide.keep_time()
+
+    async def _align(self, align: Align) -> None:
+        """A site whose slot is decided has no use for a correction."""
+        self.aligning = True
+        self._context.account.ledger.start_merge()
+        await race(align.run(), self.decide.decision(self._context.me))
+        align.end()
+        self.aligning, self._commit_s = False, min(align.ended_s, self._clock.elapsed_s())
+
+    def note_commit(self) -> None:
+        """A peer has begun the commit, so the fleet has stopped aligning."""
+        if self.align:
+            self.align.hurry()
 
     async def _is_cell_half_decided(self) -> None:
         """Asking other cells for their decisions any sooner would only be polling."""
@@ -169,6 +198,7 @@ class Merge:
         context = self._context
         await race(self.decide.decision(site), self._work_on(site))
         decision = await self.decide.decision(site)
+        self.note_commit()
         self.copies.settle(site)
         if isinstance(decision, Record):
             context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
@@ -182,9 +212,9 @@ class Merge:
                 context.emit("excluded", reason=decision.reason)
 
     async def _work_on(self, site: int) -> None:
-        await self.past_cutoff.wait()
+        await self.committing.wait()
         saving = self._contribute() if site == self._context.me else self.store.stand_in_for(site)
-        await race(saving, self.decide.watch(site, self._clock.elapsed_s() - self._context.plan.cutoff_s))
+        await race(saving, self.decide.watch(site, self._clock.elapsed_s() - self._commit_s))
 
     async def _contribute(self) -> None:
         try:

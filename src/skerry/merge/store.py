@@ -91,7 +91,7 @@ class Store:
         except ValueError as error:
             raise NothingToContribute("its weights were not finite") from error
         digest = await self._offload(lambda: contribution_digest(pieces))
-        record = Record(context.me, digest, trained.weight, trained.steps)
+        record = Record(context.me, digest, trained.weight, trained.steps, correction=trained.correction)
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})
         return record

@@ -44,7 +44,7 @@ def plan_salvage(
             fleet,
             run=fleet.run.model_copy(update=run),
             gossip=GossipTable(method="none"),
-            merge=fleet.merge.model_copy(update={"linger_s": stuck.merge.linger_s}),
+            merge=fleet.merge.model_copy(update={"align": False, "linger_s": stuck.merge.linger_s}),
             sites=tuple(sites),
         )
         return salvage, pinned_plan(salvage, stuck.layout, stuck.initial_digest, stuck.parent)

@@ -68,10 +68,17 @@ class Costs:
         """What it costs to have one tranche recorded."""
         return min(self.members - 1, majority(self.members) + 2) * self.call_bytes
 
+    @property
+    def packets(self) -> Packets:
+        return Packets(self.packet_overhead_bytes)
+
+    @property
+    def acks_a_segment(self) -> float:
+        return 1 if self.rate_bytes_s < SLOW_LINK_BYTES_S else ACKS_A_SEGMENT
+
     def download_bytes(self, payload_bytes: float) -> int:
         """What a site sends in order to receive this much."""
-        acks = 1 if self.rate_bytes_s < SLOW_LINK_BYTES_S else ACKS_A_SEGMENT
-        return math.ceil(payload_bytes * acks * self._header_share)
+        return math.ceil(payload_bytes * self.acks_a_segment * self._header_share)
 
     def resent_bytes(self, *, bulk: bool) -> int:
         """The most that a site's sockets send again while it cannot read their counters."""

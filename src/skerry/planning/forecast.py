@@ -7,12 +7,13 @@ import numpy as np
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, lost_disks_survived, majority
 from skerry.formats.plan import Plan
+from skerry.planning.align_schedule import floor_of, sum_bytes
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.sizes import Sizes
 
 SPARE_COPIES = 2  # that a keeper may take on for failed peers
-STATES_ON_DISK = 10  # the initial and final models, and the two checkpoints that are kept between writes
+STATES_ON_DISK = 11  # the initial, corrected and final models, and the two checkpoints that are kept between writes
 DATABASE_OVERHEAD = 1.25
 
 
@@ -31,8 +32,10 @@ class Forecast:
     reserve_bytes: int  # the margin, the last reserve and the observer's allowance
     unspent_bytes: int  # of the smallest budget: neither planned nor held back
     model_time_s: float  # T: the time to send one model on the slowest uplink
-    floor_s: float
+    floor_s: float  # of the whole merge, as is the window
     window_s: float
+    commit_floor_s: float
+    commit_window_s: float
     disk_bytes: int
     quorum: int  # in the smallest cell, as are the next two
     failures_survived: int
@@ -43,14 +46,22 @@ def forecast(plan: Plan) -> Forecast:
     costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
     sizes = Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
     merge = costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=False)
-    merge_bytes = sum(merge.values())
+    aligning, align_s = {}, 0.0
+    if plan.align:
+        preview_bytes = sum_bytes(plan.align.sums.preview, costs)
+        aligning = {Purpose.PREVIEW: preview_bytes, Purpose.PASSES: plan.align.sums.passes * plan.align.pass_bytes}
+        align_s = plan.align.expected_s
+    align_bytes = sum(aligning.values())
+    merge_bytes = sum(merge.values()) + align_bytes
     busiest_bytes = sum(costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=True).values())
     gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
     upkeep_bytes = costs.upkeep_bytes(gossiped_bytes + merge_bytes, plan.budget.tranche_bytes)
-    by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **merge}
+    by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **aligning, **merge}
     budget_bytes = min(site.budget_bytes for site in plan.sites)
     reserve_bytes = plan.budget.margin_bytes + plan.budget.last_reserve_bytes + plan.budget.observer_bytes
     floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
+    commit_window_s = costs.window_s(floor_s, plan.merge.pieces)
+    held_bytes = plan.budget.merge_bytes + plan.budget.align_bytes
     return Forecast(
         model_bytes=plan.layout.model_bytes,
         budget_bytes=budget_bytes,
@@ -58,13 +69,15 @@ def forecast(plan: Plan) -> Forecast:
         sent_bytes=sum(by_purpose.values()),
         merge_bytes=merge_bytes,
         merge_share_of_bytes=merge_bytes / sum(by_purpose.values()),
-        busiest_merge_bytes=busiest_bytes,
-        repair_bytes=plan.budget.merge_bytes - busiest_bytes,
+        busiest_merge_bytes=busiest_bytes + align_bytes,
+        repair_bytes=held_bytes - busiest_bytes - align_bytes,
         reserve_bytes=reserve_bytes,
-        unspent_bytes=max(0, budget_bytes - reserve_bytes - plan.budget.merge_bytes - gossiped_bytes - upkeep_bytes),
+        unspent_bytes=max(0, budget_bytes - reserve_bytes - held_bytes - gossiped_bytes - upkeep_bytes),
         model_time_s=plan.layout.model_bytes / min(site.up_bytes_s for site in plan.sites),
-        floor_s=floor_s,
-        window_s=costs.window_s(floor_s, plan.merge.pieces),
+        floor_s=floor_s + (floor_of(plan.align, costs) if plan.align else 0),
+        window_s=align_s + commit_window_s,
+        commit_floor_s=floor_s,
+        commit_window_s=commit_window_s,
         disk_bytes=_disk_bytes(plan, sizes.cell_sum_bytes(costs.members)),
         quorum=majority(costs.columns),
         failures_survived=costs.columns - majority(costs.columns),
@@ -75,5 +88,7 @@ def forecast(plan: Plan) -> Forecast:
 def _disk_bytes(plan: Plan, cell_sum_bytes: int) -> int:
     state_bytes = sum(tensor.size * np.dtype(tensor.dtype).itemsize for tensor in plan.layout.tensors)
     copies = 1 + KEEPERS + SPARE_COPIES
-    shelf_bytes = copies * plan.merge.contribution_bytes + cell_sum_bytes + plan.merge.total_bytes
+    shelf_bytes = (
+        copies * plan.merge.contribution_bytes + cell_sum_bytes + plan.merge.total_bytes + plan.budget.align_bytes // 2
+    )
     return round(STATES_ON_DISK * max(state_bytes, plan.layout.model_bytes) + DATABASE_OVERHEAD * shelf_bytes)

@@ -1,7 +1,7 @@
-"""The plan that follows from one precision: the merge is set aside first, and gossip gets what is left.
+"""The plan that follows from one precision: the commit is set aside first, and gossip and aligning share the rest.
 
-From the top of the budget down: the margin, the last reserve, the merge with its slack, the observer, upkeep, gossip.
-All sites follow one plan, so it is made for the smallest budget and the slowest link.
+From the top of the budget down: the margin, the last reserve, the commit with its slack, the observer, upkeep,
+aligning, gossip. All sites follow one plan, so it is made for the smallest budget and the slowest link.
 """
 
 import math
@@ -12,7 +12,9 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.gossip import GossipPlan
-from skerry.formats.plan import BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
+from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
+from skerry.planning.align import gossip_share
+from skerry.planning.align_schedule import schedule_align, stage_bytes
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes, plan_gossip
 from skerry.planning.request import PlanRequest
@@ -20,6 +22,7 @@ from skerry.tensors.sizes import Sizes
 
 PIECES_A_COLUMN = 8
 MOST_VALUES_A_PIECE = 65536
+GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes may end early
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 
 
@@ -55,20 +58,50 @@ class Options:
         budget = self._budget(sizes)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         closing_s = 2 * window_s + self._grace_s + self._link.patience_s
-        cutoff_s = request.duration_s - closing_s
+        commit_s = request.duration_s - closing_s
 
         held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
-        gossip = self._gossip(request.gossip_bytes or max(0, left_bytes), cutoff_s)
-        spare_bytes = left_bytes - (request.gossip_bytes or gossip_bytes(gossip, request.packet_overhead_bytes))
+        commit_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
+        gossip, align = self._share(left_bytes, commit_bytes - upkeep_bytes, commit_s)
+        align_bytes, cutoff_s = (align.allowance_bytes, commit_s - align.duration_s) if align else (0, commit_s)
+        spare_bytes = left_bytes - align_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
         watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
-        budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes)
+        budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes, align_bytes=align_bytes)
         return Option(
-            self._plan(cutoff_s, gossip, self._merge(bits, sizes), budget),
+            self._plan(cutoff_s, gossip, align, self._merge(bits, sizes), budget),
             spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
+
+    def _share(self, left_bytes: int, lead_bytes: int, commit_s: float) -> tuple[GossipPlan, AlignSchedule | None]:
+        """Divide what is left between gossip and aligning. What either has no use for goes to the other.
+
+        `lead_bytes` is how far the commit alone outweighs upkeep. Gossip stays below that plus aligning, so the merge
+        has most of the bytes, unless the user sets gossip's budget.
+        """
+        request, costs = self._request, self._costs
+
+        def gossip_within(allowance_bytes: float, align: AlignSchedule | None) -> GossipPlan:
+            if align:
+                allowance_bytes = min(
+                    allowance_bytes, GOSSIP_OVER_MERGE * (lead_bytes + stage_bytes(align.sums, costs))
+                )
+            cutoff_s = commit_s - (align.duration_s if align else 0)
+            return self._gossip(request.gossip_bytes or max(0, int(allowance_bytes)), cutoff_s)
+
+        def align_beside(gossip: GossipPlan) -> AlignSchedule | None:
+            allowance_bytes = left_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
+            return schedule_align(request, costs, allowance_bytes, commit_s, gossip.core_values or None)
+
+        share_bytes = gossip_share(costs.sites) * left_bytes
+        align = align_beside(gossip_within(share_bytes, None)) if request.align else None
+        align = align and align_beside(gossip_within(share_bytes, align))
+        return gossip_within(left_bytes - (align.allowance_bytes if align else 0), align), align
+
+    def _gossip_bytes(self, gossip: GossipPlan) -> int:
+        return gossip_bytes(gossip, self._request.packet_overhead_bytes)
 
     def _budget(self, sizes: Sizes) -> BudgetPlan:
         costs = self._costs
@@ -122,7 +155,9 @@ class Options:
             packet_overhead_bytes=request.packet_overhead_bytes,
         )
 
-    def _plan(self, cutoff_s: float, gossip: GossipPlan, merge: MergePlan, budget: BudgetPlan) -> Plan:
+    def _plan(
+        self, cutoff_s: float, gossip: GossipPlan, align: AlignSchedule | None, merge: MergePlan, budget: BudgetPlan
+    ) -> Plan:
         request = self._request
         checkpoint_every_s = request.checkpoint_every_s or min(max(cutoff_s / 30, 2.0), 600.0)
         return Plan(
@@ -139,6 +174,7 @@ class Options:
             link=self._link,
             training=TrainingPlan(request.steps, request.batch_size, checkpoint_every_s),
             gossip=gossip,
+            align=align,
             merge=merge,
             budget=budget,
         )

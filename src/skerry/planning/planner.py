@@ -1,7 +1,6 @@
 """Makes the plan, or refuses and names the budget or duration that would fit."""
 
 import bisect
-import math
 
 import msgspec
 
@@ -10,6 +9,7 @@ from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
+from skerry.planning.align import commit_bits
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
@@ -29,14 +29,9 @@ def plan_for(request: PlanRequest) -> Plan:
     return msgspec.json.decode(msgspec.json.encode(option.plan), type=Plan)
 
 
-def least_bits(sites: int) -> float:
-    """Unbiased rounding errors average out, so four times the sites need one bit fewer."""
-    return max(3.0, round(7.3 - math.log2(sites) / 2, 1))
-
-
 def _bits(request: PlanRequest) -> float | None:
     if request.precision is None:
-        return least_bits(len(request.sites))
+        return round(commit_bits(len(request.sites)), 1)
     return None if request.precision == "lossless" else request.precision
 
 

@@ -33,6 +33,8 @@ class PlanRequest:
     gossip_bytes: int | None = None
     gossip_core: bool = True
     precision: Precision | None = None
+    align: bool = False
+    most_passes: int | None = None  # a simulation of faults needs few
     cell_size: int = CELL_SIZE
     grace_s: float | None = None
     linger_s: float | None = None
@@ -66,6 +68,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         gossip_bytes=fleet.gossip.budget.to_bytes(model_bytes) if fleet.gossip.budget else None,
         gossip_core=fleet.gossip.core,
         precision=fleet.merge.precision,
+        align=fleet.merge.align,
         cell_size=fleet.merge.cell_size,
         grace_s=fleet.merge.grace_s,
         linger_s=fleet.merge.linger_s,

@@ -1,0 +1,76 @@
+"""Copying rounds from peers that are further on, and giving up rounds that the fleet did not keep.
+
+Two totals for one slice can exist, as when a paused root wakes up after a substitute has made one. Only a lineage that
+a majority follows can grow, so the longer log wins. If two are equally long and neither grows, the higher digest wins.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from skerry.cell.context import Context
+from skerry.formats.messages import AlignReply, PollTotal, SliceName, Total
+from skerry.merge.align.log import Log
+from skerry.waiting import Signal, now
+
+
+class CatchUp:
+    def __init__(
+        self,
+        context: Context,
+        log: Log,
+        slices: Callable[[int], int],
+        ask: Callable[[int, PollTotal], Awaitable[AlignReply | None]],
+    ) -> None:
+        self._context, self._log, self._slices, self._ask = context, log, slices, ask
+        self._leader: int | None = None  # a peer whose log is to be copied
+        self._target = 0  # the length of that log
+        self._forked_at: int | None = None  # a round before which the leader's log differs from ours
+        self.round_began = 0.0
+        self.changed = Signal()
+
+    @property
+    def is_due(self) -> bool:
+        return self._leader is not None
+
+    def note(self, peer: int, name: SliceName, reply: AlignReply) -> None:
+        """Learn from any reply where the peer stands. One round ahead is no more than the usual race."""
+        log = self._log
+        if not log.has_lineage(name.round, name.lineage) or name.round != len(log):
+            return
+        if reply.forked:
+            is_tied = reply.rounds == len(log) and now() - self.round_began > self._context.patience_s
+            if reply.rounds <= len(log) and not (is_tied and reply.lineage > log.end.lineage):
+                return
+            self._forked_at = name.round
+        elif reply.rounds < len(log) + 2:
+            return
+        if reply.forked or reply.rounds > self._target or not self.is_due:
+            self._leader, self._target = peer, reply.rounds
+        self.changed.fire()
+
+    async def run(self) -> None:
+        """Until the log is as long as the leader's, or the leader fails."""
+        log = self._log
+        while self._leader is not None and (len(log) < self._target or self._forked_at is not None):
+            if self._forked_at is not None:
+                log.truncate(self._forked_at - 1)
+                self._forked_at = None
+            round, lineage = len(log), log.end.lineage
+            names = [SliceName(round, slice, lineage) for slice in range(self._slices(round))]
+            totals = await asyncio.gather(*map(self._fetch, names))
+            if all(totals):
+                log.append([total for total in totals if total])
+            elif self._forked_at is None:
+                break
+        self._leader = None
+
+    async def _fetch(self, name: SliceName) -> Total | None:
+        """From any member that is far enough, so that no one budget pays for it all."""
+        context, target = self._context, self._target
+        members = [site for site in context.members if site != context.me and site not in self._log.end.absent]
+        for peer in context.random.sample(members, min(1, len(members))):
+            reply = await self._ask(peer, PollTotal(name, target)) if context.peers.is_up(peer) else None
+            if reply and reply.total:
+                return reply.total
+        reply = None if self._leader is None else await self._ask(self._leader, PollTotal(name))
+        return reply.total if reply else None

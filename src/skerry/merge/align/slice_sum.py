@@ -1,0 +1,161 @@
+"""One site's part in adding up one slice of one round.
+
+The site adds its children's addends to its own, and sends the result to its parent. The parent's answer is the total,
+with which the site answers its children. So each edge of the tree costs one call, and nothing is pulled or granted.
+
+Nobody is given up on for being slow, only for failing to answer. Once a round is overdue, a site polls those that it
+waits for. A poll finds the dead, and also returns the total if the peer has it. So a substitute root adopts what a
+dead root had told some of its children, and does not make a second total.
+
+A root makes a total only from a majority of the fleet. The smaller side of a partition therefore waits.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+
+from skerry.cell.context import Context
+from skerry.fleet.cells import majority
+from skerry.formats.messages import Addend, AlignReply, PollTotal, SliceName, Total
+from skerry.merge.align.tree import Tree
+from skerry.waiting import Backoff, Signal, change, now, race, until
+
+CANDIDATES_POLLED = 4  # after a parent has failed, since its region may have gone with it
+LONGEST_WAIT_PATIENCES = 8  # past the overdue time, for a child that answers polls and still sends nothing
+
+
+@dataclass(frozen=True)
+class Round:
+    """What the slices of one round share."""
+
+    context: Context
+    ask: Callable[[int, Addend | PollTotal], Awaitable[AlignReply | None]]
+    add: Callable[[list[bytes], bool], Awaitable[bytes]]  # the flag says that the sum is the total
+    finish: Callable[[Addend], Total]
+    returning: set[int]  # absent sites that have asked this one to count them in again
+    ahead: list[int]  # peers that were last seen in a later round
+
+
+class SliceSum:
+    def __init__(self, name: SliceName, tree: Tree, round: Round) -> None:
+        self._name, self._tree, self._round = name, tree, round
+        self._me, self._peers = round.context.me, round.context.peers
+        self._addends: dict[int, Addend] = {}  # by sender, this site included
+        self._unwilling: set[int] = set()  # peers that are up, but do not work on this slice with us
+        self._lagging: set[int] = set()
+        self._has_news = self._resend = False
+        self._sent_to: int | None = None
+        self._changed = Signal()
+        self.total: Total | None = None
+        self.settled = Signal()
+
+    def receive(self, sender: int, addend: Addend) -> None:
+        """A sender's later addend replaces its earlier one."""
+        self._addends[sender], self._has_news = addend, True
+        self._unwilling.discard(sender)
+        self._changed.fire()
+
+    def sends_past(self, peer: int) -> bool:
+        """Whether this site has passed over an ancestor, which then need not wait for it."""
+        return self._sent_to not in (None, peer) and peer in self._tree.ancestors(self._me)
+
+    def awaited(self) -> list[int]:
+        """The peers that this site is waiting for."""
+        parent = self._tree.parent(self._me, self._is_usable)
+        return self._awaited_children() or ([] if parent is None else [parent])
+
+    async def run(self, overdue_s: float) -> Total:
+        await race(until(lambda: self.total, self.settled), self._climb(), self._poll_when_overdue(overdue_s))
+        assert self.total
+        return self.total
+
+    async def _climb(self) -> None:
+        signals = self._changed, self._peers.changed
+        while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
+            self._has_news = self._resend = False
+            parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
+            addend = await self._combined(is_total=parent is None)
+            if parent is not None:
+                await race(self._send(parent, addend), until(partial(self._must_send_again, parent), *signals))
+            elif addend.sites >= majority(len(self._round.context.plan.sites)):
+                self._settle(self._round.finish(addend))
+            elif not self._has_news:
+                await change(*signals)
+            if self.total:
+                return
+
+    def _must_send_again(self, parent: int) -> bool:
+        return self._resend or self._tree.parent(self._me, self._is_usable) != parent
+
+    async def _send(self, parent: int, addend: Addend) -> None:
+        reply = await self._round.ask(parent, addend)
+        if reply and reply.total:
+            self._settle(reply.total)
+        else:
+            self._unwilling.add(parent)
+
+    async def _combined(self, *, is_total: bool) -> Addend:
+        addends = [addend for sender, addend in self._addends.items() if not self._is_counted_above(sender)]
+        missing = {site for site in self._tree.below(self._me, self._is_heard) if not self._is_heard(site)}
+        staying = (sender for sender, addend in self._addends.items() if sender not in addend.missing)
+        missing = missing.union(*(addend.missing for addend in addends)).difference(staying)
+        return Addend(
+            self._name,
+            await self._round.add([addend.payload for addend in addends if addend.payload], is_total),
+            sites=sum(addend.sites for addend in addends),
+            trainers=sum(addend.trainers for addend in addends),
+            rounds_left=sum(addend.rounds_left for addend in addends),
+            missing=tuple(sorted(missing)),
+            back=tuple(sorted(self._round.returning.union(*(addend.back for addend in addends)))),
+        )
+
+    def _is_counted_above(self, sender: int) -> bool:
+        """A site whose parent died before answering sends again, though the parent may have passed its addend on."""
+        relayed = (self._addends.get(site) for site in self._tree.ancestors(sender) if site != self._me)
+        return sender != self._me and any(addend and sender not in addend.missing for addend in relayed)
+
+    def _awaited_children(self) -> list[int]:
+        below = self._tree.below(self._me, self._is_heard)
+        return [site for site in below if site not in self._addends and self._is_usable(site)]
+
+    def _is_usable(self, site: int) -> bool:
+        return self._peers.is_up(site) and site not in self._unwilling
+
+    def _is_heard(self, site: int) -> bool:
+        return site in self._addends or self._is_usable(site)
+
+    async def _poll_when_overdue(self, overdue_s: float) -> None:
+        context = self._round.context
+        last_call = now() + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
+        waits = Backoff(overdue_s, context.random, growth=1.5)
+        while True:
+            await waits.sleep()
+            if not context.reaches_quorum():
+                await until(context.reaches_quorum, self._peers.changed)
+                waits.reset()
+            peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
+            if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
+                peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
+            await asyncio.gather(*(self._poll(peer) for peer in sorted(peers) if self._peers.is_up(peer)))
+            if now() > last_call:
+                self._unwilling.update(self._awaited_children())
+            self._resend = self._has_news
+            self._changed.fire()
+
+    async def _poll(self, peer: int) -> None:
+        reply = await self._round.ask(peer, PollTotal(self._name))
+        if reply and reply.total:
+            self._settle(reply.total)
+        elif reply and reply.working and reply.rounds == self._name.round:
+            self._unwilling.discard(peer)
+        elif reply and reply.working and peer not in self._lagging:  # our poll shows it where to catch up
+            self._lagging.add(peer)
+        else:
+            self._unwilling.add(peer)
+        self._changed.fire()
+
+    def _settle(self, total: Total) -> None:
+        self.total = self.total or total
+        self.settled.fire()
