@@ -36,7 +36,7 @@ async def test_peers_get_through_the_token_filter_that_blocks_a_thief(tmp_path, 
         move(fleet, host)
         a, b = await fleet.start(0), await fleet.start(1)
         a.meter.caps[Purpose.STRANGERS] = 0
-        a.transport._listener.review()
+        a.transport._connector.listener.review()
         assert len(await b.pull(0, 100_000)) == 100_000
         assert a.connections[0].stream.meter.cost(1) == (53 if resolved == "127.0.0.1" else 73)
 

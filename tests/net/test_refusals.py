@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.errors import BadInput
 from skerry.formats.plan import OBSERVER
-from skerry.net import tcp
+from skerry.net import connector
 from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, pack_sizes
 from skerry.net.tls import greeting
 from skerry.net.tls.identity import Authority, Identity
@@ -136,7 +136,7 @@ async def test_strangers_use_up_only_their_allowance_and_keep_no_peer_out(tmp_pa
         a.meter.caps[Purpose.STRANGERS] = STRANGERS_CAP
         while (reply := await knock(fleet.addresses[0], rng.randbytes(rng.choice([20, 500, 50_000])))) is not None:
             assert len(reply) <= 7
-        await until(lambda: not a.transport._unproven)
+        await until(lambda: not a.transport._connector._unproven)
         assert await knock(fleet.addresses[0], b"GET / HTTP/1.0\r\n\r\n") is None
         assert a.meter.spent.total() == a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
         assert await b.ask(0) == b"ping"
@@ -154,7 +154,7 @@ async def test_without_a_filter_strangers_still_use_up_only_their_allowance(tmp_
         with suppress(TimeoutError):  # the one visitor that fits in the queue waits in vain
             while await asyncio.wait_for(knock(fleet.addresses[0], bytes(500)), 3) is not None:
                 answered += 1
-        await until(lambda: not a.transport._unproven)
+        await until(lambda: not a.transport._connector._unproven)
         assert answered
         assert [await knock(fleet.addresses[0], bytes(500)) for _ in range(3)] == [None] * 3
         assert a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
@@ -174,12 +174,12 @@ async def test_a_stolen_bundle_is_blocked_once_the_allowance_is_gone(tmp_path):
 
 @on_loop
 async def test_those_who_only_wait_are_turned_out(tmp_path, monkeypatch):
-    monkeypatch.setattr(tcp, "_MOST_UNPROVEN", 5)
+    monkeypatch.setattr(connector, "_MOST_UNPROVEN", 5)
     async with fleet_of(tmp_path) as fleet:
         a, b = await fleet.start_all()
         idlers = [socket.create_connection(fleet.addresses[0]) for _ in range(20)]
         assert await b.ask(0) == b"ping"
-        assert len(a.transport._unproven) <= 5
+        assert len(a.transport._connector._unproven) <= 5
         for idler in idlers:
             idler.close()
 

@@ -44,7 +44,9 @@ class Transport(Protocol):
     async def call(
         self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0, arrived: bytearray | None = None
     ) -> bytes:
-        """Dial `peer` if need be, send one request and return its answer. Never retries.
+        """Dial `peer` if need be, send one request and return its answer.
+
+        Only a request whose connection was stuck may be sent twice, and never one of gossip.
 
         Raises `Unreachable` if the connection fails or the peer makes no progress for `patience_s`, and
         `OverBudget` if our own meter refuses. Cancelling the call stops the peer's answer. `expect_bytes` is the

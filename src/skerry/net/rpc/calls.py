@@ -15,6 +15,10 @@ from skerry.net.transport import Parcel, Unreachable
 _LAST_NUMBER = 2**32 - 1
 
 
+class Rerouted(Unreachable):
+    """The call's connection was stuck, and has given way to a new one."""
+
+
 @dataclass(slots=True)
 class _Call:
     purpose: Purpose
@@ -45,9 +49,9 @@ class Calls:
     def is_granted(self, number: int) -> bool:
         return number in self._calls and self._calls[number].inflow is not None
 
-    def fail(self, reason: str) -> None:
+    def fail(self, reason: str, kind: type[Unreachable] = Unreachable) -> None:
         for call in self._calls.values():
-            call.fail(Unreachable(f"{self._name}: {reason}"))
+            call.fail(kind(f"{self._name}: {reason}"))
 
     async def make(self, request: Parcel, patience_s: float, expect_bytes: int, answer: bytearray) -> bytes:
         number = self._last_call = self._last_call % _LAST_NUMBER + 1

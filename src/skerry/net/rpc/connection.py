@@ -11,16 +11,19 @@
 Either may end early with the caller's CANCEL. Frames of a call that has ended are ignored.
 """
 
+import asyncio
+import time
 from collections.abc import Iterable
 
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import OBSERVER
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.rpc.answers import Answers
-from skerry.net.rpc.calls import Calls
+from skerry.net.rpc.calls import Calls, Rerouted
 from skerry.net.rpc.channel import CallSettings, Channel
 from skerry.net.tls.handshake import PeerInfo
 from skerry.net.tls.stream import Stream
+from skerry.net.transport import Unreachable
 from skerry.waiting import until
 
 
@@ -29,6 +32,7 @@ class Connection:
         self.stream, self.peer, self.name, self._downlink = stream, peer, name, settings.downlink
         self.process, self.generation = info.process, info.generation
         self.retired = False  # we make no new calls here
+        self.is_suspect = False  # the path may have stopped carrying it, so its calls deserve another try
         self._channel = Channel(stream, peer, settings)
         self.calls, self._answers = Calls(self._channel, name), Answers(self._channel)
 
@@ -47,12 +51,21 @@ class Connection:
     def close(self, reason: str) -> None:
         self.retired = True
         self.stream.close(reason)
-        self.calls.fail(reason)
+        self.calls.fail(reason, Rerouted if self.is_suspect else Unreachable)
         for task in self._channel.tasks:
             task.cancel()
 
     def probe(self) -> None:
         self._channel.notify(Kind.PROBE)
+
+    async def confirm(self) -> None:
+        """Probe a quiet connection, and wait until the peer's kernel has answered or the connection is closed."""
+        self.probe()
+        began_s, patience_s = time.monotonic(), self._channel.settings.patience_s
+        while self.stream.is_quiet:
+            if (waited_s := time.monotonic() - began_s) > patience_s:
+                raise Unreachable(f"{self.name}: it sent nothing for {patience_s:.3g} s")
+            await asyncio.sleep(0.01 + waited_s / 4)
 
     def retire(self) -> None:
         """Once our calls here have ended, tell the peer. It closes the connection when its own have too."""

@@ -12,17 +12,19 @@ from skerry.formats.plan import LinkPlan
 
 Address = tuple[str, int]
 
-_ETHERNET_MSS = 1460
+ETHERNET_MSS = 1460  # also on loopback, so that a rehearsal pays for as many headers
 _UNSENT_BYTES = 4096  # the most that waits in the kernel, ahead of the next control message
 _LEAST_GIVE_UP_S = 10
-_TCP_INFO = struct.Struct("=16xI80xI16xQ8xI4xI4xI44xQQ8xI")
+_TCP_INFO = struct.Struct("=2xB13xI36xI40xI16xQ8xI4xI4xI44xQQ8xI")
 _TCP_NOTSENT_LOWAT = 25  # which some builds of Python do not name
 _TCP_FASTOPEN_NO_COOKIE = 34
 _SO_MAX_PACING_RATE = 47
 
 
 class Counters(NamedTuple):
+    timeouts: int  # of the oldest packet that is not acknowledged
     segment_bytes: int  # the payload of a full packet
+    acked_ms_ago: int
     packets_resent: int
     bytes_acked: int
     packets_sent: int  # of every kind, resent ones included
@@ -57,7 +59,7 @@ def ip_version(sock: socket.socket) -> int:
     return plain_address(sock.getsockname()[0]).version
 
 
-def new_socket(family: int, link: LinkPlan) -> socket.socket:
+def new_socket(family: int, link: LinkPlan, mss_bytes: int = ETHERNET_MSS) -> socket.socket:
     """Sockets that a listener accepts inherit all of these settings."""
     sock = socket.socket(family)
     sock.setblocking(False)
@@ -67,7 +69,7 @@ def new_socket(family: int, link: LinkPlan) -> socket.socket:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     for option, value in (
         (socket.TCP_NODELAY, 1),
-        (socket.TCP_MAXSEG, _ETHERNET_MSS),  # so that a rehearsal on loopback pays for as many headers
+        (socket.TCP_MAXSEG, mss_bytes),
         (_TCP_NOTSENT_LOWAT, _UNSENT_BYTES),
         (socket.TCP_USER_TIMEOUT, round(1000 * max(_LEAST_GIVE_UP_S, 2 * link.patience_s))),
     ):

@@ -102,6 +102,9 @@ class Listener:
             self._timer.cancel()
         self._timer = None if program == [_PASS] else self._loop.call_later(self._link.patience_s, self.review)
 
+    def limit_segments(self, mss_bytes: int) -> None:
+        self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, mss_bytes)
+
     def close(self) -> None:
         if self._timer:
             self._timer.cancel()

@@ -7,6 +7,7 @@ import os
 import socket
 import time
 from collections import deque
+from typing import NamedTuple
 
 from skerry.budget.meter import Purpose
 from skerry.net.flow.pacing import PacedQueue, Priority
@@ -18,8 +19,16 @@ from skerry.net.sockets.socket_meter import SocketMeter
 _READ_BYTES = 2**14
 _MOST_UNREAD_BYTES = 2**22  # beyond this, TCP's window holds the peer back
 _MOST_UNPROVEN_BYTES = 2**13  # a handshake and a greeting take under 2 kB
+_LONGEST_ACK_DELAY_S = 0.25
 _CATCH_UP = 1.15  # times its pace, for the kernel
 _LEAST_KERNEL_SHARE = 0.125  # of the uplink, since control messages wait behind what the kernel holds back
+
+
+class Stall(NamedTuple):
+    """The segment that the kernel keeps sending again, as of the last reading."""
+
+    timeouts: int = 0
+    size_bytes: int = 0  # at most
 
 
 class MeteredSocket:
@@ -48,6 +57,7 @@ class MeteredSocket:
         self._pace: PacedQueue | None = None
         self._counted = (0, 0, 0, 0, 0)  # at the last reading
         self._delivered_s = 0.0
+        self.stall = Stall()
 
     async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
         await self._pay(len(first_bytes), purpose)
@@ -76,6 +86,29 @@ class MeteredSocket:
     def is_blocked(self) -> bool:
         return not self._flowing.is_set()
 
+    @property
+    def is_quiet(self) -> bool:
+        """Whether no packet has come for so long that a firewall may have forgotten the connection."""
+        patience_s = self._link_state.plan.patience_s
+        if self._failure is not None or time.monotonic() - self.heard_s < patience_s:
+            return False
+        return counters(self._sock).acked_ms_ago > 1000 * patience_s
+
+    async def is_lost_again(self) -> bool:
+        """Wait for the kernel's next try at a stalled segment, and for the acknowledgement that it should draw."""
+        if self._failure is not None:
+            return False
+        before, wait_s = counters(self._sock), _LONGEST_ACK_DELAY_S + 1.5 * self._link_state.plan.round_trip_s
+        has_tried = False
+        while before.timeouts:
+            await asyncio.sleep(wait_s)
+            if self._failure is not None or (now := counters(self._sock)).bytes_acked > before.bytes_acked:
+                break
+            if has_tried:
+                return True
+            has_tried = now.timeouts > before.timeouts
+        return False
+
     def set_pace(self, rate_bytes_s: int) -> None:
         """The most that the peer wants of the answers that it grants."""
         self._pace = self._pace or self._link_state.uplink.paced_queue(rate_bytes_s)
@@ -99,6 +132,7 @@ class MeteredSocket:
         written, delivered, resent, received, out_of_order = map(operator.sub, counts, self._counted)
         self._counted = counts
         now_s, unacked = time.monotonic(), self._written_bytes - kernel.bytes_acked
+        self.stall = Stall(kernel.timeouts, min(unacked, kernel.segment_bytes))
         if delivered:
             self._delivered_s = now_s
         is_alive = now_s - self._delivered_s < self._link_state.plan.patience_s / 2
@@ -114,7 +148,7 @@ class MeteredSocket:
     def close(self, reason: str) -> None:
         if self._failure is not None:
             return
-        self._failure = reason
+        self._failure, self.stall = reason, Stall()
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         if not self.proven:

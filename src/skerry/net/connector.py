@@ -1,0 +1,147 @@
+"""Making connections, by dialling peers and by accepting them, up to the point where the peer has proved who it is."""
+
+import asyncio
+import socket
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+
+from skerry.budget.meter import OverBudget, Purpose
+from skerry.formats.events import Emit
+from skerry.formats.plan import OBSERVER, Plan
+from skerry.net.flow.uplink_state import UplinkState
+from skerry.net.frames import Malformed
+from skerry.net.rpc.tasks import Tasks
+from skerry.net.sockets.kernel import Address, new_socket
+from skerry.net.sockets.listener import Listener
+from skerry.net.tls.greeting import Mismatch
+from skerry.net.tls.handshake import Handshakes, PeerInfo
+from skerry.net.tls.stream import Stream
+
+_MOST_UNPROVEN = 256
+_LEAST_HANDSHAKE_S = 60  # giving up on a busy peer would only make both ends do the handshake again
+_LOOKUP_PACKETS, _QUERY_BYTES = 4, 66  # a resolver asks for both families, up to twice; a query has the name besides
+_STRANGER = "a stranger"
+
+FAILURES = OSError, Mismatch, Malformed, OverBudget
+
+
+class Connector:
+    """Each proven stream goes to `adopt`, with the peer's index. `review` is called when a handshake has failed."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        addresses: Sequence[Address],
+        handshakes: Handshakes,
+        link_state: UplinkState,
+        new_stream: Callable[[socket.socket, UplinkState], Stream],
+        emit: Emit,
+        adopt: Callable[[Stream, int, PeerInfo], None],
+        review: Callable[[], None],
+    ) -> None:
+        self._plan, self._addresses, self._handshakes, self._link_state = plan, addresses, handshakes, link_state
+        self._new_stream, self._emit, self._adopt, self._review = new_stream, emit, adopt, review
+        self._handshake_s = max(_LEAST_HANDSHAKE_S, 2 * plan.link.patience_s)
+        self._unproven: dict[Stream, None] = {}  # streams that others have dialled, oldest first
+        self._refused: dict[str, set[str]] = defaultdict(set)
+        self._earlier_plans: Iterable[str] = ()
+        self.listener: Listener | None = None
+        self.tasks = Tasks(*FAILURES)
+
+    def listen(self, address: Address, earlier_plans: Iterable[str]) -> None:
+        self._earlier_plans = earlier_plans
+        self.listener = Listener(address, self._plan.link, self._handshakes.token, self._link_state.meter, self._admit)
+
+    def stop_listening(self) -> None:
+        if self.listener:
+            self.listener.close()
+        self.listener = None
+
+    def close_unproven(self, reason: str) -> None:
+        for stream in self._unproven:
+            stream.close(reason)
+
+    async def dial(self, peer: int, mss_bytes: int) -> None:
+        name = self._handshakes.name_of(peer)
+        async with asyncio.timeout(self._handshake_s):
+            family, address = await self._resolve(self._addresses[peer])
+            stream = self._new_stream(new_socket(family, self._plan.link, mss_bytes), self._link_state)
+            try:
+                info = await self._handshakes.dial(stream, peer, address)
+            except BaseException as error:
+                self.drop(stream, name, error)
+                raise
+        self._prove(stream, peer, info)
+
+    def drop(self, stream: Stream, name: str, error: BaseException) -> None:
+        """Each cause is reported once, and then not until that peer has connected, so nobody can flood the log."""
+        reason = describe(error)
+        stream.close(reason)
+        cause = reason if isinstance(error, Mismatch) and name != _STRANGER else "nonsense"
+        if isinstance(error, Mismatch | Malformed) and cause not in self._refused[name]:
+            self._refused[name].add(cause)
+            self._emit("refused", peer=name, reason=reason)
+
+    def _admit(self, sock: socket.socket, host: str) -> None:
+        """Whoever has waited longest makes room, so that those who only wait cannot keep peers out."""
+        stream = self._new_stream(sock, self._link_state)
+        self._unproven[stream] = None
+        self.tasks.spawn(self._accept(stream, host))
+        if len(self._unproven) > _MOST_UNPROVEN:
+            del self._unproven[oldest := next(iter(self._unproven))]
+            oldest.close("too many others were waiting")
+
+    async def _accept(self, stream: Stream, host: str) -> None:
+        """A connection's bytes count as a stranger's, except while it may still turn out to be a peer's."""
+        name, purpose = _STRANGER, Purpose.STRANGERS
+        try:
+            async with asyncio.timeout(self._handshake_s):
+                peer = await self._handshakes.read_preamble(stream)
+                if OBSERVER <= peer < len(self._plan.sites):
+                    name = self._handshakes.name_of(peer)
+                purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
+                stream.meter.move(Purpose.STRANGERS, purpose)
+                info = await self._handshakes.accept(stream, peer, purpose, self._earlier_plans)
+        except BaseException as error:
+            if isinstance(error, Mismatch):
+                with suppress(TimeoutError, asyncio.CancelledError):
+                    await asyncio.wait_for(stream.delivered(), 2 * self._plan.link.round_trip_s + 0.1)
+            self.drop(stream, name, error)
+            if purpose != Purpose.STRANGERS:
+                stream.meter.move(purpose, Purpose.STRANGERS)
+                if self.listener:
+                    self.listener.block(host)
+            self._review()
+            raise
+        finally:
+            self._unproven.pop(stream, None)
+        self._prove(stream, peer, info)
+
+    def _prove(self, stream: Stream, peer: int, info: PeerInfo) -> None:
+        stream.proven = True
+        if not info.earlier_plan:
+            self._refused.pop(self._handshakes.name_of(peer), None)
+        self._adopt(stream, peer, info)
+
+    async def _resolve(self, address: Address) -> tuple[int, Address]:
+        """Prefers IPv4, whose headers are shorter. An address in digits needs no thread, and costs no bytes."""
+        try:
+            found = socket.getaddrinfo(*address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+        except socket.gaierror:
+            query_bytes = _QUERY_BYTES + len(address[0]) + self._plan.link.packet_overhead_bytes
+            await self._link_state.spend(_LOOKUP_PACKETS * query_bytes, Purpose.UPKEEP)
+            found = list(await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM))
+        family, *_, (host, *_) = min(found, key=lambda entry: entry[0])
+        return family, (str(host), address[1])
+
+
+def describe(error: BaseException) -> str:
+    match error:
+        case Malformed():
+            return f"it sent {error}"
+        case TimeoutError():
+            return "no reply"
+        case OSError(strerror=str(text)):
+            return text
+    return str(error) or "the connection was closed"
