@@ -51,7 +51,8 @@ def test_failed_dials_are_counted(tmp_path, silent):
     def conduct():
         network = Network([Rates(1e6, 1e6)] * 2)
         if silent:
-            network.set_cut_off(1, True)
+            network.set_dropping(1, "up", True)
+            network.set_dropping(1, "down", True)
 
         def on_host():
             network.enter(0)
