@@ -6,9 +6,10 @@ import torch
 from torch import nn
 
 from skerry.formats.gossip import GossipPlan
-from skerry.learning.core import LEAST_COLUMNS, LEAST_WIDTH, Core
+from skerry.learning.core import Core
 from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.optimizer import FleetSGD
+from skerry.planning.core import LEAST_COLUMNS, LEAST_WIDTH
 from tests.learning.fleet import Site, mlp, plan_for, play_round
 
 OPTIMIZERS = [

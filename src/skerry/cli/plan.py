@@ -11,6 +11,7 @@ from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.cells import KEEPERS
 from skerry.fleet.config import Fleet, load_fleet, with_budget
 from skerry.fleet.units import Budget, Price, format_bytes, format_duration
+from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.forecast import Forecast, forecast
 from skerry.planning.planner import make_plan
@@ -26,9 +27,9 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
     fleet = load_fleet(fleet_path, sites=sites)
     if budget is not None:
         fleet = with_budget(fleet, budget)
-    from skerry.tasks.model import describe  # importing torch takes seconds, so check the file first
+    from skerry.tasks.model import describe_run  # importing torch takes seconds, so check the file first
 
-    plan = make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, fleet.training.init_from))
+    plan = make_plan(fleet, *describe_run(fleet))
     expected = forecast(plan)
     if as_json:
         print_json(_summary(plan, expected, fleet.link.price))
@@ -88,19 +89,26 @@ def _bytes_rows(expected: Forecast) -> list[tuple[str, ...]]:
     ]
 
 
+def _core(layout: Layout) -> str:
+    if layout.untraced:
+        return f"all {layout.trained:,} weights train, unscaled, since the model cannot be traced: {layout.untraced}"
+    if cut := sum(tensor.core is not None for tensor in layout.tensors if tensor.trainable):
+        return f"{layout.trained:,} of {layout.plain.trained:,} weights train; {cut} wide layers are narrowed"
+    return f"the whole model: all {layout.trained:,} weights train"
+
+
 def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[str, str]]:
     def span(duration_s: float) -> str:
         return f"{format_duration(duration_s)} ({duration_s / expected.model_time_s:.2f} T)"
 
     steps = f"{plan.training.steps:,} steps" if plan.training.steps else "flat out"
     gossip = f"{plan.gossip.rounds:,} exchanges of {format_bytes(plan.gossip.round_bytes)} ({plan.gossip.method})"
-    core = plan.gossip.core_values
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
     deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
     facts = [
         ("Training", f"{steps}, until the cutoff at {format_duration(plan.cutoff_s)}"),
         ("Gossip", gossip if plan.gossip.rounds else "none"),
-        ("Core", f"about {core:,} weights of wide layers, until the last stretch" if core else "the whole model"),
+        ("Core", _core(plan.layout)),
         ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
         ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence past the cutoff"),

@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct
 
-from skerry.formats.structure import Probe, Structure
+from skerry.formats.structure import PROBE_TOLERANCE, Probe, Structure
 
 
 class TensorSpec(Struct, frozen=True):
@@ -41,6 +41,19 @@ class Layout(Struct, frozen=True):
     @property
     def size(self) -> int:
         return sum(tensor.size for tensor in self.tensors)
+
+    @property
+    def plain(self) -> "Layout":
+        """Only what the model's state dict shows."""
+        return Layout(tuple(TensorSpec(t.name, t.shape, t.dtype, t.trainable, t.aliases) for t in self.tensors))
+
+    def is_same_model(self, other: "Layout") -> bool:
+        """Two traces of one model may differ in their batch, and in the last digits of their results."""
+        ours, theirs = self.probe, other.probe
+        if ours is None or theirs is None or (ours.example, ours.integers) != (theirs.example, theirs.integers):
+            return self.plain == other.plain
+        gaps = (theirs.gap(call, ours.results[call]) for call in ours.results.keys() & theirs.results.keys())
+        return self.plain == other.plain and all(gap <= PROBE_TOLERANCE for gap in gaps)
 
     @property
     def trained(self) -> int:

@@ -1,6 +1,11 @@
 """What a traced forward pass showed of a model. Tensors and modules go by their names in the model."""
 
+import math
+from collections.abc import Sequence
+
 from msgspec import Struct
+
+PROBE_TOLERANCE = 1e-3  # as a share of the typical result
 
 
 class Feed(Struct, frozen=True):
@@ -41,3 +46,11 @@ class Probe(Struct, frozen=True):
     example: Example
     integers: tuple[int, ...]  # the values that its integer tensors are filled with
     results: dict[str, tuple[float, ...]]  # for each way of calling the model
+
+    def gap(self, call: str, values: Sequence[float]) -> float:
+        """How far off three quarters of the values are at most. Rounding can tip an `argmax` in a few rows."""
+        planned = self.results[call]
+        if len(values) != len(planned) or not all(map(math.isfinite, values)):
+            return math.inf
+        gaps = sorted(abs(value - expected) for value, expected in zip(values, planned, strict=True))
+        return gaps[len(gaps) * 3 // 4] / (math.hypot(*planned) / math.sqrt(len(planned)) or 1)

@@ -1,35 +1,33 @@
 """The part of a wide model that sites train together.
 
 Gossip keeps sites close only if it can carry each weight many times over. With more weights than that, every site
-learns its own rows in directions that no sketch reaches, and then has nothing left to teach. So only
-the model's *core* trains: the first units of each wide hidden layer with the weights between them, and the first
-columns of a large embedding table. The other weights cost no gossip, and stay as they are, except where the default
-optimizer lets fresh ones fade.
+learns its own rows in directions that no sketch reaches, and then has nothing left to teach. So only the model's *core*
+trains: the first units of each wide hidden layer with the weights between them, and the first columns of a large
+embedding table. The other weights cost no gossip, and stay as they are.
 
-Layers are matched by their widths and the order in which they were declared. A wrong match costs some accuracy at
-worst, since nothing is removed. The first layer's inputs and the last one's outputs are never cut, and neither are
-recurrent layers, attention's input projections, or a table that is sparse or tied to a layer.
+`tasks.tracing.wiring` finds which weights may be cut, and `planning.core` how far.
 """
 
-import bisect
-from functools import partial
 from typing import Protocol, runtime_checkable
 
 from torch import Tensor, nn
 
-from skerry.learning.structure import Layer, tables_of
-
-Corner = tuple[slice, slice]
-
-LEAST_WIDTH = 128
-LEAST_COLUMNS = 32  # of an embedding table
+from skerry.learning.core_v1 import declared_cuts
+from skerry.planning.core import with_core
+from skerry.tasks.model import layout_of
 
 
 class Core:
-    """The cut layers keep as many units as `most_values` weights allow. None keeps the whole model."""
+    """The plan's core. A model that no plan has sized keeps what `most_values` weights allow, and with None, all."""
 
     def __init__(self, model: nn.Module, most_values: int | None = None) -> None:
-        self._corners = {} if most_values is None else _corners(model, most_values)
+        layout = layout_of(model)
+        if most_values and not any(spec.core for spec in layout.tensors):
+            is_version_1 = layout.structure is None and not layout.untraced
+            layout = with_core(declared_cuts(layout, model) if is_version_1 else layout, most_values)
+        tensors = model.state_dict(keep_vars=True)
+        cut = [spec for spec in layout.tensors if spec.trainable and most_values]
+        self._corners = {tensors[s.name]: (slice(s.core[0]), slice(s.core[1])) for s in cut if s.core}
         self._held: dict[Tensor, list[Tensor]] = {}  # the values that each weight is to keep outside the core
 
     def of(self, weight: Tensor, values: Tensor | None = None) -> Tensor:
@@ -63,43 +61,3 @@ class Core:
 @runtime_checkable
 class Confinable(Protocol):
     def confine(self, core: Core) -> None: ...
-
-
-def _corners(model: nn.Module, most_values: int) -> dict[Tensor, Corner]:
-    layers = [module.weight for module in model.modules() if isinstance(module, Layer)]
-    tables = tables_of(model)
-    trained = {weight for weight in model.parameters() if weight.requires_grad}
-    free_tables = {table.weight for table in tables if not table.sparse} & trained - set(layers)
-    corners = _table_corners(free_tables, most_values // 2)
-    left_values = max(most_values // 2, most_values - sum(table[corner].numel() for table, corner in corners.items()))
-    return corners | _layer_corners(layers, set(layers) & trained - {table.weight for table in tables}, left_values)
-
-
-def _table_corners(tables: set[Tensor], most_values: int) -> dict[Tensor, Corner]:
-    columns = max(LEAST_COLUMNS, most_values // max(1, sum(map(len, tables))))
-    return {table: (slice(len(table)), slice(columns)) for table in tables if table.shape[1] > columns}
-
-
-def _layer_corners(weights: list[Tensor], free: set[Tensor], most_values: int) -> dict[Tensor, Corner]:
-    at = partial(_corners_at, weights, free)
-    cuttable = at(LEAST_WIDTH)
-
-    def is_too_wide(width: int) -> bool:
-        corners = at(width)
-        return sum(weight[corners.get(weight, ...)].numel() for weight in cuttable) > most_values
-
-    widths = range(LEAST_WIDTH + 1, max((len(weight) for weight in weights), default=0) + 1)
-    return at(LEAST_WIDTH + bisect.bisect_left(widths, True, key=is_too_wide))
-
-
-def _corners_at(weights: list[Tensor], free: set[Tensor], width: int) -> dict[Tensor, Corner]:
-    """For each free weight that loses anything when no hidden layer keeps more than `width` units."""
-    rows, columns = [len(w) for w in weights], [w.shape[1] for w in weights]
-    for later, reader in enumerate(weights):
-        for earlier, writer in enumerate(weights[:later]):
-            units = len(writer)
-            flattened = earlier == later - 1 and writer.ndim > reader.ndim and reader.shape[1] % units == 0
-            if units > width and (reader.shape[1] == units or flattened):
-                rows[earlier], columns[later] = width, reader.shape[1] // units * width
-    sizes = zip(weights, rows, columns, strict=True)
-    return {w: (slice(r), slice(c)) for w, r, c in sizes if w in free and (r, c) != w.shape[:2]}

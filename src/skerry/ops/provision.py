@@ -47,9 +47,9 @@ def observer_folder(out: Path) -> Path:
 
 
 def plan_run(fleet: Fleet) -> Plan:
-    from skerry.tasks.model import describe  # imports torch
+    from skerry.tasks.model import describe_run  # imports torch
 
-    return pinned_plan(fleet, *describe(fleet.run.task, fleet.run.seed, fleet.training.init_from))
+    return pinned_plan(fleet, *describe_run(fleet))
 
 
 def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), salvages: str | None = None) -> None:

@@ -75,7 +75,8 @@ def pinned_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str |
         return make_plan(fleet, layout, initial_digest, parent)
     if delay_s is not None and delay_s == record.delay_s:
         fleet = replace(fleet, run=fleet.run.model_copy(update={"start": Start(record.plan.start_unix_s, delay_s)}))
-    is_unchanged = request_of(fleet, layout, initial_digest, parent) == record.request
+    planned = record.request.layout if layout.is_same_model(record.request.layout) else layout
+    is_unchanged = request_of(fleet, planned, initial_digest, parent) == record.request
     return record.plan if is_unchanged else make_plan(fleet, layout, initial_digest, parent)
 
 

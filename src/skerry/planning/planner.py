@@ -10,6 +10,7 @@ from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.align import commit_bits
+from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
@@ -25,8 +26,11 @@ def plan_for(request: PlanRequest) -> Plan:
     option = Options(request, min(site.budget_bytes for site in request.sites)).at(_bits(request))
     if not option.fits:
         raise BadInput(_refusal(request, option))
+    plan = msgspec.structs.replace(
+        option.plan, layout=with_core(request.layout, option.plan.gossip.core_values or None)
+    )
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
-    return msgspec.json.decode(msgspec.json.encode(option.plan), type=Plan)
+    return msgspec.json.decode(msgspec.json.encode(plan), type=Plan)
 
 
 def _bits(request: PlanRequest) -> float | None:

@@ -14,7 +14,7 @@ from skerry.learning.recipe import Recipe
 from skerry.rehearsal.forks import free_cores, in_fork
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
-from skerry.tasks.model import describe, initial_model, load_state, state_of
+from skerry.tasks.model import describe_run, initial_model, load_state, state_of
 from skerry.tasks.scoring import score
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State
@@ -89,7 +89,7 @@ def _survey(fleet: Fleet, cores: float) -> Survey:
             steps_s.append(time.process_time() - began_s)
             if sum(steps_s) > MOST_TIMING_S:
                 break
-    layout, initial_digest, parent = describe(fleet.run.task, seed, fleet.training.init_from)
+    layout, initial_digest, parent = describe_run(fleet)
     return Survey(
         layout, initial, initial_digest, parent, load_s, statistics.median_low(steps_s), len(fleet.sites), cores
     )
@@ -99,6 +99,6 @@ def _score(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
     task = load_task(task_ref)
     if (data := task.heldout(fleet)) is None:
         return {}
-    model = initial_model(task, fleet.seed)
+    model = task.build_model()
     load_state(model, read_state(path))
     return score(task, model, data)

@@ -1,7 +1,7 @@
 """The conversion of BatchNorm layers that every loop gets, a user's own included.
 
 It covers the one case that plain PyTorch refuses, and that a site with a handful of rows meets on every pass: a batch
-with one value for each channel. A task's sites also train on the fleet's statistics (`training/recipe/norms.py`).
+with one value for each channel. A task's sites also train on the fleet's statistics (`learning/statistics`).
 """
 
 from functools import partial
@@ -12,12 +12,11 @@ from torch.nn.functional import batch_norm
 BatchNorm = nn.BatchNorm1d | nn.BatchNorm2d | nn.BatchNorm3d
 
 
-def convert(model: nn.Module) -> nn.Module:
-    """In place. The model keeps its parameters, its state dict, and what it computes in eval mode."""
+def accept_single_rows(model: nn.Module) -> None:
+    """The model keeps its parameters, its state dict, and what it computes in eval mode."""
     for norm in model.modules():
-        if isinstance(norm, BatchNorm) and is_standard(norm):
+        if isinstance(norm, BatchNorm) and is_standard(norm) and "forward" not in vars(norm):
             norm.forward = partial(_forward, norm)  # type: ignore[method-assign]
-    return model
 
 
 def is_standard(norm: BatchNorm) -> bool:

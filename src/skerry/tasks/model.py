@@ -2,6 +2,8 @@
 
 import random
 import threading
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -13,11 +15,15 @@ from safetensors import SafetensorError
 from safetensors.torch import load_file
 from torch import Tensor, nn
 
+from skerry.data.batches import Data, shuffled
 from skerry.errors import BadInput
+from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.tasks.batchnorm import convert
-from skerry.tasks.loading import Task, load_task
+from skerry.tasks.conversion import convert, converted_for
+from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.portable import PortableArithmetic
+from skerry.tasks.tracing.layout import traced
+from skerry.tasks.tracing.passes import ROWS
 from skerry.tensors.files import read_manifest
 from skerry.tensors.state import State, state_digest
 
@@ -27,9 +33,14 @@ INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torc
 _seeding = threading.Lock()  # the generators that `build_model` may draw on belong to the whole process
 
 
-def initial_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
-    """The same weights at every site, ready to train in a fleet."""
-    return convert(unconverted_model(task, seed, init_from))
+def initial_model(
+    task: Task, seed: int, init_from: str | Path | None = None, site: SiteInfo | None = None
+) -> nn.Module:
+    """The same weights at every site, traced and ready to train in a fleet. Tracing may look at the rows of `site`."""
+    model = unconverted_model(task, seed, init_from)
+    site = site or SiteInfo(0, 1, "site-0", "", seed)
+    sources = partial(task.heldout, FleetInfo(1, seed)), partial(task.site_data, site)
+    return convert(model, traced(layout_of(model), model, task.loss, [partial(_first_batch, each) for each in sources]))
 
 
 def unconverted_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
@@ -46,9 +57,17 @@ def unconverted_model(task: Task, seed: int, init_from: str | Path | None = None
     return model
 
 
-def describe(task_ref: str | Path, seed: int, init_from: str | Path | None = None) -> tuple[Layout, str, str | None]:
+def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
+    seed, first = fleet.run.seed, fleet.sites[0]
+    site = SiteInfo(0, len(fleet.sites), first.name, first.data, seed)
+    return describe(fleet.run.task, seed, fleet.training.init_from, site)
+
+
+def describe(
+    task_ref: str | Path, seed: int, init_from: str | Path | None = None, site: SiteInfo | None = None
+) -> tuple[Layout, str, str | None]:
     """What a plan needs to know of the model: its layout, its initial digest, and the run that it came from."""
-    model = initial_model(load_task(task_ref), seed, init_from)
+    model = initial_model(load_task(task_ref), seed, init_from, site)
     layout, state = layout_of(model), state_of(model)
     for name, values in state.items():
         if np.isnan(values).any():
@@ -57,7 +76,9 @@ def describe(task_ref: str | Path, seed: int, init_from: str | Path | None = Non
 
 
 def layout_of(model: nn.Module) -> Layout:
-    """The model's state dict, with each tied tensor once, under its first name."""
+    """The layout that the model was converted for, or else its state dict, with each tied tensor once."""
+    if (planned := converted_for(model)) is not None:
+        return planned
     tied: dict[object, tuple[Tensor, list[str]]] = {}
     for name, tensor in model.state_dict(keep_vars=True).items():
         if nn.parameter.is_lazy(tensor):
@@ -82,9 +103,14 @@ def layout_of(model: nn.Module) -> Layout:
     )
 
 
+def tensors_of(model: nn.Module) -> dict[str, Tensor]:
+    """Every tensor of the model's layout by name. Writing to one changes the model."""
+    return model.state_dict()
+
+
 def state_of(model: nn.Module) -> State:
     """A copy, which later steps do not change."""
-    tensors = model.state_dict()
+    tensors = tensors_of(model)
     return {spec.name: to_numpy(tensors[spec.name]) for spec in layout_of(model).tensors}
 
 
@@ -103,6 +129,10 @@ def to_torch(values: NDArray[Any]) -> Tensor:
     if values.dtype == ml_dtypes.bfloat16:
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(values)
+
+
+def _first_batch(read: Callable[[], Data | None]) -> object:
+    return None if (data := read()) is None else next(shuffled(data, ROWS, [0]))
 
 
 def _build_seeded(task: Task, seed: int) -> nn.Module:

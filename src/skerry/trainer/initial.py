@@ -1,5 +1,6 @@
 """The weights that every site starts from: derived once, checked against the plan, and kept in the state folder."""
 
+from collections.abc import Callable
 from itertools import zip_longest
 
 from torch import nn
@@ -8,11 +9,15 @@ from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import Task, load_task
-from skerry.tasks.model import initial_model, layout_of, state_of
+from skerry.tasks.model import layout_of, load_state, state_of, unconverted_model
+from skerry.tasks.tracing.probe import difference
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State, state_digest
 from skerry.trainer.feed import random_state_kept
+
+_ADVICE = "Use the model that the run was planned with, or provision the run again."
 
 
 def site_task(bundle: Bundle) -> Task:
@@ -24,27 +29,44 @@ def build_model(bundle: Bundle, task: Task) -> nn.Module:
     """The task's model. Afterwards the state folder holds the initial weights, which the daemon needs as well."""
     plan, folder = bundle.plan, StateFolder(bundle.state_dir)
     with random_state_kept():
-        if folder.initial_weights(plan) is None:
+        if (initial := folder.initial_weights(plan)) is None:
             model = planned_model(bundle, task)
             write_state(folder.initial, plan.layout, state_of(model))
         else:
-            model = initial_model(task, plan.seed)
-            check_layout(model, plan.layout, f"{task.name}: the model")
+            model = unconverted_model(task, plan.seed)
+            _convert_checked(bundle, task, model, f"{task.name}: the model", lambda: initial)
     return model
 
 
 def planned_model(bundle: Bundle, task: Task) -> nn.Module:
     """The task's model with the run's initial weights, checked against the plan."""
     plan = bundle.plan
-    model = initial_model(task, plan.seed, bundle.init_from)
-    check_layout(model, plan.layout, f"{task.name}: the model")
-    if state_digest(plan.layout, state_of(model)) != plan.initial_digest:
+    model = unconverted_model(task, plan.seed, bundle.init_from)
+
+    def initial() -> State:
+        if state_digest(plan.layout, state := state_of(model)) == plan.initial_digest:
+            return state
         source = bundle.init_from or f"build_model() in {task.name}"
         raise BadInput(
             f"{source} gives other initial weights than this run was planned with. "
             "Restore the planned version, or provision the run again."
         )
+
+    _convert_checked(bundle, task, model, f"{task.name}: the model", initial)
     return model
+
+
+def adopt(bundle: Bundle, model: nn.Module) -> None:
+    """Check the model of a user's own loop against the plan, and convert it. One from `build_model` needs neither."""
+    if converted_for(model) == bundle.plan.layout:
+        return
+    task, folder = site_task(bundle), StateFolder(bundle.state_dir)
+
+    def initial() -> State:
+        return folder.initial_weights(bundle.plan) or state_of(planned_model(bundle, task))
+
+    with random_state_kept():
+        _convert_checked(bundle, task, model, "The model given to skerry.join", initial)
 
 
 def initial_weights(bundle: Bundle) -> State:
@@ -55,12 +77,19 @@ def initial_weights(bundle: Bundle) -> State:
 
 
 def check_layout(model: nn.Module, planned: Layout, place: str) -> None:
-    for ours, theirs in zip_longest(layout_of(model).tensors, planned.tensors):
+    for ours, theirs in zip_longest(layout_of(model).plain.tensors, planned.plain.tensors):
         if ours != theirs:
-            raise BadInput(
-                f"{place} has {_describe(ours)} where the run's plan has {_describe(theirs)}. "
-                "Use the model that the run was planned with, or provision the run again."
-            )
+            raise BadInput(f"{place} has {_describe(ours)} where the run's plan has {_describe(theirs)}. {_ADVICE}")
+
+
+def _convert_checked(bundle: Bundle, task: Task, model: nn.Module, place: str, initial: Callable[[], State]) -> None:
+    layout = bundle.plan.layout
+    release(model)
+    check_layout(model, layout, place)
+    load_state(convert(model, layout), initial())
+    if layout.probe and (problem := difference(model, task.loss, layout.probe)):
+        release(model)
+        raise BadInput(f"{place} at {bundle.name} computes another function than the planned one: {problem}. {_ADVICE}")
 
 
 def _describe(tensor: TensorSpec | None) -> str:

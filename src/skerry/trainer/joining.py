@@ -17,10 +17,9 @@ from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
-from skerry.tasks.batchnorm import convert
 from skerry.tasks.failures import describe_error
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
-from skerry.trainer.initial import check_layout, initial_weights
+from skerry.trainer.initial import adopt, initial_weights
 from skerry.trainer.run import Run
 from skerry.trainer.trainee import Stateful, Trainee
 
@@ -43,7 +42,7 @@ def join(
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(bundle)
     model = _named_as_planned(model, bundle.plan.layout)
     _check_arguments(model, optimizer, rows)
-    check_layout(convert(model), bundle.plan.layout, "The model given to skerry.join")
+    adopt(bundle, model)
     with closing(DaemonLink(bundle)) as link, link.attached(), _on_sigterm(link.interrupt):
         trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, partial(initial_weights, bundle))
         run = Run(bundle, trainee, link)

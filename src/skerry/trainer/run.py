@@ -24,6 +24,7 @@ from skerry.data.skipping import SkippedRows
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
+from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
 from skerry.tensors.files import read_manifest, read_state
@@ -138,6 +139,7 @@ class Run:
         initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
         while not self._finished:
             self._listen(math.inf)
+        release(self._trainee.model)
         load_state(self._trainee.model, read_state(self._bundle.final_path))
         self.manifest = read_manifest(self._bundle.final_path)
         try:

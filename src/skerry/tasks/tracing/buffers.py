@@ -1,0 +1,52 @@
+"""Which of a model's untrained tensors training changes, so that the plan can pay for them."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch import nn
+
+from skerry.errors import BadInput
+from skerry.tasks.tracing.passes import Call, trial_pass
+
+NUDGE = 0.01
+
+
+def frozen_copies(model: nn.Module) -> tuple[tuple[str, str], ...]:
+    """Each frozen weight that starts equal to a trained one, as a teacher does, and that trained one."""
+    trained = [(name, weight) for name, weight in model.named_parameters() if weight.requires_grad]
+    copies = []
+    for name, frozen in model.named_parameters():
+        if not frozen.requires_grad and frozen.numel() and frozen.max() > frozen.min():
+            twins = (other for other, weight in trained if weight.dtype == frozen.dtype and weight.equal(frozen))
+            copies += [(name, twin) for twin in list(twins)[:1]]
+    return tuple(copies)
+
+
+def changing_tensors(model: nn.Module, calls: Iterable[Call], batch: Any) -> set[str]:
+    """Raises `BadInput` for a change that no average could follow."""
+    trained = {weight: weight.detach().clone() for weight in model.parameters() if weight.requires_grad}
+    state = model.state_dict(keep_vars=True)
+    before = {name: tensor.detach().clone() for name, tensor in state.items() if tensor not in trained}
+    with trial_pass(model, training=True):
+        for weight in trained:  # as a step would, or whatever follows the weights would stand still
+            weight.data.add_(torch.randn_like(weight), alpha=NUDGE)
+        for call in calls:
+            with suppress(Exception):
+                call(model, batch)
+        after = {name: tensor.clone() for name, tensor in model.state_dict().items() if name not in trained}
+    for weight, values in trained.items():
+        weight.data.copy_(values)
+    for name in sorted(after.keys() - state.keys()) + [n for n, old in before.items() if after[n].shape != old.shape]:
+        raise BadInput(
+            f"Training creates or resizes the model's {name}, so it cannot be averaged. "
+            "Pass one batch through the model inside build_model(), or register it with persistent=False."
+        )
+    changed = {name for name, old in before.items() if not after[name].equal(old)}
+    for name in sorted(name for name in changed if before[name].isinf().any()):
+        raise BadInput(
+            f"The model's {name} starts with infinities and training changes it, so it cannot be averaged. "
+            "Start it from finite values, or register it with persistent=False."
+        )
+    return changed
