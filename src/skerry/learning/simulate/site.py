@@ -7,8 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from torch import Tensor, nn
-from torch.nn.functional import cross_entropy, mse_loss
+from torch import nn
 
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
 from skerry.learning.align.withheld import split_rows
@@ -16,6 +15,7 @@ from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
 from skerry.learning.simulate.trial import Setup
 from skerry.tasks.loading import SiteInfo
+from skerry.tasks.objective import Loss, Objective
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 
@@ -28,6 +28,7 @@ class Site:
         self.rows, self.sent_bytes, self.away = row_count(data), 0, False
         self.all_rows = data
         self.data = data if trial.own_loop else split_rows(data, site=index, sites=trial.sites, seed=trial.seed)[0]
+        self.objective = Objective.of(setup.task.loss, setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, trial.batch, (trial.seed, index))
         self._steps, self._step = round(trial.steps * trial.slowest ** self.random.random()), 0
@@ -73,13 +74,14 @@ class Site:
         trial, task = self.setup.trial, self.setup.task
         self.model = copy.deepcopy(self.setup.initial).train()
         build_optimizer = task.build_optimizer if trial.optimizer == "task" else self._build_optimizer
-        self.recipe: Recipe | OwnLoop = (
-            OwnLoop(self.setup, self.model, (build_optimizer or self._build_optimizer)(self.model.parameters()))
-            if trial.own_loop
-            else Recipe(
-                self.model, label_counts(self.data), build_optimizer, task.loss, trial.sites, settings=trial.learning
-            )
-        )
+        self.recipe: Recipe | OwnLoop
+        if trial.own_loop:
+            optimizer = (build_optimizer or self._build_optimizer)(self.model.parameters())
+            self.recipe = OwnLoop(self.objective.loss, self.model, optimizer)
+        else:
+            counts = label_counts(self.data) if self.objective.kind == "classes" else None
+            loss = self.objective.recipe_loss
+            self.recipe = Recipe(self.model, counts, build_optimizer, loss, trial.sites, settings=trial.learning)
         self.mixer = Mixer(
             self.setup.gossip, trial.seed, self.model, self.recipe.optimizer, self.rows, [self.recipe], trial.learning
         )
@@ -95,8 +97,8 @@ class Site:
 class OwnLoop:
     """The loop that a user would write around `skerry.join`: a plain loss, and a steady rate."""
 
-    def __init__(self, setup: Setup, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
-        self._loss, self._model, self.optimizer = setup.task.loss or _plain_loss, model, optimizer
+    def __init__(self, loss: Loss, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+        self._loss, self._model, self.optimizer = loss, model, optimizer
 
     def step(self, batch: Any, progress: float) -> None:
         torch.autograd.backward(self._loss(self._model, batch))
@@ -108,9 +110,3 @@ class OwnLoop:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """The loop has no state beside its optimizer's."""
-
-
-def _plain_loss(model: nn.Module, batch: Any) -> Tensor:
-    *features, labels = batch
-    outputs = model(*features)
-    return mse_loss(outputs, labels.view_as(outputs)) if labels.is_floating_point() else cross_entropy(outputs, labels)
