@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from simulator.disk import Platter
-from simulator.fleet import Event, Fleet, Machine
+from simulator.fleet import Event, Fleet, Life, Machine
 from simulator.stand_ins import weight_of, weights_after
 from skerry.budget.meter import Purpose
 from skerry.daemon.site import Site
@@ -24,6 +24,7 @@ MOST_RESTARTS = 3  # of one site; with more, a budget may be spent before the me
 OUT_OF_BUDGET = "out of budget after too many restarts"
 HIDING_FAULTS = {"isolate", "one-way cut", "noise", "slow link", "pause", "full disk", "clone"}
 MOST_FAULTS_SHOWN = 5
+WAIT_LOOKS = 16
 ROUNDING_ERROR = 0.02  # of values near 1; dropping or doubling one of 100 sites moves some value by more
 FLOAT_ERROR = 1e-6
 
@@ -102,6 +103,33 @@ class Checks:
         )
         return "waiting for a lost contribution"
 
+    def survivors_are_saved(self) -> None:
+        """Some time after the fleet has finished, every running contributor has had three acknowledgements."""
+        fleet = self._fleet
+        for entry in fleet.finals[0].manifest.contributors:
+            site = self._index[entry.site]
+            running = [member for member in fleet.topology.members(site) if fleet.machines[member].life]
+            if site in running and len(running) > KEEPERS:
+                require(fleet.events("saved", site), f"saved: {entry.site} is in the model, but was never saved")
+
+    def _watch_waits(self) -> None:
+        """From now on, at growing intervals: a site whose commit has stood still since the last look says why."""
+        fleet = self._fleet
+
+        def look(gap_s: float, looks: int, before: dict[Life, tuple[int, bool]]) -> None:
+            seen = {}
+            for machine in fleet.running():
+                assert machine.life
+                status = machine.life.ask(Site.status)
+                if status.phase in ("storing", "summing", "spreading") and not machine.life.process.paused:
+                    seen[machine.life] = state = len(machine.shelf.history), bool(status.waiting)
+                    if state == before.get(machine.life) and not status.waiting:
+                        self._faults.append(f"waits: {status.site} has been idle for {gap_s:.0f} s, and names no wait")
+            if looks:
+                fleet.timeline.after(1.3 * gap_s, look, 1.3 * gap_s, looks - 1, seen)
+
+        look(self._plan.merge.store_s + self._plan.link.patience_s, WAIT_LOOKS, {})
+
     def _may_have_been_away(self) -> bool:
         """Whether a site may have missed the manifest: it was dead, learnt of it late, or was hidden by a fault."""
         fleet = self._fleet
@@ -119,6 +147,8 @@ class Checks:
         try:
             match event.name, event.fields:
                 case "frozen", {"digest": digest}:
+                    if not self._pieces:
+                        self._fleet.timeline.after(0, self._watch_waits)
                     self._note_frozen(machine, bytes.fromhex(digest))
                 case "decided", {"of": name}:
                     first = self._decided.setdefault(name, event.fields)

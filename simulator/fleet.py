@@ -216,7 +216,7 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
         mock.patch("skerry.merge.align.stage.add", aligner.add_terms),
         mock.patch("skerry.merge.align.stage.len", true_length, create=True),
         mock.patch(
-            "skerry.merge.keeping.send_policy.len", true_length, create=True
+            "skerry.merge.keeping.sender.len", true_length, create=True
         ),  # it prices an answer before sending it
     ):
         thresholds = gc.get_threshold()

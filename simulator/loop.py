@@ -3,6 +3,9 @@
 All loops share one `Timeline`, which runs one callback at a time and jumps over idle stretches. A loop of its own
 lets a process be paused (its callbacks wait) or crashed (they never run, so neither does any `finally`).
 
+A real process wakes up late, finds several sockets readable and timers due, and handles them all before any task that
+they wake gets to run. With `burst_s`, a simulated one likewise wakes only at multiples of that time.
+
 Two things would break replay, and are closed here. Tasks hash by their serial number instead of their address, so a
 set of tasks has the same order in every run. And a crashed process's tasks stay referenced until the run is over, so
 the garbage collector never gets to run their clean-up at a moment of its choosing.
@@ -48,10 +51,11 @@ class Livelock(Exception):
 class Timeline:
     def __init__(self) -> None:
         self.now_s = 0.0
+        self.burst_s = 0.0
         self.calls_left = math.inf
         self.serials = itertools.count()
         self.ready: deque[Call] = deque()
-        self.timers: list[tuple[float, int, Call]] = []
+        self.timers: list[tuple[float, float, int, Call]] = []
         self.processes: list[Process] = []
         self.errors: list[BaseException] = []
         self.nature = Process(self)  # runs the network, the disks and the faults, and never fails
@@ -67,10 +71,12 @@ class Timeline:
         try:
             self._run_ready()
             while self.timers and self.timers[0][0] <= until_s and not stop():
-                due_s, _, call = heapq.heappop(self.timers)
+                wake_s, _, _, call = heapq.heappop(self.timers)
                 if call.callback is not None and call.process.alive:
-                    self.now_s = max(self.now_s, due_s)
+                    self.now_s = max(self.now_s, wake_s)
                     self.ready.append(call)
+                    while self.burst_s and self.timers and self.timers[0][0] == wake_s:
+                        self.ready.append(heapq.heappop(self.timers)[-1])
                     self._run_ready()
             if not stop():
                 self.now_s = until_s
@@ -188,7 +194,11 @@ class Process(asyncio.BaseEventLoop):
         call = Call(self, callback, args, context)
         call.due_s = when
         # A real timer fires a little late. Firing exactly on time would leave rounding to decide who is overdue.
-        heapq.heappush(self.timeline.timers, (when - self.origin_s + 1e-6, next(self.timeline.serials), call))
+        timeline = self.timeline
+        wake_s = due_s = when - self.origin_s + 1e-6
+        if timeline.burst_s and self is not timeline.nature and due_s < math.inf:
+            wake_s = math.ceil(due_s / timeline.burst_s) * timeline.burst_s
+        heapq.heappush(timeline.timers, (wake_s, due_s, next(timeline.serials), call))
         return call
 
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:

@@ -12,7 +12,7 @@ from simulator.scenario import run_once
 from simulator.stand_ins import true_size
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS
-from skerry.merge.keeping.send_policy import SendPolicy
+from skerry.merge.keeping.sender import Sender
 from skerry.merge.pieces.piece_store import PieceStore
 
 PLANNED_RECEIVERS = {Purpose.STORE: KEEPERS, Purpose.SUM: 1}  # of one piece
@@ -20,7 +20,7 @@ PLANNED_RECEIVERS = {Purpose.STORE: KEEPERS, Purpose.SUM: 1}  # of one piece
 
 def contributions_a_site(seed: int, small: bool) -> tuple[str, dict[str, float]]:
     sent, shelved, receivers, causes = set(), set(), defaultdict(set), Counter()
-    take, put = SendPolicy.take, PieceStore.put
+    take, put = Sender.take, PieceStore.put
 
     def cause(peer, series, piece, purpose):
         if (peer, series, piece) in shelved:
@@ -42,7 +42,7 @@ def contributions_a_site(seed: int, small: bool) -> tuple[str, dict[str, float]]
         await put(piece_store, series, pieces)
         shelved.update((piece_store._context.me, series, piece) for piece in pieces)
 
-    with mock.patch.object(SendPolicy, "take", counting_take), mock.patch.object(PieceStore, "put", noting_put):
+    with mock.patch.object(Sender, "take", counting_take), mock.patch.object(PieceStore, "put", noting_put):
         outcome, _ = run_once(seed, small)
     unit_bytes = outcome.setting.sites * outcome.setting.plan().merge.contribution_bytes
     return outcome.ending, {name: round(amount / unit_bytes, 2) for name, amount in sorted(causes.items())}

@@ -1,5 +1,6 @@
 """The meter that transports charge: a ledger, with its marks kept ahead on disk and in the cell."""
 
+import math
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -20,6 +21,7 @@ class Account:
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
         self._due = Signal()
+        self._asked = Signal()
         self._moved = Signal()
 
     async def open(self) -> None:
@@ -28,15 +30,11 @@ class Account:
             self.ledger.open(*msgspec.msgpack.decode(stored, type=tuple[int, dict[Purpose, int]]))
 
     async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
+        needs_cell = bulk and purpose is not Purpose.EARLIER_RUN  # one site must be enough to serve that
         while self.affords(amount, purpose, bulk=bulk):
-            if self.ledger.covers(amount, bulk=bulk):
+            if self.ledger.covers(amount, bulk=needs_cell):
                 return self.record(amount, purpose)
-            self._waiting_bytes[bulk] += amount
-            self._due.fire()
-            try:
-                await change(self._moved)
-            finally:
-                self._waiting_bytes[bulk] -= amount
+            await self._wait_for_a_mark(amount, bulk=needs_cell)
         raise OverBudget(f"no budget is left for {purpose.name.lower()}")
 
     def record(self, amount: int, purpose: Purpose) -> None:
@@ -50,7 +48,20 @@ class Account:
     def would_stall(self, amount: int, patience_s: float) -> bool:
         """Whether these bulk bytes need a tranche that the cell has already kept us waiting for."""
         is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s
-        return is_overdue and not self.ledger.covers(amount, bulk=True)
+        return is_overdue and not self.ledger.prepaid and not self.ledger.covers(amount, bulk=True)
+
+    async def until_covered(self, amount: int) -> None:
+        """Wait until the cell has recorded this many more bytes, or as many as are left."""
+        while not self.ledger.covers(min(amount, self.ledger.bulk_room), bulk=True):
+            await self._wait_for_a_mark(amount, bulk=True)
+
+    async def until_prepaid_is_needed(self, patience_s: float) -> int:
+        """Returns how many prepaid bytes to draw, once they are the last or the cell has not answered in time."""
+        while True:
+            overdue_at = math.inf if self._asked_at is None else self._asked_at + patience_s
+            if amount := self.ledger.next_draw(self._waiting_bytes[True], is_alone=now() >= overdue_at):
+                return amount
+            await change(self._due, self._asked, deadline=overdue_at if now() < overdue_at < math.inf else None)
 
     async def first_tranche(self, timeout_s: float | None) -> None:
         """Wait for the first tranche. Until then only the margin covers this incarnation's bytes."""
@@ -66,7 +77,7 @@ class Account:
         ledger = self.ledger
         by_purpose = {purpose.name.lower(): amount for purpose, amount in ledger.this_incarnation.items()}
         ceiling = max(ledger.spent, ledger.reserved, ledger.witnessed)
-        self._emit("bytes", spent=ledger.spent, ceiling=ceiling, by_purpose=by_purpose, final=final)
+        self._emit("bytes", spent=ledger.used, ceiling=ceiling, by_purpose=by_purpose, final=final)
 
     async def keep_reserving(self, retries: Backoff) -> None:
         while await until(self._next_reservation, self._due):
@@ -85,10 +96,19 @@ class Account:
         """`witness` has the cell record a mark, which it reads only once the site has caught up, and returns it."""
         while await until(self._next_tranche, self._due):
             self._asked_at = now()
+            self._asked.fire()
             self.ledger.witnessed = await witness(lambda: self._next_tranche() or self.ledger.witnessed)
             self._asked_at = None
             self.report()
             self.review()
+
+    async def _wait_for_a_mark(self, amount: int, *, bulk: bool) -> None:
+        self._waiting_bytes[bulk] += amount
+        self._due.fire()
+        try:
+            await change(self._moved)
+        finally:
+            self._waiting_bytes[bulk] -= amount
 
     def _next_reservation(self) -> int | None:
         return self.ledger.next_reservation(self._waiting_bytes[False])

@@ -17,6 +17,7 @@ from skerry.formats.plan import BudgetPlan
 
 STRANGERS_SHARE = 0.01
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
+FORFEIT_SHARE = 0.125  # of what is left for the commit: the most that one restart in it may forfeit
 
 
 class Ledger:
@@ -28,8 +29,9 @@ class Ledger:
         self._inherited = 0  # the part of `spent` that earlier incarnations account for
         self._earlier: Counter[Purpose] = Counter()
         self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
-        self._merging = self._finished = self._lingering = False
+        self._merging = self._committing = self._finished = False
         self.spent = self.reserved = self.witnessed = 0
+        self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
         self.this_incarnation: Counter[Purpose] = Counter()
 
     def open(self, reserved: int, earlier: dict[Purpose, int]) -> None:
@@ -40,11 +42,13 @@ class Ledger:
     def catch_up(self, witnessed: int, forgotten_incarnations: int = 0) -> None:
         """Take in the cell's mark. If another incarnation put it there, that one may have sent everything below it.
 
+        If it then lost its quorum, it also sent control bytes above the mark, which the site allows a margin for.
         An incarnation that the cell remembers and the disk does not may have died before any mark covered its start.
         """
         known = max(self._inherited, self.witnessed)
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
+            self.spent += max(0, min(self._plan.margin_bytes, self._control_limit - self.spent))
             self._inherited = witnessed
         self.spent += forgotten_incarnations * self._plan.margin_bytes // 2
 
@@ -62,8 +66,13 @@ class Ledger:
         return bool(self._inherited)
 
     @property
+    def used(self) -> int:
+        """The most that the site may have sent."""
+        return self.spent - self.prepaid
+
+    @property
     def bulk_room(self) -> int:
-        return self._bulk_limit - self.spent
+        return self._bulk_limit - (self.used if self._finished else self.spent)
 
     @property
     def align_room(self) -> int:
@@ -82,12 +91,29 @@ class Ledger:
         if not self.is_inherited:
             self._least_tranche = self._plan.tranche_bytes
 
-    def finish(self) -> None:
-        self._finished = True
+    def start_commit(self) -> None:
+        self.start_merge()
+        self._committing = True
 
-    def open_half(self) -> None:
-        """Make tranches half of what is left, so that latecomers can be served after the cell has gone."""
-        self._lingering = True
+    def finish(self) -> None:
+        self._committing = self._finished = True
+
+    def prepay(self, amount: int) -> None:
+        self.spent += amount
+        self.prepaid += amount
+
+    def next_draw(self, waiting_bytes: int, *, is_alone: bool) -> int:
+        """How many prepaid bytes to draw now. A site that is not alone draws only when it has nothing else."""
+        mark = max(self.witnessed, self._inherited) if is_alone and waiting_bytes else self._bulk_limit
+        lacking_bytes = self.spent + waiting_bytes - min(mark, self._bulk_limit)
+        is_stalled = is_alone and waiting_bytes and not self.covers(waiting_bytes, bulk=True)
+        return min(self.prepaid, max(0, lacking_bytes) + self._step) if lacking_bytes > 0 or is_stalled else 0
+
+    def draw(self, amount: int) -> None:
+        """An earlier mark has covered these bytes, so they can be sent below it."""
+        self.spent -= amount
+        self.prepaid -= amount
+        self.witnessed = max(self.witnessed, self._inherited)
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
         """The mark to write to disk now, if one is due. It follows the cell's, in case a restart reaches nobody."""
@@ -99,11 +125,11 @@ class Ledger:
 
         Tranches start small and grow with the incarnation's traffic, so that a site that keeps crashing forfeits
         little.
+        They shrink again near the commit's bytes, and as those run low.
         """
         size = max(self._least_tranche, min(self._plan.tranche_bytes, (self.spent - self._inherited) // 2))
-        if self._lingering:
-            size = max(size, self.bulk_room // 2)
-        return self._next_mark(self.witnessed, size, waiting_bytes)
+        forfeitable = int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room
+        return self._next_mark(self.witnessed, min(size, max(forfeitable, 4 * self._step)), waiting_bytes)
 
     def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:
         needed = self.spent + waiting_bytes
@@ -119,6 +145,8 @@ class Ledger:
                 return self.align_room - self._plan.align_bytes
             case Purpose.PREVIEW | Purpose.PASSES:
                 return self.align_room
+            case Purpose.EARLIER_RUN:
+                return self.align_room if bulk and not self._finished else bulk_room
             case Purpose.OBSERVER if self._finished:
                 return bulk_room
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled

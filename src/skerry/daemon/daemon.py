@@ -17,6 +17,7 @@ import uvloop
 from skerry import linux
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.doctor_usage import DoctorUsage
+from skerry.daemon.earlier_runs import earlier_handlers
 from skerry.daemon.event_log import EventLog
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.gossip_relay import GossipRelay
@@ -94,7 +95,14 @@ class Daemon:
         identity = Identity.load(bundle.identity_dir)
         host = Host(
             transport=TcpTransport(
-                plan, index, bundle.addresses, identity, self.emit, generations_path=folder.generations, link=link
+                plan,
+                index,
+                bundle.addresses,
+                identity,
+                self.emit,
+                generations_path=folder.generations,
+                link=link,
+                earlier_runs=earlier_handlers(bundle.path),
             ),
             control_db=control_db,
             shelf=shelf,

@@ -21,6 +21,13 @@ Routed = TypeVar("Routed", m.Gossip, m.Inspect)
 REQUESTS: msgspec.msgpack.Decoder[m.Request] = msgspec.msgpack.Decoder(m.Request)
 
 
+def decode_request(payload: bytes) -> m.Request:
+    try:
+        return REQUESTS.decode(payload)
+    except msgspec.DecodeError as error:
+        raise Refusal(f"malformed request: {error}") from error
+
+
 class Router:
     def __init__(self, context: Context, voter: Voter, member: Member, merge: Merge) -> None:
         self._context, self._voter, self._member, self._merge = context, voter, member, merge
@@ -31,10 +38,7 @@ class Router:
         self._routes[kind] = handler
 
     async def receive(self, peer: int, payload: bytes) -> Parcel:
-        try:
-            request = REQUESTS.decode(payload)
-        except msgspec.DecodeError as error:
-            raise Refusal(f"malformed request: {error}") from error
+        request = decode_request(payload)
         self._check_allowed(peer, request)
         self._peers.heard_from(peer)
         self._member.first_contact.heard_from(peer)

@@ -7,20 +7,26 @@ import msgspec
 from skerry.budget.account import Account
 from skerry.budget.ledger import Ledger
 from skerry.budget.meter import Purpose
+from skerry.budget.prepaid import Prepaid
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.daemon.host import Host
+from skerry.daemon.linger import Linger
 from skerry.daemon.router import Router
+from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import Exclusion, Manifest
 from skerry.formats.messages import Request
 from skerry.formats.plan import Plan
 from skerry.formats.status import Phase, SiteStatus, Waiting
+from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.merge import Merge
 from skerry.net.peers import Peers
 from skerry.waiting import Background, change, now, race
+
+ONE_DOWNLOAD = 1.1  # finished sums: what serving one latecomer costs, with its calls
 
 
 class Site:
@@ -38,6 +44,8 @@ class Site:
         self._merge = Merge(
             self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload
         )
+        self._prepaid = Prepaid(self.account, host.control_db)
+        self._linger = Linger(self._context, host.control_db)
         self._router = Router(self._context, self._voter, self._member, self._merge)
         self.align = self._merge.align
         self.route = self._router.route
@@ -48,6 +56,7 @@ class Site:
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
         await asyncio.gather(self.account.open(), self._voter.open(), self._merge.open())
+        await self._prepaid.open()
         self._host.emit("started")
         try:
             self._tasks.spawn(self.account.keep_reserving(self._context.backoff(0.25, growth=1.5)))
@@ -69,7 +78,7 @@ class Site:
             elapsed_s=self.clock.elapsed_s(),
             clock_error_s=self.clock.error_s(),
             budget_bytes=self.plan.sites[self.index].budget_bytes,
-            bytes_spent=ledger.spent,
+            bytes_spent=ledger.used,
             bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in ledger.by_purpose().items()},
             saved=self._merge.store.saved,
             outcome="excluded" if excluded else "contributed" if decision else "unknown",
@@ -93,27 +102,23 @@ class Site:
         self._tasks.spawn(self._watch_own_link())
         self.manifest = await self._merge.run()
         self.account.ledger.finish()
+        self.peers.share_standing(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
+        if not self.manifest:
+            await self._linger.without_model()
+            raise RunFailed("every site was excluded, so there is no model; each site's log says why")
         self._tasks.spawn(self._provide_for_latecomers())
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
         self.account.report()
-        self.peers.share_standing(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
-        await self._linger()
+        await self._linger.with_model(lambda: self._merge.server.last_served_at)
 
     async def _provide_for_latecomers(self) -> None:
-        """A restart forfeits what this opens, so a site that has just restarted first waits to see that it lasts."""
-        if self.peers.standing.slow or not self._merge.committing.is_set():
-            await asyncio.sleep(self.plan.merge.store_deadline_s)
-        self.account.ledger.open_half()
-        self.account.review()
-
-    async def _linger(self) -> None:
-        patience_s = self._context.patience_s
-        await asyncio.sleep(patience_s)  # the last acknowledgements may still be on their way
-        self._merge.stop()
-        await asyncio.sleep(self.plan.merge.linger_s - patience_s)
-        while now() - self._merge.server.last_served_at < 4 * patience_s:
-            await asyncio.sleep(patience_s)
+        """A lost disk forfeits what is prepaid, so a site that has just restarted first waits to see that it lasts."""
+        context, has_restarted = self._context, self.peers.standing.late or not self._merge.committing.is_set()
+        if has_restarted and not self.account.ledger.prepaid:
+            await asyncio.sleep(self.plan.merge.grace_s)
+        await self._prepaid.pay(round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes)))
+        await self._prepaid.keep_drawing(context.patience_s / 4, context.backoff(0.25, growth=1.5))
 
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.
@@ -135,7 +140,7 @@ class Site:
         looks = self._context.backoff(1, growth=1.2)
         previous: tuple[Waiting, ...] = ()
         logged: tuple[Waiting, ...] = ()
-        while not self.finished.is_set():
+        while not self.peers.standing.finished:
             await asyncio.sleep(self._context.patience_s / 2)
             waiting = self._waiting()
             lasting = tuple(item for item in waiting if item in previous)
@@ -158,8 +163,8 @@ class Site:
         return "training" if self.clock.elapsed_s() >= 0 else "waiting_for_start"
 
     def _waiting(self) -> tuple[Waiting, ...]:
-        if self.finished.is_set():
-            return ()
+        if self.peers.standing.finished:
+            return self._linger.waiting()
         if not self._voter.incarnation or not self._context.reaches_quorum():
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
                 return (Waiting("a new run, as its budget is spent", ()),)

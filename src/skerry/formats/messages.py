@@ -64,7 +64,8 @@ class Standing(Message, frozen=True):
     finished: bool = False
     slow: bool = False  # its share of the work is better given to others
     late: bool = False  # and only because it has just come back: its link is sound
-    collecting: bool = False  # it will make all of its cell's sums: see `merge.keeping.send_policy`
+    collecting: bool = False  # it will make all of its cell's sums: see `merge.keeping.sender`
+    short: bool = False  # it cannot pay for both its own copies and its share of the sum
 
 
 class Hello(Message, frozen=True, tag=0):
@@ -116,6 +117,8 @@ class Opinion(Message, frozen=True):
     overdue: bool
     holding: bool  # the member has a whole copy, and will get it saved
     third_of: bytes | None = None  # the digest of a contribution whose site has sent the member all of its third
+    pressed: bool = False  # to wait any longer would make the rest miss the run's deadline
+    at_fault: bool = False  # from the site itself: it has not stored for a reason of its own
 
 
 class Keep(Message, frozen=True, tag=8):

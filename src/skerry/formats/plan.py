@@ -45,6 +45,8 @@ class MergePlan(Struct, frozen=True):
     grace_s: float  # how long a site may be silent after the cutoff before it can be excluded
     store_deadline_s: float  # how long a site that is not silent may take to store
     linger_s: float  # how long a finished site stays for latecomers
+    stays_until_told: bool = False  # and after that, until all of its neighbours know the result
+    own_fault_deadline_s: float | None = None  # the storing deadline of a site that has only itself to blame
 
 
 class AlignSchedule(Struct, frozen=True):

@@ -3,10 +3,14 @@
 Any value is safe to propose; Paxos sees to that. What is settled here is fairness. A site is excluded only when a
 majority of its cell each find it overdue on their own timers, which start at the cutoff and run only while they reach a
 quorum. So no one member's wrong clock or broken link excludes anybody.
+
+There are two deadlines for storing. The first is the last moment at which the rest can still finish on time. It binds
+only a site that says itself that the fault is its own. The second leaves a sound site time to replace failed keepers.
 """
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
@@ -16,21 +20,33 @@ from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Decision, Exclusion
 from skerry.formats.messages import AskOpinion, Opinion
 from skerry.merge.keeping.copies import Copies
+from skerry.net.health import Pace
 from skerry.waiting import Signal, now, race, until
 
+TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
 LATE_FACTOR = 3  # however slow the whole cell is, no site is late before this many times the median site's time
+OWN_FAULT_FACTOR = 2  # the same, for the first deadline
 
 
 class Decide:
-    def __init__(self, context: Context, voter: Voter, member: Member, copies: Copies) -> None:
+    def __init__(
+        self, context: Context, voter: Voter, member: Member, copies: Copies, has_frozen: Callable[[], bool]
+    ) -> None:
+        """`has_frozen` says whether this site has its contribution on its disk."""
+        self._has_frozen = has_frozen
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._waited_s = 0.0
-        self._deadline_s = float("inf")
+        self._deadline_s = self._own_fault_deadline_s = float("inf")
         self._ticked = Signal()
 
     def undecided(self) -> list[int]:
         return [site for site in self._context.members if not self._voter.decided(site)]
+
+    def awaited(self) -> list[int]:
+        """The undecided sites that answer, once they should have stored."""
+        is_due = self._waited_s > self._context.plan.merge.store_s
+        return list(filter(self._context.peers.is_up, self.undecided())) if is_due else []
 
     async def decision(self, site: int) -> Decision:
         await until(lambda: self._voter.decided(site), self._voter.changed)
@@ -49,6 +65,8 @@ class Decide:
                 context.peers.probe_again()
             if len(undecided) <= len(context.members) / 2:
                 self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
+                first_s = max(merge.own_fault_deadline_s or self._deadline_s, OWN_FAULT_FACTOR * self._waited_s)
+                self._own_fault_deadline_s = min(self._own_fault_deadline_s, first_s)
             tick_s = max(merge.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
             await asyncio.sleep(tick_s)
             self._waited_s += tick_s
@@ -56,19 +74,21 @@ class Decide:
 
     def opinion(self, site: int) -> Opinion:
         decided, overdue = self._voter.decided(site), self._why_overdue(site) is not None
+        pressed, at_fault = self._is_pressed(), site == self._context.me and self._is_at_fault()
         if self._is_late():
-            return Opinion(decided, overdue, holding=False)
-        return Opinion(decided, overdue, self._copies.whole_copy(site) is not None, self._copies.third_of(site))
+            return Opinion(decided, overdue, False, None, pressed, at_fault)
+        holding = self._copies.whole_copy(site) is not None
+        return Opinion(decided, overdue, holding, self._copies.third_of(site), pressed, at_fault)
 
     async def watch(self, site: int, since_cutoff_s: float) -> None:
         """See to it that a slot is decided, and that we hear of it. Runs until cancelled."""
         await race(self._inquire(site, since_cutoff_s), self._close(site))
 
-    async def abstain(self, reason: str) -> None:
-        """Exclude ourselves, unless a keeper still has what an earlier incarnation of ours froze."""
+    async def abstain(self, reason: str, *, at_once: bool) -> None:
+        """Exclude this site: at once, or when no keeper has what it froze before it lost its disk."""
         context = self._context
         retries = context.backoff(1, growth=1.5)
-        while _can_be_saved(await self._ask_members(context.me)):
+        while not at_once and _can_be_saved(await self._ask_members(context.me)):
             await retries.sleep()
         await self._member.propose(Exclusion(context.me, reason))
 
@@ -95,17 +115,27 @@ class Decide:
 
     async def _close(self, site: int) -> None:
         context = self._context
-        await until(lambda: self._why_overdue(site), self._ticked)
+        quorum = majority(len(context.members))
+
+        def is_due() -> bool:
+            return self._why_overdue(site) is not None or self._is_pressed()
+
+        await until(is_due, self._ticked)
         ranked = [peer for peer in (*context.topology.keepers(site), site) if context.peers.is_up(peer)]
         await asyncio.sleep(ranked.index(context.me) * context.patience_s)  # take turns, so as not to duel
         retries = context.backoff(0.25, growth=1.5)
-        while await until(lambda: self._why_overdue(site), self._ticked):
+        while await until(is_due, self._ticked):
             reason = self._why_overdue(site)
-            opinions = await self._ask_members(site)
-            agreed = sum(opinion.overdue for opinion in opinions) >= majority(len(context.members))
-            if reason and agreed and not _can_be_saved(opinions):
-                await self._member.propose(Exclusion(site, reason))
-            await retries.sleep()
+            if reason or ((own_word := await self._ask(site, site)) and own_word.at_fault):
+                opinions = await self._ask_members(site)
+                if reason and sum(opinion.overdue for opinion in opinions) >= quorum and not _can_be_saved(opinions):
+                    await self._member.propose(Exclusion(site, reason))
+                if any(opinion.at_fault for opinion in opinions) and sum(o.pressed for o in opinions) >= quorum:
+                    await self._member.propose(Exclusion(site, TOO_LATE))
+            await self._until_news(site, reason, retries.delay_s())
+
+    async def _until_news(self, site: int, reason: str | None, timeout_s: float) -> None:
+        await until(lambda: not reason and self._why_overdue(site), self._ticked, timeout_s=timeout_s)
 
     async def _ask_members(self, site: int) -> list[Opinion]:
         members = filter(self._context.peers.is_up, self._context.members)
@@ -121,10 +151,20 @@ class Decide:
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
         if silent_s >= self._context.plan.merge.grace_s:
             return "its cell could not reach it after the cutoff"
-        return "it did not store its contribution in time" if self._is_late() else None
+        return TOO_LATE if self._is_late() else None
 
     def _is_late(self) -> bool:
         return self._waited_s >= self._deadline_s
+
+    def _is_pressed(self) -> bool:
+        """Whether the first deadline has passed. It is there for a few faulty sites, and not for a wave of restarts."""
+        return self._waited_s >= self._own_fault_deadline_s and not self._context.health.has_many_absent()
+
+    def _is_at_fault(self) -> bool:
+        """Whether this site has a reason of its own for not having stored, as against keepers that failed."""
+        context = self._context
+        is_late = context.health.pace(context.me) is Pace.LATE
+        return is_late or not self._has_frozen() or not context.reaches_quorum() or context.peers.is_own_link_slow()
 
 
 def _can_be_saved(opinions: list[Opinion]) -> bool:

@@ -1,14 +1,11 @@
 """One site's way through the merge: when each stage starts, and what the site is waiting for."""
 
 import asyncio
-from dataclasses import replace
 
-from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
-from skerry.errors import RunFailed
 from skerry.formats.manifest import Decision, Manifest, Record, total_weight
 from skerry.formats.messages import Announce
 from skerry.formats.status import Phase, Waiting
@@ -24,7 +21,7 @@ from skerry.merge.store import Store
 from skerry.merge.sum import Sum
 from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
-from skerry.waiting import Background, race, until
+from skerry.waiting import race, until
 
 
 class Merge:
@@ -38,20 +35,19 @@ class Merge:
         learner: Learner,
         offload: Offload,
     ) -> None:
-        self._context = context = replace(context, tasks=Background(context.tasks))
+        self._context = context
         self._voter, self._member, self._clock, self._learner, self._offload = voter, member, clock, learner, offload
         plan = context.plan
         self._codec = Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
         self._piece_store = piece_store = PieceStore(context, disk)
         self._checking_clock = False
-        self._untold: list[int] = []
         self.copies = Copies(context, piece_store, voter, offload)
         self.store = Store(context, piece_store, voter, member, self.copies, offload)
-        self.decide = Decide(context, voter, member, self.copies)
+        self.decide = Decide(context, voter, member, self.copies, self.store.has_frozen)
         self.sum = Sum(context, piece_store, self.copies, self._codec, offload)
         self.spread = Spread(context, piece_store, self.decide, self.sum)
         self.server = Server(context, piece_store, voter, self.copies, self._fetcher)
-        self.align = plan.align and Align(context, plan.align, clock, piece_store, learner, offload)
+        self.align = Align(context, plan.align, clock, piece_store, learner, offload) if plan.align else None
         self.aligning = False
         self._commit_s = plan.cutoff_s  # when the fleet began the commit, on the run's clock
         self.committing = asyncio.Event()
@@ -63,8 +59,8 @@ class Merge:
     async def open(self) -> None:
         await self._piece_store.open()
 
-    async def run(self) -> Manifest:
-        """Returns once the final model is on disk."""
+    async def run(self) -> Manifest | None:
+        """Returns once the final model is on disk, or None if nobody contributed. Keeping goes on afterwards."""
         context, cells = self._context, range(len(self._context.topology.cells))
         context.tasks.spawn(self._take_part())
         for site in context.members:
@@ -75,8 +71,7 @@ class Merge:
         decisions = [decision for of_cell in by_cell for decision in of_cell]
         context.emit("manifest", contributors=sum(isinstance(decision, Record) for decision in decisions))
         if not total_weight(decisions):
-            await self._let_all_find_out()
-            raise RunFailed("every site was excluded, so there is no model; each site's log says why")
+            return None
         await self.sum.look_for_damage()
         fetcher = self.spread.open_totals(decisions)
         self.server.opened.fire()
@@ -84,12 +79,8 @@ class Merge:
         for cell_sums in self.sum.by_cell.values():
             cell_sums.close()
         for copy in self.copies.by_series.values():
-            copy.close()
+            copy.sum_fetcher.close()
         return await publish(context, self._codec, self._learner, self._offload, decisions, totals)
-
-    def stop(self) -> None:
-        """End all work but answering."""
-        self._context.tasks.stop()
 
     def hear(self, notice: Announce) -> None:
         context, record = self._context, notice.record
@@ -121,38 +112,36 @@ class Merge:
             waiting.append(Waiting("its cell's decision on silent sites", silent))
         if awaited := self.sum.awaited():
             waiting.append(Waiting("members that may return before it redoes their sums", context.names_down(awaited)))
-        if self._untold:
-            waiting.append(
-                Waiting("latecomers, to tell them that nobody contributed", context.names_down(self._untold))
-            )
-        return waiting
+        if storing := self.decide.awaited():
+            waiting.append(Waiting("members that are still storing their contributions", context.names(storing)))
+        if context.me in storing:
+            waiting.append(self.store.waiting())
+        if context.account.would_stall(context.plan.merge.batch_bytes, context.patience_s):
+            waiting.append(Waiting("its cell to record its next bytes", context.names_down(context.members)))
+        silent_sources = ((what, fetcher.silent_sources()) for what, fetcher in self._fetchers())
+        return waiting or [
+            Waiting(f"{what}, from peers that answer", context.names(s)) for what, s in silent_sources if s
+        ]
 
     def out_of_reach(self) -> list[Waiting]:
         """What this site lacks and can get from nobody that it reaches."""
-        context = self._context
+        blocked = [(what, fetcher.blockers()) for what, fetcher in self._fetchers()]
+        return [Waiting(what, self._context.names(sites)) for what, sites in blocked if sites is not None]
+
+    def _fetchers(self) -> list[tuple[str, PieceFetcher]]:
+        """Those that the final model waits for, and what each gets."""
         fetchers = [
-            (f"the contribution of {context.name(copy.record.site)}", copy.sum_fetcher)
+            (f"the contribution of {self._context.name(copy.record.site)}", copy.sum_fetcher)
             for copy in self.copies.by_series.values()
             if self._voter.decided(copy.record.site)
         ]
         fetchers += [(f"the sums of cell {cell}", fetcher) for cell, fetcher in self.sum.by_cell.items()]
         fetchers += [("other cells' decisions", self.spread.decisions)]
-        fetchers += [("the finished sum", self.spread.totals)] if self.spread.totals else []
-        blocked = [(what, fetcher.blockers()) for what, fetcher in fetchers]
-        return [Waiting(what, context.names(sites)) for what, sites in blocked if sites is not None]
+        return fetchers + ([("the finished sum", self.spread.totals)] if self.spread.totals else [])
 
     def _fetcher(self, series: str) -> PieceFetcher | None:
         fetchers = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
         return next((fetcher for fetcher in fetchers if fetcher and fetcher.series == series), None)
-
-    async def _let_all_find_out(self) -> None:
-        """Wait until all know that there is no model. An absent site can learn that only from its cell."""
-        peers, merge = self._context.peers, self._context.plan.merge
-        peers.share_standing(peers.standing, Purpose.UPKEEP)
-        await asyncio.sleep(merge.grace_s)
-        self._untold = list(peers.health.down_since)
-        if self._untold:
-            await asyncio.sleep(merge.linger_s)
 
     async def _check_clock(self) -> None:
         """A peer is past the cutoff and we are not. If this machine was suspended, it is we who are wrong."""
@@ -169,7 +158,7 @@ class Merge:
         if self.align:
             await self._align(self.align)
         self.committing.set()
-        context.account.ledger.start_merge()
+        context.account.ledger.start_commit()
         context.account.review()
         if self._clock.elapsed_s() > self._commit_s + context.patience_s:
             context.peers.hand_off_work(late=True)  # others have taken over our work, and are further along with it
@@ -220,7 +209,7 @@ class Merge:
         try:
             await self.store.contribute(self._learner, self._codec)
         except NothingToContribute as reason:
-            await self.decide.abstain(str(reason))
+            await self.decide.abstain(str(reason), at_once=self.store.has_frozen())
 
     async def _open_cell(self, cell: int) -> list[Decision]:
         decisions = await self.spread.decisions_of(cell)

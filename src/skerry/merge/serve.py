@@ -9,7 +9,6 @@ from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.formats.plan import OBSERVER
 from skerry.formats.series import COPY_PREFIX, DECISIONS, TOTALS_PREFIX
 from skerry.merge.keeping.copies import Copies
-from skerry.merge.keeping.send_policy import SendPolicy
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.pieces.resume import shorten
@@ -39,7 +38,6 @@ class Server:
         """`fetcher` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
         self._context, self._piece_store, self._voter = context, piece_store, voter
         self._copies, self._fetcher = copies, fetcher
-        self._policy = SendPolicy(context, copies.by_series)
         self.opened = Signal()  # fire it when `fetcher` knows a new name, or when the site has finished
         self.last_served_at = float("-inf")
 
@@ -48,19 +46,25 @@ class Server:
         count = len(context.topology.cells) if request.series == DECISIONS else context.plan.merge.pieces
         if len(request.pieces) > count or any(piece >= count for piece in request.pieces):
             raise Refusal("there is no such piece")
-        if not self._is_willing(purpose) or not (purpose is Purpose.DECIDE or await self._voter.wait_to_catch_up()):
+        if not await self._is_willing(purpose):
             return Pieces({}, False, context.peers.standing)
         coming = peer != OBSERVER and await self._wait_for(request)
         pieces = shorten(await self._piece_store.get(request.series, request.pieces), request.begun)
-        if pieces and purpose is not Purpose.DECIDE and not self._policy.take(peer, request.series, pieces, purpose):
+        if (
+            pieces
+            and purpose is not Purpose.DECIDE
+            and not self._copies.sender.take(peer, request.series, pieces, purpose)
+        ):
             return Pieces({}, False, context.peers.standing)
         if pieces:
             self.last_served_at = now()
         return Pieces(pieces, coming, context.peers.standing)
 
-    def _is_willing(self, purpose: Purpose) -> bool:
-        """A finished site spends what it has left on the result itself."""
-        return not self._context.peers.standing.finished or purpose not in (Purpose.STORE, Purpose.SUM)
+    async def _is_willing(self, purpose: Purpose) -> bool:
+        """A finished site takes no more part in the sum. It can pay for the result without its cell."""
+        if self._context.peers.standing.finished:
+            return purpose is not Purpose.SUM
+        return purpose is Purpose.DECIDE or await self._voter.wait_to_catch_up()
 
     async def _wait_for(self, request: Pull) -> bool:
         """Hold the request until the pieces are here. Returns whether those still missing are on their way."""

@@ -9,12 +9,12 @@ import asyncio
 
 import msgspec
 
-from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.series import copy_series
+from skerry.formats.status import Waiting
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.placement import Placement
 from skerry.merge.learner import Learner, NothingToContribute, Offload
@@ -31,6 +31,7 @@ class Store:
     ) -> None:
         self._context, self._piece_store, self._voter, self._member = context, piece_store, voter, member
         self._copies, self._offload = copies, offload
+        self._frozen: Record | None = None
         self.saved = False
 
     async def contribute(self, learner: Learner, codec: Codec) -> None:
@@ -39,9 +40,21 @@ class Store:
         while not self._voter.decided(context.me):
             record = await self._frozen_earlier() or await self._freeze(learner, codec)
             context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
-            if not context.account.ledger.affords(context.plan.merge.contribution_bytes, Purpose.SUM, bulk=True):
-                raise NothingToContribute("its budget was spent")
+            self._frozen = record
+            self._copies.sender.review()
             await race(self._propose(record), self._until_damaged(record))
+            self._frozen = None
+
+    def has_frozen(self) -> bool:
+        return self._frozen is not None
+
+    def waiting(self) -> Waiting:
+        """What keeps this site's own contribution from being decided."""
+        if not self._frozen:
+            return Waiting("its own contribution to be written", ())
+        copy, pieces = self._copies.of(self._frozen), self._context.plan.merge.pieces
+        behind = [keeper for keeper in copy.keepers if copy.progress.get(keeper, 0) < pieces]
+        return Waiting("keepers for its contribution", self._context.names(behind))
 
     async def collect_acknowledgements(self, record: Record) -> None:
         keepers = await Placement(self._context, self._voter, self._copies, record, decided=True).run()

@@ -15,7 +15,7 @@ from skerry.formats.messages import Urgency
 from skerry.formats.series import cell_sum_series
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.copy import Copy
-from skerry.merge.keeping.send_policy import defers_repairs
+from skerry.merge.keeping.sender import defers_repairs
 from skerry.merge.learner import Offload
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher

@@ -58,6 +58,8 @@ class Peers:
         self.health = Health(self._members, len(neighbours), slow, plan.merge.grace_s)
         self.finished: list[int] = []
         self.collecting: set[int] = set()
+        self.short: set[int] = set()
+        self.standings: dict[int, Standing] = {}  # the latest of each peer
         self.standing = Standing(slow=me in slow)  # our own
         self.changed = Signal()
         # Until these are set, calls other than `Join` wait: see `cell.first_contact`.
@@ -65,6 +67,9 @@ class Peers:
 
     def is_up(self, peer: int) -> bool:
         return peer not in self.health.down_since
+
+    def is_own_link_slow(self) -> bool:
+        return self._transport.is_slow()
 
     @overload
     async def ask(
@@ -116,11 +121,11 @@ class Peers:
             if peer != self._me and self.is_up(peer):
                 self._tasks.spawn(self.try_ask(peer, notice, object, purpose))
 
-    def share_standing(self, standing: Standing, purpose: Purpose) -> None:
-        """Trade standings with all neighbours that are up."""
+    def share_standing(self, standing: Standing, purpose: Purpose, peers: Iterable[int] | None = None) -> None:
+        """Trade standings with those of the peers that are up; by default, of all neighbours."""
         self.standing = standing
         self.note(self._me, msgspec.structs.replace(standing, finished=False))
-        for peer in filter(self.is_up, self._neighbours):
+        for peer in filter(self.is_up, self._neighbours if peers is None else peers):
             self._tasks.spawn(self._hello(peer, purpose))
 
     def hand_off_work(self, *, late: bool = False) -> None:
@@ -129,10 +134,12 @@ class Peers:
         self.share_standing(msgspec.structs.replace(self.standing, slow=True, late=late), Purpose.STORE)
 
     def note(self, peer: int, standing: Standing) -> None:
+        self.standings[peer] = standing
         news = standing.slow and self.health.note_pace(peer, Pace.LATE if standing.late else Pace.SLOW)
-        if standing.collecting != (peer in self.collecting):
-            self.collecting ^= {peer}
-            news = True
+        for sites, belongs in (self.collecting, standing.collecting), (self.short, standing.short):
+            if belongs != (peer in sites):
+                sites ^= {peer}
+                news = True
         if standing.finished != (peer in self.finished):
             (self.finished.append if standing.finished else self.finished.remove)(peer)
             news = True

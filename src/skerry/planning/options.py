@@ -23,6 +23,7 @@ from skerry.tensors.sizes import Sizes
 PIECES_A_COLUMN = 8
 MOST_VALUES_A_PIECE = 65536
 GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes may end early
+MOST_WAITING_SHARE = 0.05  # of the duration: what may be set aside for a site that is slow to store
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 
 
@@ -57,7 +58,7 @@ class Options:
         sizes = Sizes(request.layout, bits, self._pieces, gossiping=request.gossip_method != "none")
         budget = self._budget(sizes)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
-        closing_s = 2 * window_s + self._grace_s + self._link.patience_s
+        merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
         commit_s = request.duration_s - closing_s
 
         held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
@@ -70,10 +71,21 @@ class Options:
         watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
         budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes, align_bytes=align_bytes)
         return Option(
-            self._plan(cutoff_s, gossip, align, self._merge(bits, sizes), budget),
+            self._plan(cutoff_s, gossip, align, merge, budget),
             spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
+
+    def _closing(self, merge: MergePlan, window_s: float) -> tuple[MergePlan, float]:
+        """How long before the run's deadline the commit begins, and the storing deadline that fits into that time.
+
+        A long run can afford to wait out the whole storing deadline. A short one cannot, so it excludes sooner a site
+        that has only itself to blame.
+        """
+        after_exclusion_s = window_s - merge.store_s + 2 * self._link.patience_s
+        ample_s = min(merge.store_deadline_s + after_exclusion_s, MOST_WAITING_SHARE * self._request.duration_s)
+        closing_s = max(2 * window_s + self._grace_s + self._link.patience_s, ample_s)
+        return msgspec.structs.replace(merge, own_fault_deadline_s=closing_s - after_exclusion_s), closing_s
 
     def _share(self, left_bytes: int, lead_bytes: int, commit_s: float) -> tuple[GossipPlan, AlignSchedule | None]:
         """Divide what is left between gossip and aligning. What either has no use for goes to the other.
@@ -137,6 +149,7 @@ class Options:
             grace_s=self._grace_s,
             store_deadline_s=6 * store_s + 4 * self._grace_s,
             linger_s=max(30.0, request.duration_s / 3) if request.linger_s is None else request.linger_s,
+            stays_until_told=request.linger_s is None,
         )
 
     def _gossip(self, allowance_bytes: int, cutoff_s: float) -> GossipPlan:

@@ -3,5 +3,6 @@
 placement     choosing a contribution's keepers
 copies        being a keeper
 copy          one contribution's holders, and whom to ask for each piece
-send_policy   what a holder's last bytes are kept for
+send_policy   what a holder sends when its bytes are short
+sender        that policy, applied to this site
 """

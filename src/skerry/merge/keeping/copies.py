@@ -15,8 +15,10 @@ from skerry.formats.messages import Keep, Kept
 from skerry.formats.plan import Plan
 from skerry.formats.series import copy_series
 from skerry.merge.keeping.copy import Copy
+from skerry.merge.keeping.sender import Sender
 from skerry.merge.learner import Offload
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.net.packets import Packets
 from skerry.waiting import Signal, until
 
 
@@ -29,6 +31,7 @@ class Copies:
     def __init__(self, context: Context, piece_store: PieceStore, voter: Voter, offload: Offload) -> None:
         self._context, self._piece_store, self._voter, self._offload = context, piece_store, voter, offload
         self.by_series: dict[str, Copy] = {}
+        self.sender = Sender(context, voter, self.by_series)
         self.changed = Signal()
 
     def of(self, record: Record) -> Copy:
@@ -96,7 +99,9 @@ class Copies:
         if copy.sum_fetcher.has(range(merge.pieces)):
             return True
         needed_bytes = merge.contribution_bytes + merge.total_bytes  # to serve it, and to do our part in the spread
-        return copy.sum_fetcher.is_open() and context.account.affords(needed_bytes, Purpose.STORE, bulk=True)
+        if context.peers.standing.finished:
+            needed_bytes = Packets(context.plan.link.packet_overhead_bytes).ack_bytes(merge.contribution_bytes, 1)
+        return context.account.affords(needed_bytes, Purpose.STORE, bulk=True)
 
     def _keep(self, copy: Copy) -> None:
         if not copy.keeping or (copy.keeping.done() and not copy.is_whole()):

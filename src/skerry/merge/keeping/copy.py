@@ -21,7 +21,7 @@ from skerry.formats.messages import Urgency
 from skerry.formats.series import copy_series
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.pieces.routes import eligible_keepers, first_worker, slice_batch
+from skerry.merge.pieces.routes import eligible_keepers, first_worker, keeping_batch, slice_batch
 from skerry.net.health import Pace
 
 
@@ -35,6 +35,7 @@ class Copy:
         self.checked = False  # whether the pieces matched the digest
         self.announced = False  # whether the cell has been told to pull its pieces
         self.sent: list[tuple[int, Purpose, list[int]]] = []  # to whom, what for, and which pieces
+        self.progress: dict[int, int] = {}  # how many pieces each keeper had, when this site last asked it
         self.lost_by: set[int] = set()
         self._routed_for: object = None  # a keeper is asked again and again, and routing every piece is costly
         series, merge = copy_series(record.site, record.digest), context.plan.merge
@@ -43,7 +44,9 @@ class Copy:
         )
         # There are two fetchers, because a holder that is short of bytes serves the sum before a keeper.
         self.sum_fetcher = fetcher(purpose=Purpose.SUM, route=self._adding_route, batch=slice_batch(context))
-        self.keep_fetcher = fetcher(purpose=Purpose.STORE, route=self._keeping_route, rank=self._keeping_rank)
+        self.keep_fetcher = fetcher(
+            purpose=Purpose.STORE, route=self._keeping_route, rank=self._keeping_rank, batch=keeping_batch(context)
+        )
 
     def set_keepers(self, keepers: tuple[int, ...]) -> None:
         self.keepers = keepers
@@ -59,6 +62,11 @@ class Copy:
         """The pieces that this site gets from their source and passes on, if it is one of the first three keepers."""
         me, pieces = self._context.me, self._context.plan.merge.pieces
         return range(self.relays.index(me), pieces, KEEPERS) if me in self.relays else range(0)
+
+    def best_keepers(self) -> list[int]:
+        """The two reachable keepers that are furthest along. A decision needs only those."""
+        reachable = filter(self._context.peers.is_up, self.keepers)
+        return sorted(reachable, key=lambda keeper: -self.progress.get(keeper, 0))[: KEEPERS - 1]
 
     def is_arriving(self) -> bool:
         """Whether a peer does well to wait for pieces here: we can get them from nearer their source."""

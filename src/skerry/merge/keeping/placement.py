@@ -4,39 +4,41 @@ A substitute costs the holders a whole contribution, which is wasted if the keep
 failed keeper is replaced at once only while failures are few. After a partition or a wave of restarts, the keepers
 that were asked before get a grace period to return.
 
-A site that is short of bytes makes do with two keepers. One that cannot pay for two is excluded at the deadline,
-because its death would otherwise stop the fleet. But if most of a cell cannot, the choice is between thinly held
-contributions and no model, and each is proposed as it is.
+Two whole copies are enough for the decision, so a site that is short of bytes or whose third keeper is late goes on
+with two. A site that cannot pay for two excludes itself, because its death would otherwise stop the fleet. But if most
+of a cell is short, the choice is between thinly held contributions and no model, and each is proposed as it is.
 """
 
 import asyncio
+import math
 from collections.abc import Iterable
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.voter import Voter
-from skerry.fleet.cells import KEEPERS, majority
+from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Announce, Keep, Kept
 from skerry.merge.keeping.copies import Copies, nearly_whole
-from skerry.merge.keeping.send_policy import RESTORING_RESERVE, billed_bytes, spare_bytes
+from skerry.merge.keeping.send_policy import Claim
+from skerry.merge.learner import NothingToContribute
 from skerry.merge.pieces.routes import eligible_keepers
 from skerry.net.health import CellState, Pace
-from skerry.waiting import Backoff, Signal, now, race, until
+from skerry.waiting import Backoff, Signal, change, now, race, until
 
 
 class Placement:
     """One effort to have three keepers hold a contribution or, once it is decided, acknowledge it."""
 
     def __init__(self, context: Context, voter: Voter, copies: Copies, record: Record, *, decided: bool) -> None:
-        self._context, self._voter, self._copies = context, voter, copies
+        self._context, self._voter, self._sender = context, voter, copies.sender
+        self._copy = copies.of(record)
         self._record, self._decided = record, decided
         self._candidates = eligible_keepers(context, record) if decided else context.topology.keepers(record.site)
         self._asked = set(self._candidates[:KEEPERS])
         self._free_until = float("-inf")  # to replace keepers, however unsettled the cell
         self._moved_at = now()
-        self._is_cell_starved = False
-        self._pieces_held: dict[int, int] = {}
+        self._third_due = math.inf  # when the decision stops waiting for a third copy
         self._done: list[int] = []
         self._unwilling: set[int] = set()
         self._replaced = False  # a keeper, part-way through
@@ -54,8 +56,10 @@ class Placement:
             dropped = [keeper for keeper in asked if keeper not in keepers]
             context.peers.tell(dropped, Keep(self._record, self._decided, keepers, 0), Purpose.STORE)
             self._asked.update(keepers)
+            if not self._decided and self._record.site == context.me:
+                self._copy.keepers = keepers
             asked, self._replaced = keepers, self._replaced or not all(map(context.health.is_working, dropped))
-            enough = until(self._is_enough, self._changed)
+            enough = self._until_enough()
             await race(self._ask_all(keepers), self._choice_differs(keepers), enough, self._forgive(keepers, retries))
             if self._choose() != keepers or not (set(keepers) <= set(self._done) or self._is_enough()):
                 continue  # the choice may have changed, and changed back
@@ -82,32 +86,40 @@ class Placement:
         await asyncio.Event().wait()
 
     def _is_enough(self) -> bool:
-        """A substitute need not hold up the decision: to lose the contribution still takes four failures in all."""
-        context, merge = self._context, self._context.plan.merge
+        """A third copy need not hold up the decision: to lose the contribution still takes four failures in all."""
+        context = self._context
         if self._decided or self._record.site != context.me:
             return False
         if sum(keeper in self._done for keeper in self._choose()) >= KEEPERS - 1:
-            return self._replaced or self._starved_s() > merge.grace_s
-        if self._starved_s() > merge.store_deadline_s / 2:  # look early: the first to go on will change the count
-            undecided = sum(not self._voter.decided(site) for site in context.members)
-            self._is_cell_starved |= undecided >= majority(len(context.members))
-        return self._is_cell_starved and self._starved_s() > merge.store_deadline_s and bool(self._choose())
+            return self._replaced or context.peers.standing.short or now() >= self._third_due
+        return self._is_starved() and self._sender.is_cell_short() and bool(self._choose())
 
-    def _starved_s(self) -> float:
-        """How long nothing has moved, if this site has no bytes to spare."""
-        return now() - self._moved_at if self._spare_bytes() < self._context.plan.merge.batch_bytes else 0
+    async def _until_enough(self) -> None:
+        """Raises `NothingToContribute` if this site's own contribution can get no further for lack of bytes."""
+        context = self._context
+        while not self._is_enough():
+            if self._is_starved() and not self._sender.is_cell_short() and context.reaches_quorum():
+                raise NothingToContribute("its budget was spent")
+            await change(self._changed, deadline=self._third_due if self._third_due > now() else None)
 
-    def _spare_bytes(self) -> float:
-        return spare_bytes(self._context, self._copies.by_series.values())
+    def _is_starved(self) -> bool:
+        """Whether this site's own contribution has stopped moving, with no bytes left to send it."""
+        context, merge = self._context, self._context.plan.merge
+        if self._decided or self._record.site != context.me or now() - self._moved_at < merge.grace_s:
+            return False
+        self._sender.review()
+        is_unkept = context.peers.standing.short and len(self._choose()) < KEEPERS - 1 and self._sender.is_cell_short()
+        return is_unkept or not self._sender.affords(Claim.OWN, min(merge.batch_bytes, merge.contribution_bytes))
 
     def _may_replace(self) -> bool:
         context = self._context
         if not (context.cell_state() is CellState.STEADY or now() < self._free_until):
             return False
-        if self._record.site != context.me or (not self._decided and len(self._able(self._asked)) < KEEPERS - 1):
+        if self._record.site != context.me or context.peers.standing.finished:
             return True
-        copy_bytes = context.plan.merge.contribution_bytes
-        return self._spare_bytes() >= billed_bytes(context.plan, copy_bytes) + RESTORING_RESERVE * copy_bytes
+        if not self._decided and len(self._able(self._asked)) < KEEPERS - 1:
+            return True
+        return self._sender.affords(Claim.RESTORE, context.plan.merge.contribution_bytes)
 
     def _able(self, keepers: Iterable[int]) -> list[int]:
         """An acknowledgement outlasts its keeper."""
@@ -135,7 +147,7 @@ class Placement:
         return keeper not in self._done, keeper not in self._record.keepers, is_slow, -self._progress(keeper)
 
     def _progress(self, keeper: int) -> int:
-        return self._pieces_held.get(keeper, 0)
+        return self._copy.progress.get(keeper, 0)
 
     async def _choice_differs(self, keepers: tuple[int, ...], timeout_s: float | None = None) -> bool:
         signals = self._changed, self._context.peers.changed
@@ -172,10 +184,12 @@ class Placement:
                 if context.peers.is_up(keeper):
                     self._unwilling.add(keeper)
                 break
-            self._pieces_held[keeper] = kept.pieces_held
+            self._copy.progress[keeper] = kept.pieces_held
             self._announce(keepers)
             if kept.whole and (kept.decided == record or not self._decided):
                 self._done.append(keeper)
+                if len(self._done) == KEEPERS - 1:
+                    self._third_due = max(self._due, now() + context.patience_s / 2)
                 if self._decided:
                     context.emit("acknowledged_by", keeper=context.name(keeper), digest=record.digest.hex())
                 self._changed.fire()

@@ -70,6 +70,7 @@ class PieceFetcher:
         self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, 1.3, stalled_s))
         self._idle: set[int] = set()  # sources that have turned us down, or had nothing yet: one pull is enough
         self._running = False
+        self._moved_at = 0.0  # when a piece last arrived, or was first wanted
         self._changed = Signal()
         self._tasks = Background(context.tasks)
         self.series, self.purpose = series, purpose
@@ -81,7 +82,7 @@ class PieceFetcher:
                 self._routed.pop(piece, None)
                 self._changed.fire()
         if self._wanted and not self._running:
-            self._running = True
+            self._running, self._moved_at = True, now()
             self._tasks.spawn(self._run())
 
     async def obtain(self, pieces: Sequence[int]) -> list[bytes]:
@@ -143,6 +144,12 @@ class PieceFetcher:
         stuck = [piece for piece in self._stuck if piece in self._wanted and not self.expects(piece)]
         routes = (site for piece in stuck for site in self._route(piece, self._wanted[piece]))
         return [site for site in dict.fromkeys(routes) if not self._context.peers.is_up(site)] if stuck else None
+
+    def silent_sources(self) -> list[int]:
+        """The peers that have been asked for pieces, if none has arrived for as long as a call may take."""
+        if now() - self._moved_at < self._context.patience_s:
+            return []
+        return sorted({transfer.source for transfer in self._transfers} - {self._context.me})
 
     def _source(self, piece: int) -> int | None:
         return next(filter(self.can_use, self._route(piece, self._wanted.get(piece, False))), None)
@@ -241,6 +248,7 @@ class PieceFetcher:
             return
         peers.note(source, answer.standing)
         if answer.pieces:
+            self._moved_at = now()
             self._idle.discard(source)
             self._holds[source].reset()
             self._refusals[source].reset()

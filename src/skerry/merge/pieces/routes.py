@@ -8,6 +8,8 @@ from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record
 
 FEWEST_SLICE_BATCHES = 3
+FEWEST_KEEPING_BATCHES = 8
+LEAST_BATCH_BYTES = 24_000  # below this, the calls themselves cost over 3%
 
 
 def workers(context: Context, cell: int, piece: int, owed: bool) -> list[int]:
@@ -35,6 +37,13 @@ def slice_batch(context: Context) -> int:
     merge = context.plan.merge
     most = merge.batch_bytes * merge.pieces // merge.contribution_bytes
     return max(1, min(most, math.ceil(merge.pieces / context.topology.columns / FEWEST_SLICE_BATCHES)))
+
+
+def keeping_batch(context: Context) -> int:
+    """How many pieces a keeper pulls at a time. It has many batches under way, and a crash loses them all."""
+    merge = context.plan.merge
+    batch_bytes = min(merge.batch_bytes, max(LEAST_BATCH_BYTES, merge.contribution_bytes // FEWEST_KEEPING_BATCHES))
+    return max(1, batch_bytes * merge.pieces // merge.contribution_bytes)
 
 
 def via_finished(context: Context, piece: int, route: Iterable[int]) -> Iterator[int]:

@@ -1,0 +1,68 @@
+"""Telling latecomers of an earlier run its result, after this site has moved on to the next run.
+
+The answers come from that run's piece store in `earlier/`, which is only read. This site is no longer a member of that
+run's cell, so it abstains from every vote and keeps nothing. The bytes are charged to the present run.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from skerry.budget.meter import Purpose
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.router import decode_request
+from skerry.errors import BadInput
+from skerry.fleet.bundle import FINAL_FILE
+from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
+from skerry.formats import messages as m
+from skerry.formats.series import DECISIONS, TOTALS_PREFIX, piece_key
+from skerry.merge.pieces.resume import shorten
+from skerry.net.transport import Handler, Parcel
+from skerry.storage.sqlite import SqliteReader
+from skerry.tensors.files import read_manifest
+
+FINISHED = m.Standing(finished=True)
+
+
+def earlier_handlers(bundle_path: Path) -> dict[str, Handler]:
+    """A handler for each run that this site finished and still has the state of, by the digest of its plan."""
+    handlers: dict[str, Handler] = {}
+    for final_path in bundle_path.glob(f"{EARLIER_DIR}/*/{FINAL_FILE}"):
+        piece_db = StateFolder(final_path.parent / STATE_DIR).shelf
+        with suppress(BadInput):
+            if piece_db.exists() and (manifest := read_manifest(final_path)):
+                handlers[manifest.plan] = partial(_receive, piece_db)
+    return handlers
+
+
+async def _receive(piece_db: Path, _: int, payload: bytes) -> Parcel:
+    answer: object = None
+    bulk = False
+    match request := decode_request(payload):
+        case m.Hello():
+            answer = FINISHED
+        case m.Join() | m.Witness() | m.Prepare() | m.Accept():
+            answer = m.Vote(False, 0, {})
+        case m.AskOpinion():
+            answer = m.Opinion(None, overdue=False, holding=False)
+        case m.Keep():
+            answer = m.Kept(willing=False)
+        case m.Pull():
+            is_total = request.series.startswith(TOTALS_PREFIX)
+            pieces = (
+                await asyncio.to_thread(_read, piece_db, request) if is_total or request.series == DECISIONS else {}
+            )
+            answer, bulk = m.Pieces(pieces, False, FINISHED), is_total and bool(pieces)
+    return Parcel(msgspec.msgpack.encode(answer), Purpose.EARLIER_RUN, bulk, m.Urgency.RESTORING)
+
+
+def _read(piece_db: Path, request: m.Pull) -> dict[int, bytes]:
+    try:
+        with SqliteReader(piece_db) as reader:
+            stored = reader.get([piece_key(request.series, piece) for piece in request.pieces])
+    except (OSError, BadInput):  # an operator may delete the earlier run's state at any time
+        return {}
+    return shorten({piece: data for piece, data in zip(request.pieces, stored, strict=True) if data}, request.begun)

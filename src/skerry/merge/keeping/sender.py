@@ -1,0 +1,170 @@
+"""Applies `send_policy` to this site: it works out each answer's claim and the site's debts, and counts what is sent.
+
+The last holder of several contributions may be unable to afford sending them all. It then *collects*: it pulls the
+cell's other contributions and makes the cell's sums itself, so that it sends one sum in place of each of its orphans.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec.structs import replace
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.voter import Voter
+from skerry.fleet.cells import KEEPERS
+from skerry.formats.plan import Plan
+from skerry.merge.keeping.copy import Copy
+from skerry.merge.keeping.send_policy import ORPHAN_RESERVE, Claim, Debts, held_back_bytes, should_collect
+from skerry.merge.pieces import routes
+from skerry.net.health import CellState
+from skerry.net.packets import Packets
+from skerry.waiting import now
+
+CALLS_SHARE = 0.045  # of the payload: requests, grants, tranches and TLS
+LOW_SHARE = 0.4  # of the merge's bytes; about what is left of them after a merge without faults
+
+
+def billed_bytes(plan: Plan, payload_bytes: float) -> float:
+    return payload_bytes * (1 + CALLS_SHARE + Packets(plan.link.packet_overhead_bytes).two_way_share)
+
+
+def defers_repairs(context: Context) -> bool:
+    """Whether to give absent members time to return, before redoing their work."""
+    is_low = context.account.ledger.bulk_room < LOW_SHARE * context.plan.budget.merge_bytes
+    state = context.cell_state()
+    return state is CellState.FLAPPING or (is_low and state is CellState.DEGRADED)
+
+
+class Sender:
+    def __init__(self, context: Context, voter: Voter, copies: Mapping[str, Copy]) -> None:
+        self._context, self._voter, self._copies = context, voter, copies
+        plan = context.plan
+        self._rate_bytes_s = plan.sites[context.me].up_bytes_s
+        self._copy_bytes = billed_bytes(plan, plan.merge.contribution_bytes)
+        self._sum_bytes = billed_bytes(plan, plan.merge.total_bytes)
+        self._sent_by = 0.0  # when the answers given so far should have left, and so have been charged
+        self._unclaimed_since: float | None = None  # bytes are being held back, and nobody has come for them
+
+    def take(self, peer: int, series: str, answer: Mapping[int, bytes], purpose: Purpose) -> bool:
+        """Whether to send these pieces, or the rests of them. If so, they count as sent."""
+        context, account, copy = self._context, self._context.account, self._copies.get(series)
+        pieces = [max(key, ~key) for key in answer]
+        cost = billed_bytes(context.plan, sum(map(len, answer.values())))
+        if account.would_stall(int(cost), context.patience_s):
+            return False  # or the answer would look like a broken link
+        queued_bytes = max(0, self._sent_by - now()) * self._rate_bytes_s
+        if copy and copy.is_decided():
+            self._infer_losses(peer, copy)
+            self._consider_collecting(copy, account.ledger.bulk_room - queued_bytes)
+        if not account.affords(int(cost + queued_bytes), purpose, bulk=True):
+            return False
+        self.review()
+        needed_bytes = cost + queued_bytes + self._held_back_bytes(peer, copy, pieces, purpose)
+        if account.affords(int(needed_bytes), purpose, bulk=True):
+            self._unclaimed_since = None
+        elif purpose is Purpose.STORE or not self._has_held_back_in_vain():
+            return False
+        self._sent_by = now() + (queued_bytes + cost) / self._rate_bytes_s
+        if copy:
+            copy.sent.append((peer, purpose, pieces))
+        return True
+
+    def review(self) -> None:
+        """A site that cannot pay for both its own copies and its share says so, and its peers take over the share."""
+        context, peers = self._context, self._context.peers
+        if not peers.standing.short and not self._voter.decided(context.me):
+            debts = self._debts()
+            if context.account.ledger.bulk_room < debts.total - debts.rescues:
+                context.emit("short")
+                peers.share_standing(replace(peers.standing, short=True, slow=True, late=False), Purpose.STORE)
+
+    def affords(self, claim: Claim, payload_bytes: float) -> bool:
+        """Whether the policy would now let the site send this much."""
+        needed_bytes = billed_bytes(self._context.plan, payload_bytes) + self._by_policy(claim, self._debts())
+        return needed_bytes <= self._context.account.ledger.bulk_room
+
+    def is_cell_short(self) -> bool:
+        """Whether most of the members that are up have said that they are short."""
+        peers = self._context.peers
+        members = list(filter(peers.is_up, self._context.members))
+        return 2 * sum(member in peers.short for member in members) > len(members)
+
+    def _held_back_bytes(self, peer: int, copy: Copy | None, pieces: list[int], purpose: Purpose) -> float:
+        context = self._context
+        if context.peers.standing.finished:  # the result itself is all that matters now
+            return self._sum_bytes if purpose is Purpose.STORE else 0
+        claim = self._claim(peer, copy, pieces, purpose)
+        if context.peers.standing.collecting and (copy or purpose is not Purpose.SUM):
+            return context.account.ledger.bulk_room
+        debts = self._debts(rescues_up_to=copy if claim is Claim.RESCUE else None)
+        may_collect = purpose is Purpose.SPREAD and (debts.last_copies or debts.rescues)  # more may turn into orphans
+        return self._by_policy(claim, debts) + (self._sum_bytes if may_collect else 0)
+
+    def _by_policy(self, claim: Claim, debts: Debts) -> float:
+        contribution_bytes = self._context.plan.merge.contribution_bytes
+        return held_back_bytes(claim, debts, contribution_bytes, cell_is_short=self.is_cell_short())
+
+    def _claim(self, peer: int, copy: Copy | None, pieces: list[int], purpose: Purpose) -> Claim:
+        if not copy:
+            return Claim.LAST_COPY if purpose is Purpose.SUM else Claim.SHARE
+        is_last = copy.is_orphan() and not copy.only_here().isdisjoint(pieces)
+        if purpose is not Purpose.STORE:
+            return Claim.LAST_COPY if is_last and copy.is_decided() else Claim.SHARE
+        if copy.is_decided():
+            return Claim.RESTORE
+        if copy.record.site == self._context.me:
+            return Claim.OWN if peer in copy.best_keepers() else Claim.RELAY
+        return Claim.RESCUE if is_last else Claim.RELAY
+
+    def _debts(self, rescues_up_to: Copy | None = None) -> Debts:
+        """Rescues are made one after the other, so one need not leave room for those after it."""
+        context = self._context
+        orphans = list(filter(Copy.is_orphan, self._copies.values()))
+        rescues = [copy for copy in orphans if not copy.is_decided() and copy.record.site != context.me]
+        summing_bytes = max(0, self._copy_bytes - context.account.ledger.by_purpose()[Purpose.SUM])
+        return Debts(
+            last_copies=self._only_here_bytes(filter(Copy.is_decided, orphans)),
+            own=0 if self._voter.decided(context.me) else self._own_copies_left() * self._copy_bytes,
+            rescues=self._only_here_bytes(rescues[: rescues.index(rescues_up_to) + 1] if rescues_up_to else rescues),
+            share=summing_bytes + self._sum_bytes,
+        )
+
+    def _own_copies_left(self) -> float:
+        """How many whole copies the site must still send, if its keepers pass nothing on to each other."""
+        own = (copy for copy in self._copies.values() if copy.record.site == self._context.me)
+        held = max((sum(copy.progress.get(keeper, 0) for keeper in copy.best_keepers()) for copy in own), default=0)
+        return KEEPERS - 1 - held / self._context.plan.merge.pieces
+
+    def _only_here_bytes(self, orphans: Iterable[Copy]) -> float:
+        return sum(len(copy.only_here()) for copy in orphans) / self._context.plan.merge.pieces * self._copy_bytes
+
+    def _infer_losses(self, peer: int, asked_for: Copy) -> None:
+        """A lost disk is silent. A site that asks for its own contribution has probably lost its copies too."""
+        if peer == asked_for.record.site:
+            for copy in self._copies.values():
+                copy.note_loss(peer)
+        elif peer in asked_for.other_holders():
+            asked_for.note_loss(peer)
+
+    def _consider_collecting(self, asked_for: Copy, room_bytes: float) -> None:
+        """A site does not collect while failures look brief, and one that is cut off sees orphans everywhere."""
+        context, merge = self._context, self._context.plan.merge
+        is_lasting = asked_for.lost_by or context.cell_state() is not CellState.FLAPPING
+        if not (asked_for.is_orphan() and context.reaches_quorum() and is_lasting):
+            return
+        if context.peers.standing.finished or routes.collectors(context, context.topology.cell_of(context.me)):
+            return
+        orphans = [copy for copy in self._copies.values() if copy.is_decided() and copy.is_orphan()]
+        pulled_bytes = (len(context.members) - len(orphans)) * merge.contribution_bytes
+        acks_bytes = pulled_bytes * Packets(context.plan.link.packet_overhead_bytes).two_way_share
+        share = len(set().union(*map(Copy.only_here, orphans))) / merge.pieces
+        reserve_bytes = ORPHAN_RESERVE * merge.contribution_bytes if asked_for.lost_by else 0  # the down may be back
+        sending_bytes, collecting_bytes = self._only_here_bytes(orphans), share * (self._sum_bytes + acks_bytes)
+        if should_collect(room_bytes, sending_bytes, collecting_bytes, reserve_bytes):
+            context.emit("collecting")
+            context.peers.share_standing(replace(context.peers.standing, collecting=True), Purpose.SUM)
+
+    def _has_held_back_in_vain(self) -> bool:
+        """The pieces that the site saves its bytes for may have been added already, from another holder."""
+        self._unclaimed_since = self._unclaimed_since or now()
+        return now() - self._unclaimed_since > self._context.plan.merge.store_deadline_s
