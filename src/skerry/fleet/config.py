@@ -98,7 +98,7 @@ class GossipTable(Table):
 
 
 class MergeTable(Table):
-    align: bool = False
+    align: bool = True
     precision: Annotated[Precision, from_text(_parse_precision)] | None = None
     cell_size: int = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
     grace_s: PositiveDuration | None = Field(None, alias="grace")

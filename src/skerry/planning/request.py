@@ -33,7 +33,7 @@ class PlanRequest:
     gossip_bytes: int | None = None
     gossip_core: bool = True
     precision: Precision | None = None
-    align: bool = False
+    align: bool = True
     most_passes: int | None = None  # a simulation of faults needs few
     cell_size: int = CELL_SIZE
     grace_s: float | None = None

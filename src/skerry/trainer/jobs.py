@@ -12,6 +12,7 @@ from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import in_order, label_counts, row_count, shuffled_with_indexes
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit
@@ -56,8 +57,13 @@ def train(bundle: Bundle, device: str) -> None:
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None
         recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained)
+    rows, gradients = row_count(data), None
+    if plan.align:
+        gradients = TaskGradients(task, model, data, site_info(bundle), max(plan.training.batch_size, 64))
+        data = gradients.training_rows
     stepper = Stepper(model, recipe, data)
-    with join(bundle, model, recipe.optimizer, rows=row_count(data), extra={"recipe": recipe}) as run:
+    with join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
+        run.gradients = gradients
         for indexes, batch in run.batches(partial(shuffled_with_indexes, data, plan.training.batch_size, seed)):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))

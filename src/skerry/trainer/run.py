@@ -9,9 +9,11 @@ gets them without a wait, and does its waiting once the backward pass is done.
 
 import math
 import time
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
+from typing import Any
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -24,10 +26,14 @@ from skerry.data.skipping import SkippedRows
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
 from skerry.tensors.files import read_manifest, read_state
+from skerry.trainer.aligning.follower import Follower
+from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
 from skerry.trainer.exchanges import Exchanges
@@ -48,6 +54,7 @@ class Run:
 
     def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink) -> None:
         self.manifest: Manifest | None = None
+        self.gradients: TaskGradients | None = None  # for aligning, in place of the loop's
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self._bundle, self._plan, self._trainee, self._link = bundle, bundle.plan, trainee, link
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
@@ -69,7 +76,9 @@ class Run:
             trainee.resume(checkpoint)
             link.emit("resumed", steps=trainee.steps)
             self._frozen |= not checkpoint.rest
-        self._reporter.enter("done" if self._frozen else "waiting")
+        self._follower = Follower(bundle, trainee, self._exchange, link.emit)
+        self._answer: Totals | Replay | Aligned | None = None  # the daemon's, to the follower's last offer
+        self._reporter.enter(self._frozen_state() if self._frozen else "waiting")
 
     @property
     def steps(self) -> int:
@@ -105,6 +114,8 @@ class Run:
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
         """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
 
+        More batches follow while the fleet aligns. The loop treats them like the others, and they count as no steps.
+
         In place of a loader, a function may take the number of batches used so far and return all that follow.
         That resumes at once, where a loader has to read its way back to the middle of a pass.
         """
@@ -125,6 +136,10 @@ class Run:
                 yield batch
             self._end_step()
         self._freeze()
+        if self._follower.is_due and not self.gradients:
+            schedulers = self._trainee.schedulers(self._optimizers.optimizers)
+            yield from self._align(LoopGradients(self._trainee.model, batches, schedulers))
+        yield from self._align(self.gradients)
 
     @contextmanager
     def watching(self) -> Iterator[None]:
@@ -137,6 +152,7 @@ class Run:
         self._begin()
         self._freeze()
         initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
+        deque(self._align(self.gradients), maxlen=0)  # a loop that was left early still gets the correction
         while not self._finished:
             self._listen(math.inf)
         release(self._trainee.model)
@@ -156,7 +172,7 @@ class Run:
             if self._stepped:
                 self._checkpoint()
         self._checkpointer.wait()
-        if not self._frozen:
+        if not self._frozen or self._follower.is_due:
             self._reporter.problem = problem or self._reporter.problem
             self._reporter.enter("stopped" if problem is None else "failed")
 
@@ -249,7 +265,24 @@ class Run:
             self._checkpoint(weights_only=True)
         self._checkpointer.wait()
         self._frozen = True
-        self._reporter.enter("done")
+        self._reporter.enter(self._frozen_state())
+
+    def _frozen_state(self) -> TrainerState:
+        return "aligning" if self._follower.is_due else "done"
+
+    def _align(self, gradients: TaskGradients | LoopGradients | None) -> Iterator[Any]:
+        if self._follower.is_due:
+            yield from () if self._finished else self._follower.follow(gradients)
+            self._reporter.enter("freezing")
+            self._follower.finish()
+            self._reporter.enter("done")
+
+    def _exchange(self, offer: Offer) -> Totals | Replay | Aligned:
+        self._answer = None
+        self._link.send(offer)
+        while self._answer is None and not self._finished:
+            self._listen(math.inf)
+        return self._answer or Aligned()
 
     def _checkpoint(self, *, weights_only: bool = False) -> None:
         if self._ensure_sound():
@@ -292,6 +325,8 @@ class Run:
                     self._link.send(messages.Said(message.exchange, self._take_turn(message)))
                 case messages.Drop(exchange):
                     self._exchanges.drop(exchange)
+                case Totals() | Replay() | Aligned():
+                    self._answer = message
                 case messages.Finished():
                     self._finished = True
                     return

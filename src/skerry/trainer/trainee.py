@@ -97,6 +97,11 @@ class Trainee:
             _apply(saved["settings"], self._optimizer)
             set_random_state(saved["random"])
 
+    def schedulers(self, others: Iterable[Optimizer]) -> list[LRScheduler]:
+        """Of every optimizer that the loop named, and of the `others`."""
+        optimizers = [each for each in (self._optimizer, *self._extra.values(), *others) if isinstance(each, Optimizer)]
+        return [scheduler for optimizer in optimizers for scheduler in _find_schedulers(optimizer)]
+
     def roll_back(self, checkpoint: Checkpoint | None, others: Iterable[Optimizer] = ()) -> None:
         """The data, the random state and the rates go on, or the same steps would only go wrong in the same way.
 
@@ -156,16 +161,23 @@ def _apply(settings: list[dict[str, Any]], optimizer: Optimizer) -> None:
         group.update(values)
 
 
-def _schedulers_of(optimizer: Optimizer, named: Iterable[object]) -> dict[str, Stateful]:
-    """An optimizer does not know its schedulers, and one left out of a checkpoint would silently start over.
+def _find_schedulers(optimizer: Optimizer) -> list[LRScheduler]:
+    """An optimizer does not know its schedulers.
 
-    They are known by their class, so two of one class must be `named` by the user. Those are left out here.
     Listing all objects would also take hold of tuples that other threads are still building, which makes those fail.
     """
     holders = gc.get_referrers(optimizer)
     holders += gc.get_referrers(*(holder for holder in holders if type(holder) is dict))
     found = [holder for holder in holders if issubclass(type(holder), LRScheduler)]
-    ours = [scheduler for scheduler in found if getattr(scheduler, "optimizer", None) is optimizer]
+    return [scheduler for scheduler in found if getattr(scheduler, "optimizer", None) is optimizer]
+
+
+def _schedulers_of(optimizer: Optimizer, named: Iterable[object]) -> dict[str, Stateful]:
+    """A scheduler that is left out of a checkpoint would silently start over.
+
+    They are known by their class, so two of one class must be `named` by the user. Those are left out here.
+    """
+    ours = _find_schedulers(optimizer)
     nested = [child for scheduler in ours for child in getattr(scheduler, "_schedulers", ())]
     covered = set(map(id, (*nested, *named)))
     return {type(scheduler).__name__: scheduler for scheduler in ours if id(scheduler) not in covered}

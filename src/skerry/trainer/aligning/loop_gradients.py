@@ -25,7 +25,8 @@ class LoopGradients:
     withheld_loss = None
 
     def __init__(self, model: nn.Module, batches: Iterator[Any], schedulers: Iterable[LRScheduler]) -> None:
-        self._model, self._batches, self._schedulers = model, batches, list(schedulers)
+        self._model, self._schedulers = model, set(schedulers)
+        self._batches = (batch for batch in batches if not isinstance(batch, Exception))
         self._parameters = set(model.parameters())
         self._taken: dict[Tensor, Tensor] = {}
         self._has_stepped, self._accumulates = False, True
