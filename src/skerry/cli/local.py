@@ -49,6 +49,12 @@ from skerry.verify.verdict import listed
     default="thread",
     help="Train in a thread of each site (the default), or in a process of its own, as `skerry node` does.",
 )
+@click.option(
+    "--loop",
+    metavar="COMMAND",
+    help='Train with your own program, such as "python loop.py", which gets the site\'s bundle as its last argument. '
+    "Or place {bundle}, {index}, {count}, {name}, {data} and {seed} in the command yourself.",
+)
 @json_option
 def command(
     fleet_path: Path,
@@ -62,6 +68,7 @@ def command(
     links: str,
     loss: float | None,
     trainer: str,
+    loop: str | None,
     as_json: bool,
 ) -> None:
     """Rehearse a fleet on this machine, one process a site.
@@ -71,11 +78,13 @@ def command(
     """
     if loss and links != "kernel":
         raise BadInput("--loss: only the kernel can drop packets. Add --links kernel.")
+    if loop is not None and not loop.strip():
+        raise BadInput('--loop: give the command that runs your program, such as "python loop.py".')
     fleet = load_fleet(fleet_path, sites, seed)
     faults = Faults.read(faults_path) if faults_path else Faults()
     from skerry.rehearsal.rehearsal import Options, rehearse  # imports torch
 
-    options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline, budget)
+    options = Options(faults, duration_s, links == "kernel", loss or 0.0, trainer == "process", baseline, budget, loop)
     summary = rehearse(fleet, out, options, console(stderr=True))
     if as_json:
         print_json(summary)

@@ -18,15 +18,17 @@ from skerry.formats.plan import Plan
 from skerry.ops.provision import site_folder
 from skerry.rehearsal.faults import Injection, Sides
 from skerry.rehearsal.links import Links
+from skerry.rehearsal.loop import ENDED, Loop
 from skerry.rehearsal.progress import Display
-from skerry.rehearsal.site import RehearsedSite
-from skerry.verify.record import FAULTS_FILE, FaultEntry
+from skerry.rehearsal.site import LOG_FILE, RehearsedSite
+from skerry.verify.record import FAULTS_FILE, Event, FaultEntry
 
 TICK_S, TICK_A_SITE_S = 0.02, 0.0001
 MEASURING_SHARE = 0.03  # of one core
 STOP_WAIT_S = 30.0
 LEAST_STALL_S = 10.0
 TOLERATED_LATENESS = 0.1  # of the sites, by as much of the training time
+LOOP_LINES = 12  # of a failed program's output
 _SCORED = {"scored", "score_failed"}
 _MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "excluded", "manifest", "finished"}
 
@@ -46,6 +48,7 @@ class Setup:
     own_trainer_processes: bool = False
     start_gap_s: float = 0.1
     must_be_punctual: bool = False  # raises `LateStart` otherwise
+    loop: Loop | None = None  # trains in place of the task
 
 
 class Launcher:
@@ -53,7 +56,11 @@ class Launcher:
         self._setup, self._plan, self._links, self._display = setup, setup.plan, links, display
         self._sites = {
             index: RehearsedSite(
-                index, site_folder(setup.folder, setup.plan.sites[index].name), links, setup.own_trainer_processes
+                index,
+                site_folder(setup.folder, setup.plan.sites[index].name),
+                links,
+                setup.own_trainer_processes,
+                setup.loop,
             )
             for index in setup.sites
         }
@@ -67,7 +74,7 @@ class Launcher:
         self._longest_fault_s = max((injection.lasts_s or 0 for injection in setup.injections), default=0)
         self._last_progress_unix_s = self._measure_at_s = 0.0
         self._peak_memory_bytes = 0
-        self._terminated = False
+        self._terminated = self._told_of_failure = False
 
     def run(self, provision: Callable[[], Plan]) -> int:
         """Returns the most memory that the sites held together, in bytes.
@@ -128,7 +135,7 @@ class Launcher:
             status = site.poll()
             self._follow(site)
             if status == BAD_INPUT_STATUS:
-                raise BadInput(f"{site.name}: {site.last_output()}")
+                raise BadInput(f"{site.name}: {site.last_output(LOOP_LINES if self._setup.loop else 1)}")
             if status not in (None, 0, EXCLUDED_STATUS):
                 self._display.say(f"{site.name} ended with status {status}: {site.last_output()}")
         self._run_agenda()
@@ -154,9 +161,18 @@ class Launcher:
         for event in site.new_events():
             if event["event"] in _MILESTONES:
                 self._last_progress_unix_s = time.time()
+            self._tell_of_failure(site, event)
             for index in (site.index, None):
                 for injection in self._awaited.pop((index, event["event"]), ()):
                     self._agenda.enterabs(event["time"] + injection.delay_s, 0, self._begin, (injection,))
+
+    def _tell_of_failure(self, site: RehearsedSite, event: Event) -> None:
+        """Only of the first, since all sites run the same code."""
+        failed = event["event"] == "trainer_failed" or (event["event"] == ENDED and event["status"])
+        if failed and not self._told_of_failure and site.index not in self._affected:
+            self._told_of_failure = True
+            problem = event.get("problem") or f"--loop ended with status {event['status']}"
+            self._display.say(f"Training failed at {site.name}: {problem}. See {site.folder / LOG_FILE}.")
 
     def _check_start(self) -> None:
         """Once faults have begun, they may be why a site has not met its cell."""
@@ -216,7 +232,8 @@ class Launcher:
     def _wind_down(self) -> None:
         sites = self._sites.values()
         self._measure(sites)
-        self._wait_for(lambda site: site.lost or site.stage != "finished" or bool(site.seen & _SCORED))
+        last_events = {ENDED} if self._setup.loop else _SCORED
+        self._wait_for(lambda site: site.lost or site.stage != "finished" or bool(site.seen & last_events))
         for site in sites:
             site.ask_to_stop()
         self._wait_for(lambda site: False)

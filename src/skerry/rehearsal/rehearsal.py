@@ -25,6 +25,7 @@ from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.forks import Job, in_fork
 from skerry.rehearsal.launcher import LateStart, Launcher, Setup
 from skerry.rehearsal.links import KernelLinks, Links
+from skerry.rehearsal.loop import START_S, Loop
 from skerry.rehearsal.progress import Display
 from skerry.rehearsal.survey import Survey, score_model, survey
 from skerry.tasks.loading import FleetInfo
@@ -49,12 +50,15 @@ class Options:
     own_trainer_processes: bool = False
     baseline: bool = False
     budget: Budget | None = None  # in place of every site's
+    loop: str | None = None  # a shell command that trains at each site, in place of the task
 
 
 def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summary:
     speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
     fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
     task = survey(fleet)
+    if options.loop is not None:
+        task = replace(task, load_s=task.load_s + START_S)
     plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
     return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
 
@@ -64,6 +68,7 @@ def run_plan(fleet: Fleet, plan: Plan, task: Survey, out: Path, options: Options
     plan = allow_for_crowding(plan, fleet, task)
     injections = options.faults.injections(plan)
     setup = Setup(out.absolute(), plan, range(task.sites), injections, options.own_trainer_processes, task.start_gap_s)
+    setup = replace(setup, loop=None if options.loop is None else Loop(options.loop))
     with own_folder(out, _OWN_FILES), ExitStack() as jobs:
         for line in capacity_warnings(plan, task, out):
             screen.print(line)

@@ -13,12 +13,14 @@ from pathlib import Path
 
 import torch._dynamo  # noqa: F401 (optimizers import it, and the forks should share it)
 
+from skerry.daemon.daemon import run_daemon
 from skerry.daemon.event_log import parse_events
 from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.rehearsal.faults import Fault, Injection
 from skerry.rehearsal.links import Links
+from skerry.rehearsal.loop import ENDED, Loop
 from skerry.rehearsal.process import SiteProcess
 from skerry.trainer.jobs import run_job
 from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
@@ -31,12 +33,13 @@ _DISABLING = ("kill", "pause", "cut_off")
 
 
 class RehearsedSite:
-    def __init__(self, index: int, folder: Path, links: Links, own_trainer_process: bool) -> None:
+    def __init__(self, index: int, folder: Path, links: Links, own_trainer_process: bool, loop: Loop | None) -> None:
         self.index, self.folder, self.name = index, folder, folder.name
         self.launch = Launch()
         self.seen: set[str] = set()  # the kinds of event so far
         self.memory_bytes = 0
         self._links, self._own_trainer_process = links, own_trainer_process
+        self._loop = loop
         self._injections: list[Injection] = []
         self._process: SiteProcess | None = None
         self._holds_model = False
@@ -151,21 +154,22 @@ class RehearsedSite:
         self.launch.kernel_bytes = kernel_bytes
         write_json(self.folder / LAUNCH_FILE, self.launch)
 
-    def last_output(self) -> str:
-        return (self.folder / LOG_FILE).read_text(errors="replace").strip().rpartition("\n")[2]
+    def last_output(self, lines: int = 1) -> str:
+        return "\n".join((self.folder / LOG_FILE).read_text(errors="replace").strip().splitlines()[-lines:])
 
     def _run(self) -> int:
         conditions = self._links.conditions[self.index]
         while (sleep_s := conditions.wake_at_s - time.monotonic()) > 0:
             time.sleep(min(sleep_s, _POLL_S))
         bundle = Bundle.open(self.folder)
-        return run_site(
-            bundle,
-            run_job=None if self._own_trainer_process else run_job,
-            wall_clock=lambda: time.time() + conditions.clock_offset_s,
-            link=self._links.emulated(self.index, bundle.addresses),
-            waits_for_data=False,
-        )
+        link = self._links.emulated(self.index, bundle.addresses)
+
+        def wall_clock() -> float:
+            return time.time() + float(conditions.clock_offset_s)
+
+        if self._loop is not None:
+            return run_daemon(bundle, self._loop.run_beside, wall_clock, link)
+        return run_site(bundle, None if self._own_trainer_process else run_job, wall_clock, link, waits_for_data=False)
 
     def _under(self, kind: str) -> list[Fault]:
         return [injection.fault for injection in self._injections if injection.fault.kind == kind]
@@ -199,4 +203,4 @@ class RehearsedSite:
         if disk == "old" and (self.folder / _OLD_STATE).exists():
             shutil.copytree(self.folder / _OLD_STATE, self.folder / STATE_DIR)
         self._holds_model = False
-        self.seen -= {"frozen", "saved", "excluded", "finished", "scored"}
+        self.seen -= {"frozen", "saved", "excluded", "finished", "scored", ENDED}
