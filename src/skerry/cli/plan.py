@@ -39,24 +39,28 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
         f"{plan.name}: {len(plan.sites):,} sites in {cells}. The model has {plan.layout.size:,} values:"
         f" M = {format_bytes(expected.model_bytes)}, sent in T = {format_duration(expected.model_time_s)}.\n"
     )
-    print_table(_bytes_rows(expected), header=("Bytes for each site", "Sent", "Received", "Sent, in M"))
+    print_table(_bytes_rows(plan, expected), header=("Bytes for each site", "Sent", "Received", "Sent, in M"))
     console().print()
     print_table(_facts(plan, expected, fleet.link.price))
     for note in _notes(fleet, plan, expected):
         console().print(f"\n{note}")
 
 
-def _bill(plan: Plan, expected: Forecast, price: Price) -> tuple[float, float]:
-    """For the bytes sent: as forecast, and if every site used up its budget."""
-    most_bytes = sum(site.budget_bytes for site in plan.sites)
-    return price.per_byte * expected.sent_bytes * len(plan.sites), price.per_byte * most_bytes
+def _bill(plan: Plan, expected: Forecast, price: Price, billing: str) -> tuple[float, float]:
+    """As forecast, and if every site sent all that it may. The fleet receives as much as it sends."""
+    most_bytes = sum(site.budget_bytes + plan.link.overlay_bytes for site in plan.sites)
+    per_byte = price.per_byte * (2 if billing == "both" else 1)
+    return per_byte * expected.sent_bytes * len(plan.sites), per_byte * most_bytes
 
 
 def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, object]:
     bill = None
     if price:
-        likely, most = _bill(plan, expected, price)
-        bill = {"currency": price.currency, "expected": likely, "at_most": most}
+        ways = {
+            way: dict(zip(("expected", "at_most"), _bill(plan, expected, price, way), strict=True))
+            for way in ("sent", "both")
+        }
+        bill = {"currency": price.currency, **ways[plan.link.billing], **ways}
     return {
         "run": plan.name,
         "sites": len(plan.sites),
@@ -65,6 +69,10 @@ def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, o
         "cutoff_s": plan.cutoff_s,
         "duration_s": plan.duration_s,
         **dataclasses.asdict(expected),
+        "budget_bytes": min(site.billed_budget_bytes for site in plan.sites),
+        "send_limit_bytes": expected.budget_bytes,
+        "billing": plan.link.billing,
+        "overlay_bytes": plan.link.overlay_bytes,
         "received_bytes": expected.sent_bytes,
         "merge_floor_T": expected.floor_s / expected.model_time_s,
         "merge_window_T": expected.window_s / expected.model_time_s,
@@ -73,11 +81,16 @@ def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, o
     }
 
 
-def _bytes_rows(expected: Forecast) -> list[tuple[str, ...]]:
+def _bytes_rows(plan: Plan, expected: Forecast) -> list[tuple[str, ...]]:
     def row(label: str, amount_bytes: int, *, moves: bool = True) -> tuple[str, ...]:
         amount = format_bytes(amount_bytes)
         return label, amount, amount if moves else "", f"{amount_bytes / expected.model_bytes:.2f}"
 
+    sendable_bytes = expected.budget_bytes + plan.link.overlay_bytes
+    unmetered = {
+        "  allowed for the overlay's own packets": plan.link.overlay_bytes,
+        "  allowed for the bytes received": sendable_bytes * (plan.link.billing == "both"),
+    }
     slack_bytes = expected.repair_bytes + expected.busiest_merge_bytes - expected.merge_bytes
     return [
         *(row(f"  {purpose}", amount_bytes) for purpose, amount_bytes in expected.bytes_by_purpose.items()),
@@ -85,7 +98,8 @@ def _bytes_rows(expected: Forecast) -> list[tuple[str, ...]]:
         row("  held back for repairs", slack_bytes, moves=False),
         row("  held back for restarts, the result and the observer", expected.reserve_bytes, moves=False),
         row("  left unspent", expected.unspent_bytes, moves=False),
-        row("Budget", expected.budget_bytes, moves=False),
+        *(row(label, amount_bytes, moves=False) for label, amount_bytes in unmetered.items() if amount_bytes),
+        row("Budget", min(site.billed_budget_bytes for site in plan.sites), moves=False),
     ]
 
 
@@ -120,13 +134,16 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Disk", f"{format_bytes(expected.disk_bytes)} a site, besides its data"),
     ]
     if price:
-        likely, most = (f"{amount:,.2f} {price.currency}".strip() for amount in _bill(plan, expected, price))
-        facts.append(("Bill", f"about {likely} for the bytes that the fleet sends, and at most {most}"))
+        for label, way, what in (("Bill", "sent", "the bytes that the fleet sends"), ("", "both", "both directions")):
+            likely, most = (f"{amount:,.2f} {price.currency}".strip() for amount in _bill(plan, expected, price, way))
+            facts.append((label, f"about {likely} for {what}, and at most {most}"))
     return facts
 
 
 def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
     notes = []
+    if fleet.link.price and "billing" not in fleet.link.model_fields_set:
+        notes.append('The budget counts bytes sent. If both directions are billed, set billing = "both" under [link].')
     if plan.link.packet_overhead_bytes and not fleet.states_overhead:
         notes.append(
             f"This allows {plan.link.packet_overhead_bytes} B a packet for a VPN."

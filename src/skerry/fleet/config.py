@@ -12,6 +12,7 @@ from pydantic import Field
 from skerry.errors import BadInput
 from skerry.fleet import units
 from skerry.fleet.cells import CELL_SIZE, FEWEST_SITES
+from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import MOST_SITES, Address, Row, Site, parse_address, read_roster
 from skerry.fleet.schema import (
     BudgetAmount,
@@ -88,6 +89,7 @@ class LinkTable(Table):
     round_trip_s: Duration = Field(alias="round_trip")
     packet_overhead_bytes: Bytes = Field(0, alias="packet_overhead", le=1000)
     congestion: Annotated[Literal["cubic", "bbr", "reno"], _lower] = "cubic"
+    billing: Annotated[Literal["sent", "both"], _lower] = "sent"
     price: Annotated[units.Price, from_text(units.parse_price)] | None = None
 
 
@@ -121,6 +123,7 @@ class _FleetFile(Table):
     gossip: GossipTable = GossipTable()
     merge: MergeTable = MergeTable.model_validate({})
     metrics: MetricsTable = MetricsTable()
+    overlay: OverlayTable | None = None
     sites: SitesTable = SitesTable()
 
 
@@ -137,6 +140,7 @@ class Fleet:
     metrics: Address | None  # where each site serves Prometheus metrics
     sites: tuple[Site, ...]
     states_overhead: bool  # if not, `link` has a VPN's for a roster that leaves this machine
+    overlay: OverlayTable | None = None
 
 
 def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = None) -> Fleet:
@@ -166,10 +170,18 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
         for row in (listed if sites is None else _sample(listed, sites, file.sites.file))
     )
     link, states_overhead = file.link, "packet_overhead_bytes" in file.link.model_fields_set
-    if not states_overhead and any(row.address and not _is_loopback(row.address[0]) for row in listed):
+    if overlay := file.overlay:
+        if any(row.address for row in listed):
+            raise BadInput(f"{path}: overlay: it gives each site an address, so take that column out of the roster")
+        roster = tuple(replace(site, address=overlay.site_address(index)) for index, site in enumerate(roster))
+        overhead_bytes, states_overhead = max(link.packet_overhead_bytes, overlay.packet_overhead_bytes), True
+        link = link.model_copy(update={"packet_overhead_bytes": overhead_bytes})
+    elif not states_overhead and any(row.address and not _is_loopback(row.address[0]) for row in listed):
         link = link.model_copy(update={"packet_overhead_bytes": VPN_OVERHEAD_BYTES})
     metrics = file.metrics.listen
-    return Fleet(path.absolute(), run, training, link, file.gossip, file.merge, metrics, roster, states_overhead)
+    return Fleet(
+        path.absolute(), run, training, link, file.gossip, file.merge, metrics, roster, states_overhead, overlay
+    )
 
 
 def with_budget(fleet: Fleet, budget: units.Budget) -> Fleet:

@@ -17,9 +17,14 @@ OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
 class SitePlan(Struct, frozen=True):
     name: str
     region: str
-    budget_bytes: int
+    budget_bytes: int  # the most that the site may send
     up_bytes_s: float
     down_bytes_s: float
+    stated_budget_bytes: int | None = None  # the user's, if it pays for more: see `planning.billing`
+
+    @property
+    def billed_budget_bytes(self) -> int:
+        return self.stated_budget_bytes or self.budget_bytes
 
 
 class LinkPlan(Struct, frozen=True):
@@ -27,6 +32,8 @@ class LinkPlan(Struct, frozen=True):
     packet_overhead_bytes: int
     patience_s: float  # how long a peer that owes an answer may send nothing before it counts as unreachable
     congestion: Literal["cubic", "bbr", "reno"] = "cubic"
+    billing: Literal["sent", "both"] = "sent"
+    overlay_bytes: int = 0  # allowed for what the overlay itself sends at each site
 
 
 class TrainingPlan(Struct, frozen=True):

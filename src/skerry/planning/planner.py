@@ -10,6 +10,7 @@ from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.align import commit_bits
+from skerry.planning.billing import sendable_bytes, with_billing
 from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
@@ -23,14 +24,18 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
 
 
 def plan_for(request: PlanRequest) -> Plan:
-    option = Options(request, min(site.budget_bytes for site in request.sites)).at(_bits(request))
+    option = _option(request, min(site.budget_bytes for site in request.sites), _bits(request))
     if not option.fits:
         raise BadInput(_refusal(request, option))
     plan = msgspec.structs.replace(
-        option.plan, layout=with_core(request.layout, option.plan.gossip.core_values or None)
+        with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
     )
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
     return msgspec.json.decode(msgspec.json.encode(plan), type=Plan)
+
+
+def _option(request: PlanRequest, budget_bytes: int, bits: float | None) -> Option:
+    return Options(request, sendable_bytes(request, budget_bytes)).at(bits)
 
 
 def _bits(request: PlanRequest) -> float | None:
@@ -56,7 +61,7 @@ def _refusal(request: PlanRequest, option: Option) -> str:
 def _budget_problem(request: PlanRequest, bits: float | None) -> str:
     poorest = min(request.sites, key=lambda site: site.budget_bytes)
     least_bytes = bisect.bisect_left(
-        range(2**50), True, poorest.budget_bytes, key=lambda budget: Options(request, budget).at(bits).spare_bytes >= 0
+        range(2**50), True, poorest.budget_bytes, key=lambda budget: _option(request, budget, bits).spare_bytes >= 0
     )
     is_common = all(site.budget_bytes == poorest.budget_bytes for site in request.sites)
     place = "run.budget" if is_common else f"the budget of {poorest.name}"

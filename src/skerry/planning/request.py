@@ -26,6 +26,8 @@ class PlanRequest:
     parent: str | None = None
     packet_overhead_bytes: int = 0
     congestion: Literal["cubic", "bbr", "reno"] = "cubic"
+    billing: Literal["sent", "both"] = "sent"
+    relays: int = 0  # of the overlay
     steps: int | None = None
     batch_size: int = 32
     checkpoint_every_s: float | None = None
@@ -61,6 +63,8 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         parent=parent,
         packet_overhead_bytes=fleet.link.packet_overhead_bytes,
         congestion=fleet.link.congestion,
+        billing=fleet.link.billing,
+        relays=len(fleet.overlay.relays) if fleet.overlay else 0,
         steps=fleet.training.steps,
         batch_size=fleet.training.batch_size,
         checkpoint_every_s=fleet.training.checkpoint_every_s,

@@ -1,0 +1,109 @@
+"""Nebula's configuration for each machine of a fleet behind NAT. Nebula's own `nebula-cert` makes the keys.
+
+Every packet goes through a relay. `journal/overlay.md` has the measurements against direct tunnels.
+"""
+
+import shutil
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from skerry.errors import BadInput, RunFailed
+from skerry.fleet.overlay import KEEPALIVE_S, SITE_PORT, OverlayTable
+from skerry.fleet.units import format_address
+
+CONFIG_FILE = "nebula.yml"
+_MTU_BYTES = 1388  # with the most that Nebula adds, 1500
+_LIFETIME = "876000h"  # a century; a key is retired by the blocklist instead
+_DIALLING_PORTS = "32768-60999"  # Linux's default. Nebula's firewall forgets idle connections, and on a restart all
+
+
+def require_nebula() -> None:
+    if shutil.which("nebula-cert") is None:
+        raise BadInput("[overlay] needs `nebula-cert` on this machine; install Nebula, as with `apt install nebula`")
+
+
+class Overlay:
+    """Keeps its keys in `folder`, so that provisioning again gives each machine the same configuration."""
+
+    def __init__(self, table: OverlayTable, folder: Path, generations: Mapping[str, int], round_trip_s: float) -> None:
+        """`generations` is the present one of each machine that was replaced."""
+        self._table, self._folder, self._generations = table, folder, generations
+        self._retry_ms = max(100, round(500 * round_trip_s))  # Nebula's 100 ms would repeat each handshake many times
+        folder.mkdir(mode=0o700, exist_ok=True)
+        if not (folder / "ca.crt").exists():
+            self._run("ca", "-name", "skerry", "-duration", _LIFETIME)
+        self._retired = [
+            msgspec.json.decode(self._run("print", "-json", "-path", path))["fingerprint"]
+            for name, generation in sorted(generations.items())
+            for earlier in range(1, generation)
+            for path in sorted((folder / "hosts" / name).glob(f"{earlier}-*.crt"))
+        ]
+
+    def relay_config(self, number: int) -> bytes:
+        _, port = self._table.relays[number - 1]
+        return self._config(
+            f"@relay-{number}",
+            str(self._table.relay_host(number)),
+            listen={"host": "[::]", "port": port},
+            lighthouse={"am_lighthouse": True},
+            relay={"am_relay": True},
+            tun={"disabled": True},
+        )
+
+    def member_config(self, name: str, host: str) -> bytes:
+        """For a site or the observer."""
+        relays = {
+            str(self._table.relay_host(number)): [format_address(address)]
+            for number, address in enumerate(self._table.relays, 1)
+        }
+        nowhere = {"0.0.0.0/0": False, "::/0": False}
+        anywhere = {"0.0.0.0/0": True, "::/0": True}
+        return self._config(
+            name,
+            host,
+            listen={"host": "[::]", "port": 0},
+            static_host_map=relays,
+            lighthouse={
+                "hosts": list(relays),
+                "interval": KEEPALIVE_S,
+                "local_allow_list": nowhere,
+                "remote_allow_ranges": {str(self._table.network): nowhere} | {f"{h}/32": anywhere for h in relays},
+            },
+            handshakes={"try_interval": f"{self._retry_ms}ms"},
+            relay={"relays": list(relays)},
+            tun={"dev": "skerry0", "mtu": _MTU_BYTES},
+            firewall={
+                "outbound": [{"port": "any", "proto": "any", "host": "any"}],
+                "inbound": [
+                    {"port": port, "proto": proto, "host": "any"}
+                    for proto, port in (("icmp", "any"), ("tcp", SITE_PORT), ("tcp", _DIALLING_PORTS))
+                ],
+            },
+        )
+
+    def _config(self, name: str, host: str, **sections: object) -> bytes:
+        """JSON, which is also YAML."""
+        network, folder = self._table.network, self._folder / "hosts" / name
+        stem = f"{self._generations.get(name, 1)}-{host}-{network.prefixlen}"
+        certificate, key = folder / f"{stem}.crt", folder / f"{stem}.key"
+        if not certificate.exists():  # it is written last
+            folder.mkdir(parents=True, exist_ok=True)
+            key.unlink(missing_ok=True)
+            address = f"{host}/{network.prefixlen}"
+            self._run("sign", "-name", name, "-ip", address, "-out-crt", certificate, "-out-key", key)
+        pki = {
+            "ca": (self._folder / "ca.crt").read_text(),
+            "cert": certificate.read_text(),
+            "key": key.read_text(),
+            "blocklist": self._retired,
+        }
+        return msgspec.json.format(msgspec.json.encode({"pki": pki, **sections})) + b"\n"
+
+    def _run(self, *arguments: str | Path) -> bytes:
+        done = subprocess.run(["nebula-cert", *arguments], cwd=self._folder, capture_output=True, check=False)
+        if done.returncode:
+            raise RunFailed(f"`nebula-cert` failed in {self._folder}: {done.stderr.decode(errors='replace').strip()}")
+        return done.stdout

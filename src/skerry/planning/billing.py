@@ -1,0 +1,43 @@
+"""What a budget pays for besides the bytes that a site meters: the bytes it receives, and an overlay's own packets.
+
+A site can hold back only what it sends. So the plan takes the rest off each budget, and the meter keeps to the
+remainder.
+"""
+
+import math
+
+import msgspec
+
+from skerry.fleet.overlay import KEEPALIVE_S
+from skerry.formats.plan import Plan
+from skerry.planning.request import PlanRequest
+
+# For each relay, by the kernel's counters in experiments/overlay/tunnels.py.
+KEEPALIVE_BYTES = 160  # 135 B over IPv4
+DIAL_BYTES = 3000  # a tunnel's handshake on a long link, or one try at a site that is gone
+FEWEST_DIALS = 4
+
+
+def overlay_bytes(request: PlanRequest) -> int:
+    """Allows for each neighbour to be gone for the whole run, and to be tried at doubling intervals."""
+    neighbours = max(map(len, request.cells)) + len(request.cells) - 2
+    dials = FEWEST_DIALS + math.log2(1 + request.duration_s / KEEPALIVE_S)
+    keepalives = 1 + request.duration_s / KEEPALIVE_S
+    return math.ceil(request.relays * (keepalives * KEEPALIVE_BYTES + neighbours * dials * DIAL_BYTES))
+
+
+def sendable_bytes(request: PlanRequest, budget_bytes: int) -> int:
+    """Over the fleet, a site receives as much as it sends."""
+    return max(1, budget_bytes // (2 if request.billing == "both" else 1) - overlay_bytes(request))
+
+
+def with_billing(plan: Plan, request: PlanRequest) -> Plan:
+    if request.billing == "sent" and not request.relays:
+        return plan
+    replace = msgspec.structs.replace
+    sites = tuple(
+        replace(site, budget_bytes=sendable_bytes(request, site.budget_bytes), stated_budget_bytes=site.budget_bytes)
+        for site in plan.sites
+    )
+    link = replace(plan.link, billing=request.billing, overlay_bytes=overlay_bytes(request))
+    return replace(plan, sites=sites, link=link)
