@@ -19,7 +19,7 @@ import torch
 
 from skerry import read_rows
 
-FEATURES, TURBINES, BLOCK_ROWS, BATCHES = 96, 50, 100_000, 500
+FEATURES, TURBINES, BLOCK_ROWS, BATCHES = 96, 20, 100_000, 500
 NAMES = [f"x{column}" for column in range(FEATURES)]
 WINDOWS = {"window": 24, "time": "at", "group": "turbine"}
 CASES = {  # the file, its share of gaps, and the options

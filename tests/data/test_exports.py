@@ -75,6 +75,7 @@ def parquet(**columns):
         ("a.csv", "rpm;temp;fault\n1.500;60;0\n980;61,5;1\n", {}),
         ("a.csv", "at,turbine,rpm,temp,fault\n2027-01-01,A,1500,60,0\n2027-01-02,A,980,61.5,1\n", {"features": None}),
         ("a.csv", "at,rpm,temp,fault\n13.01.2027 0:10,980,61.5,1\n02.01.2027 0:00,1500,60,0\n", {"time": "at"}),
+        ("a.csv", "at,rpm,temp,fault\n1-Feb-27 0:10,980,61.5,1\n2-Jan-27 0:00,1500,60,0\n", {"time": "at"}),
         ("a.parquet", parquet(rpm=[1500, None, 980], temp=[60, 1, 61.5], fault=[0, 0, 1]), {}),
     ],
 )

@@ -22,7 +22,7 @@ Column: TypeAlias = NDArray[Any] | pa.Array
 GAPS = ("", "-", "--", "?", "na", "n/a", "nan", "null", "none", "nat", "#n/a", "#div/0!", "#value!", "#num!")
 BOOLEANS = {"true": "1", "false": "0", "yes": "1", "no": "0", "on": "1", "off": "0"}
 _SURE_POINT = r"^\s*[-+]?(\d*\.(\d{0,2}|\d{4,})|(0?|\d{4,})\.\d{3}|\d*\.\d+[eE][-+]?\d+)\s*$"
-_DATE = re.compile(r"(\d{1,4})([-./ ])\d{1,2}[-./ ](\d{1,4})(?:(,? |T)\d{1,2}:\d\d(:\d\d)?( [AP]M)?)?")
+_DATE = re.compile(r"(\d{1,4})([-./ ])(\d{1,2}|[A-Za-z]{3,9})[-./ ](\d{1,4})(?:(,? |T)\d{1,2}:\d\d(:\d\d)?( [AP]M)?)?")
 
 
 @dataclass(frozen=True)
@@ -181,13 +181,14 @@ def _times(words: Any, time_format: str | None) -> Any:
 def _likely_formats(cell: str) -> str:
     if not (found := _DATE.fullmatch(cell)):
         return 'time_format="%d/%m/%Y %H:%M"'
-    first, mark, last, space, with_seconds, half_day = found.groups()
+    first, mark, month, last, space, with_seconds, half_day = found.groups()
     clock = (
         f"{space}{'%I' if half_day else '%H'}:%M{':%S' * bool(with_seconds)}{' %p' * bool(half_day)}" if space else ""
     )
     year = "%Y" if len(last) == 4 else "%y"
     orders = [("%Y", "%m", "%d")] if len(first) == 4 else [("%d", "%m", year), ("%m", "%d", year)]
-    return " or ".join(f'time_format="{mark.join(order)}{clock}"' for order in orders)
+    formats = [f'time_format="{mark.join(order)}{clock}"' for order in orders]
+    return " or ".join(formats) if month.isdigit() else formats[0].replace("%m", "%b")
 
 
 def is_text(column: Column) -> bool:

@@ -52,7 +52,8 @@ def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]
     beside = [labels for file in found.values() for labels in label_files(file, options).values()]
     files = sorted(set(found.values()) - set(beside))
     if not files:
-        raise BadInput(f"{path}: no Parquet, CSV or NumPy file is there. Check the path.")
+        left_out = "".join(f"; {note}" for note in notes.sentences())
+        raise BadInput(f"{path}: no Parquet, CSV or NumPy file is there{left_out}. Check the path.")
     _refuse_doubles(files, options)
     return files
 

@@ -77,6 +77,8 @@ def read_roster(path: Path) -> list[Row]:
             if first_lines.setdefault(key, line) != line:
                 raise BadInput(f"{path}, line {line}: {what} is repeated from line {first_lines[key]}; keep one")
         rows.append(row)
+    if 0 < len(bare := [row.name for row in rows if not row.address]) < len(rows):  # such as a line of totals
+        log.warning("%s: these count as sites, though they have no address: %s.", path, list_names(bare))
     return rows
 
 
