@@ -75,6 +75,7 @@ def _find_header(head: list[str], shown: Path, options: Options, notes: Notes) -
     for number, (line, cells) in enumerate(_rows(head[header.lines :], header.delimiter)):
         words = {cell.lower() for name, cell in zip(names, cells, strict=False) if column_key(name) in wanted} - absent
         is_units = words and not any(_NUMBER_LIKE.match(word) or word in BOOLEANS for word in words)
+        is_units = is_units or set(cells) <= {"", "-"}
         if not is_units or number == MOST_UNIT_ROWS:
             while not names[-1] and len(names) > len(cells):
                 names = names[:-1]
