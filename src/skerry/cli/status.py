@@ -66,6 +66,7 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
     steps = f"{trainer.steps:,}" + (f" of {plan.training.steps:,}" if plan.training.steps else "")
     learning = f"loss {_figure(trainer.loss)}, drift {_figure(trainer.drift)}, {trainer.exchanges:,} exchanges"
     yield "Training", f"{_words(trainer.state)}, {steps} steps, {learning}"
+    yield from (("Files", note) for note in trainer.data_notes)
     purposes = ", ".join(f"{name} {format_bytes(sent)}" for name, sent in site.bytes_by_purpose.items() if sent)
     yield (
         "Budget",
@@ -124,6 +125,8 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
     yield from _grouped("Excluded", fleet.excluded.items(), most)
     yield from _grouped("Problem", troubles, most)
+    notes = ((name, note) for name, snapshot in fleet.sites.items() for note in snapshot.trainer.data_notes)
+    yield from _grouped("Files", notes, most)
     yield from _grouped("No answer", fleet.unreachable.items(), most)
 
 

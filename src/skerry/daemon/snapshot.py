@@ -41,6 +41,7 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     skipped_batches: int = 0  # which are not among the steps
     skipped_rows: int = 0  # that could not be read, or that hold or give NaN; each counts once
     skip_cause: str | None = None  # of the first
+    data_notes: tuple[str, ...] = ()  # which rows and files `read_rows` left out
 
 
 class Progress(Struct, frozen=True):

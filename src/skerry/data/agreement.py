@@ -13,6 +13,7 @@ from itertools import zip_longest
 from skerry.data.options import column_key
 from skerry.errors import BadInput
 
+MOST_NOTES = 10  # a task may read hundreds of sources, and each status carries their notes
 ADVICE = 'Pass the same features=[...] at every site, or map each to its column with features={"name": "column"}.'
 
 
@@ -49,7 +50,7 @@ def first_columns(load: Callable[[], object]) -> list[str] | None:
 
 def notes() -> list[str]:
     """What the reads left out. These sentences may go ashore."""
-    return list(dict.fromkeys(note for read in reads.values() for note in read.notes))
+    return list(dict.fromkeys(note for read in reads.values() for note in read.notes))[:MOST_NOTES]
 
 
 def difference(ours: Sequence[str], fleets: Sequence[str]) -> str | None:

@@ -63,6 +63,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     metrics: tuple[str, int] | None
     addresses: list[tuple[str, int]] | None  # in a large fleet, they are in ADDRESSES_FILE
     torch_version: str | None = None
+    columns: list[str] | None = None  # the features that `read_rows` must give; see `data.agreement.check_reads`
 
 
 class Bundle:

@@ -24,7 +24,7 @@ class FleetColumns:
 
 
 def fleet_columns(fleet: Fleet) -> FleetColumns:
-    task = load_task(fleet.run.task)
+    task = load_task(fleet.run.task, check_names=False)
     if not _mentions_read_rows(fleet.run.task):
         return FleetColumns()  # `site_data` may then be slow, or work only at a site
     by_site: dict[str, list[str]] = {}

@@ -67,6 +67,10 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
     bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, extras, fleet.metrics, salvages)
     bundles.check()
+    if salvages is None and plan.version > 1:
+        from skerry.ops.feature_columns import columns_for_bundles  # imports torch
+
+        bundles = dataclasses.replace(bundles, columns=columns_for_bundles(fleet))
 
     authority = open_authority(fleet, out)
     for name in replaced:
@@ -102,6 +106,7 @@ class _Bundles:
     extras: Mapping[Path, bytes]
     metrics: Address | None
     salvages: str | None
+    columns: list[str] | None = None
 
     def check(self) -> None:
         digest = self.plan.digest
@@ -126,6 +131,7 @@ class _Bundles:
             salvages=self.salvages,
             metrics=self.metrics,
             addresses=self.addresses,
+            columns=self.columns,
         )
         files = {Path(PLAN_FILE): msgspec.json.encode(self.plan), **self.extras}
         machines = [(observer_folder(self.out), observer)]

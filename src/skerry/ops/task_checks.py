@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from skerry.data import agreement
 from skerry.data.batches import in_order, row_count
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
@@ -21,6 +22,7 @@ def check_model(bundle: Bundle) -> str:
 def check_data(bundle: Bundle) -> str:
     task, site = site_task(bundle), site_info(bundle)
     model, data, heldout = task.build_model(), task.site_data(site), task.site_heldout(site)
+    agreement.check_reads(bundle.name, bundle.settings.columns)
     place = f"the data of {bundle.name}"
     check_fit(task, model, data, place)
     if isinstance(data, Guarded):  # a Table has checked itself
@@ -33,4 +35,5 @@ def check_data(bundle: Bundle) -> str:
         if task.loss is None:
             check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
         score(task, model, heldout)
-    return f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
+    counts = f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
+    return "; ".join([counts, *agreement.notes()])

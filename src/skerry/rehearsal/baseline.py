@@ -23,6 +23,7 @@ from torch import nn
 from skerry.data.batches import Data
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
+from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
@@ -61,6 +62,7 @@ def train_baseline(
 ) -> Baseline:
     """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
     torch.set_num_threads(1)  # a core for each trainer is quicker than many cores for each operation
+    require_same_columns(fleet)
     task, count, seed = load_task(fleet.run.task), len(fleet.sites), fleet.run.seed
     if (heldout := task.heldout(FleetInfo(count, seed))) is None:
         raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")

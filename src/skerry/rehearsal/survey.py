@@ -11,6 +11,7 @@ from skerry.data.batches import label_counts, shuffled_with_indexes
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
 from skerry.learning.recipe import Recipe
+from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.forks import free_cores, in_fork
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
@@ -70,6 +71,7 @@ def score_model(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
 
 def _survey(fleet: Fleet, cores: float) -> Survey:
     seed, site = fleet.run.seed, fleet.sites[0]
+    require_same_columns(fleet)
     began_s = time.process_time()
     task = load_task(fleet.run.task)
     model = initial_model(task, seed, fleet.training.init_from)

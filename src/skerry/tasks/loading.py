@@ -16,6 +16,7 @@ from blake3 import blake3
 from torch import nn
 from torch.optim import Optimizer
 
+from skerry.data import agreement
 from skerry.data.batches import Data, as_data, for_model
 from skerry.errors import BadInput
 from skerry.tasks.failures import blamed
@@ -65,6 +66,7 @@ class Task:
         return model
 
     def site_data(self, site: SiteInfo) -> Data:
+        agreement.reads.clear()
         return self._data(f"site_data() for {site.name}", self._module.site_data, site)
 
     def heldout(self, fleet: FleetInfo) -> Data | None:

@@ -14,6 +14,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from skerry.daemon.folder import StateFolder
+from skerry.data import agreement
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
@@ -42,6 +43,7 @@ def join(
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(bundle)
     model = _named_as_planned(model, bundle.plan.layout)
     _check_arguments(model, optimizer, rows)
+    agreement.check_reads(bundle.name, bundle.settings.columns)
     adopt(bundle, model)
     with closing(DaemonLink(bundle)) as link, link.attached(), _on_sigterm(link.interrupt):
         trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, partial(initial_weights, bundle))

@@ -10,6 +10,7 @@ from torch import Tensor
 
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
 from skerry.daemon.trainer_messages import Report
+from skerry.data import agreement
 from skerry.formats.plan import Plan
 from skerry.tasks.failures import describe_error
 from skerry.trainer.checkpointer import Checkpointer
@@ -75,5 +76,6 @@ class Reporter:
             skipped_batches=self._trainee.feed.skipped,
             skipped_rows=self._skipped_rows,
             skip_cause=self._skip_cause,
+            data_notes=tuple(agreement.notes()),
         )
         self._link.send(Report(status))
