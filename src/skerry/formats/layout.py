@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct
 
-from skerry.formats.structure import PROBE_TOLERANCE, Probe, Structure
+from skerry.formats.structure import PROBE_TOLERANCE, SCALES_PREFIX, Probe, Scaling, Structure
 
 
 class TensorSpec(Struct, frozen=True):
@@ -39,13 +39,22 @@ class Layout(Struct, frozen=True):
     probe: Probe | None = None
 
     @property
+    def own_tensors(self) -> tuple[TensorSpec, ...]:
+        """Those of the user's model. The others hold scales, which are averaged too, and then folded into these."""
+        return tuple(tensor for tensor in self.tensors if not tensor.name.startswith(SCALES_PREFIX))
+
+    @property
+    def scalings(self) -> tuple[Scaling, ...]:
+        return self.structure.scalings if self.structure else ()
+
+    @property
     def size(self) -> int:
-        return sum(tensor.size for tensor in self.tensors)
+        return sum(tensor.size for tensor in self.own_tensors)
 
     @property
     def plain(self) -> "Layout":
         """Only what the model's state dict shows."""
-        return Layout(tuple(TensorSpec(t.name, t.shape, t.dtype, t.trainable, t.aliases) for t in self.tensors))
+        return Layout(tuple(TensorSpec(t.name, t.shape, t.dtype, t.trainable, t.aliases) for t in self.own_tensors))
 
     def is_same_model(self, other: "Layout") -> bool:
         """Two traces of one model may differ in their batch, and in the last digits of their results."""

@@ -1,7 +1,7 @@
 """What a cell decides about each of its sites, and the manifest that the final model carries."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 from blake3 import blake3
@@ -70,6 +70,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     contributors: tuple[Contributor, ...]
     excluded: tuple[Excluded, ...]
     corrections: tuple[Correction, ...] = ()  # the most common first
+    scales: dict[str, tuple[tuple[float, ...], ...]] = {}  # the means and spreads that were folded into the average
     seal: str = ""  # a checksum of the other fields
 
     def sealed(self) -> "Manifest":
@@ -88,7 +89,12 @@ def total_weight(decisions: Iterable[Decision]) -> int:
     return sum(decision.weight for decision in decisions if isinstance(decision, Record))
 
 
-def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str) -> Manifest:
+def build_manifest(
+    plan: Plan,
+    decisions: Sequence[Decision],
+    model_digest: str,
+    scales: Mapping[str, tuple[tuple[float, ...], ...]] | None = None,
+) -> Manifest:
     names = [site.name for site in plan.sites]
     records = [decision for decision in decisions if isinstance(decision, Record)]
     return Manifest(
@@ -99,6 +105,7 @@ def build_manifest(plan: Plan, decisions: Sequence[Decision], model_digest: str)
         initial_digest=plan.initial_digest,
         model_digest=model_digest,
         bits=plan.merge.bits,
+        scales=dict(scales or {}),
         contributors=tuple(
             Contributor(
                 names[r.site],

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+SCALES_PREFIX = "skerry.scales:"  # of the names of tensors that are no part of the user's model
 PROBE_TOLERANCE = 1e-3  # as a share of the typical result
 
 
@@ -25,10 +26,29 @@ class Cut(Struct, frozen=True):
     table: bool = False  # an embedding, which keeps every row and may lose columns
 
 
+class Scaling(Struct, frozen=True, omit_defaults=True):
+    """A mean and a spread for each feature that a first layer reads, or that a last layer writes.
+
+    They are the two rows of the layout's tensor called `name`.
+    """
+
+    name: str
+    modules: tuple[str, ...]  # the layer, and its frozen copies
+    weights: tuple[tuple[str, str | None], ...]  # into which the scales are folded, each with its bias
+    size: int
+    outputs: bool = False
+    shifts: bool = True  # False for a layer that has no bias, or pads its inputs with zeros
+    groups: int = 1  # of a convolution's channels
+    transposed: bool = False  # the weight has a column for each output
+    learned: tuple[tuple[int, int], ...] = ()  # spans of features that other layers write, which stay as they are
+    fixed: bool = False  # the scales are the parent run's, which the initial weights were trained for
+
+
 class Structure(Struct, frozen=True):
     cuts: tuple[Cut, ...] = ()
     norms: tuple[tuple[str, str], ...] = ()  # a layer, and the norm that reads it alone
     copies: tuple[tuple[str, str], ...] = ()  # a frozen weight, and the trained one that it starts as a copy of
+    scalings: tuple[Scaling, ...] = ()
 
 
 class Example(Struct, frozen=True, omit_defaults=True):

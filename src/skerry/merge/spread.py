@@ -26,6 +26,7 @@ from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.sum import Sum
 from skerry.net.health import Pace
 from skerry.tensors.codec import Codec
+from skerry.tensors.scales import fold
 from skerry.tensors.state import state_digest
 
 SPARE_FORWARDERS = 4
@@ -125,7 +126,8 @@ async def publish(
     context: Context, codec: Codec, learner: Learner, offload: Offload, decisions: list[Decision], totals: list[bytes]
 ) -> Manifest:
     initial = await learner.initial()
-    state = await offload(lambda: codec.assemble(totals, total_weight(decisions), initial))
-    manifest = await offload(lambda: build_manifest(context.plan, decisions, state_digest(context.plan.layout, state)))
+    plan = context.plan
+    state, scales = await offload(lambda: fold(plan.layout, codec.assemble(totals, total_weight(decisions), initial)))
+    manifest = await offload(lambda: build_manifest(plan, decisions, state_digest(plan.layout, state), scales))
     await learner.publish(state, manifest)
     return manifest

@@ -30,6 +30,7 @@ from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
 from skerry.tensors.codec import Codec
 from skerry.tensors.files import read_manifest, read_state, write_state
+from skerry.tensors.scales import fold
 from skerry.tensors.state import State, state_digest
 from skerry.verify.fetched import FetchedFolder
 
@@ -130,10 +131,11 @@ async def _fetch_model(
     cells = await whole("the manifest", DECISIONS, len(plan.cells), DECISION_BYTES * len(plan.sites))
     decisions = [decision for cell in cells for decision in decode_decisions(cell)]
     totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
-    state = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight(decisions), initial)
+    average = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight(decisions), initial)
+    state, scales = fold(plan.layout, average)
     if (digest := state_digest(plan.layout, state)) != finished[sources[0]].model_digest:
         raise RunFailed("the pieces do not add up to the model that the sites hold; fetch again, into a new folder")
-    manifest = build_manifest(plan, decisions, digest)
+    manifest = build_manifest(plan, decisions, digest, scales)
     write_state(out.final_path, plan.layout, state, manifest)
     return manifest
 

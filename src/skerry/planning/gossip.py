@@ -18,6 +18,7 @@ MESSAGES = 2  # that each side sends in one exchange
 MESSAGE_BYTES = 130  # framing, TLS, and the headers of a message's last packet
 GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BYTES` for each tensor
 TENSOR_BYTES = 32
+SCALE_BYTES = 12  # for each scaled feature, while sites have yet to agree on its mean and spread
 
 MOST_ROUNDS = 1024
 STEPS_A_ROUND = 8
@@ -72,7 +73,8 @@ def plan_gossip(
         return GossipPlan()
     round_bytes = min(most_bytes, int((allowance_bytes / rounds - fixed_bytes) / wire_share))
     core_values = rounds * round_bytes // CORE_BYTES_A_VALUE
-    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values)
+    scales_bytes = SCALE_BYTES * sum(scaling.size for scaling in layout.scalings)
+    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values + scales_bytes)
     is_wide = turn.can_shrink and core_values < values
     return replace(plan, core_values=core_values if core else 0) if is_wide else plan
 

@@ -2,7 +2,7 @@
 
 import random
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,12 +19,13 @@ from skerry.data.batches import Data, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.tasks.conversion import convert, converted_for
+from skerry.tasks.conversion import convert, converted_for, release, scalers_of
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
 from skerry.tensors.files import read_manifest
+from skerry.tensors.scales import Scales, fold, is_identity, unfold
 from skerry.tensors.state import State, state_digest
 
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
@@ -40,7 +41,31 @@ def initial_model(
     model = unconverted_model(task, seed, init_from)
     site = site or SiteInfo(0, 1, "site-0", "", seed)
     sources = partial(task.heldout, FleetInfo(1, seed)), partial(task.site_data, site)
-    return convert(model, traced(layout_of(model), model, task.loss, [partial(_first_batch, each) for each in sources]))
+    readers = [partial(_first_batch, source) for source in sources]
+    layout = traced(
+        layout_of(model), model, task.loss, readers, None if init_from is None else parent_scales(init_from)
+    )
+    state = initial_state(model, layout, init_from)
+    load_state(convert(model, layout), state)
+    return model
+
+
+def initial_state(unconverted: nn.Module, layout: Layout, init_from: str | Path | None) -> State:
+    """A parent run's weights go back to the units that they trained in."""
+    return unfold(layout, state_of(unconverted), {} if init_from is None else parent_scales(init_from))
+
+
+def restore(model: nn.Module) -> None:
+    """Makes a converted model a plain one that computes the same."""
+    is_scaled = not all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
+    raw = fold(layout_of(model), state_of(model))[0] if is_scaled else None
+    release(model)
+    if raw is not None:
+        load_state(model, raw)
+
+
+def parent_scales(path: str | Path) -> Scales:
+    return {} if (manifest := read_manifest(Path(path))) is None else manifest.scales
 
 
 def unconverted_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
@@ -105,7 +130,7 @@ def layout_of(model: nn.Module) -> Layout:
 
 def tensors_of(model: nn.Module) -> dict[str, Tensor]:
     """Every tensor of the model's layout by name. Writing to one changes the model."""
-    return model.state_dict()
+    return model.state_dict() | {scaler.scaling.name: scaler.values for scaler in scalers_of(model)}
 
 
 def state_of(model: nn.Module) -> State:
@@ -115,8 +140,14 @@ def state_of(model: nn.Module) -> State:
 
 
 def load_state(model: nn.Module, state: State) -> None:
-    specs = layout_of(model).tensors
-    model.load_state_dict({name: to_torch(state[spec.name]) for spec in specs for name in (spec.name, *spec.aliases)})
+    load_tensors(model, {spec.name: to_torch(state[spec.name]) for spec in layout_of(model).tensors})
+
+
+def load_tensors(model: nn.Module, tensors: Mapping[str, Tensor]) -> None:
+    for scaler in scalers_of(model):
+        scaler.values.copy_(tensors[scaler.scaling.name])
+    specs = layout_of(model).own_tensors
+    model.load_state_dict({name: tensors[spec.name] for spec in specs for name in (spec.name, *spec.aliases)})
 
 
 def to_numpy(tensor: Tensor) -> NDArray[Any]:

@@ -24,7 +24,7 @@ def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | N
     """Write durably, and the same bytes on every machine. A tied tensor is written under each of its names."""
     arrays = {
         name: np.asarray(state[tensor.name], order="C")
-        for tensor in layout.tensors
+        for tensor in (layout.tensors if manifest is None else layout.own_tensors)
         for name in (tensor.name, *tensor.aliases)
     }
     metadata = None if manifest is None else {METADATA_KEY: canonical_json(manifest).decode()}

@@ -11,7 +11,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import Task, load_task
-from skerry.tasks.model import layout_of, load_state, state_of, unconverted_model
+from skerry.tasks.model import initial_state, layout_of, load_state, state_of, unconverted_model
 from skerry.tasks.tracing.probe import difference
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State, state_digest
@@ -44,7 +44,8 @@ def planned_model(bundle: Bundle, task: Task) -> nn.Module:
     model = unconverted_model(task, plan.seed, bundle.init_from)
 
     def initial() -> State:
-        if state_digest(plan.layout, state := state_of(model)) == plan.initial_digest:
+        state = initial_state(model, plan.layout, bundle.init_from)
+        if state_digest(plan.layout, state) == plan.initial_digest:
             return state
         source = bundle.init_from or f"build_model() in {task.name}"
         raise BadInput(
@@ -86,7 +87,8 @@ def _convert_checked(bundle: Bundle, task: Task, model: nn.Module, place: str, i
     layout = bundle.plan.layout
     release(model)
     check_layout(model, layout, place)
-    load_state(convert(model, layout), initial())
+    state = initial()
+    load_state(convert(model, layout), state)
     if layout.probe and (problem := difference(model, task.loss, layout.probe)):
         release(model)
         raise BadInput(f"{place} at {bundle.name} computes another function than the planned one: {problem}. {_ADVICE}")

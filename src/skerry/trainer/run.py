@@ -261,6 +261,7 @@ class Run:
             self._listen(wait_s)
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
+        self._trainee.mixer.scales.stop()
         if changed:
             self._checkpoint(weights_only=True)
         self._checkpointer.wait()

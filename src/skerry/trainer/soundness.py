@@ -29,7 +29,7 @@ class Soundness:
         self._model = model
         self._weights = [parameter for parameter in model.parameters() if parameter.requires_grad]
         tensors = model.state_dict()
-        buffers = {spec.name: tensors[spec.name] for spec in layout.tensors if not spec.trainable}
+        buffers = {spec.name: tensors[spec.name] for spec in layout.own_tensors if not spec.trainable}
         # An attention mask may hold infinities by design.
         self._masks = {name: _infinities(buffer) for name, buffer in buffers.items() if buffer.isinf().any()}
         self._finite_buffers = buffers.keys() - self._masks.keys()

@@ -56,8 +56,10 @@ class Average:
         """Takes each contributor's weight and pieces, in the manifest's order."""
         return self._add(self._weighted(pieces, weight) for weight, pieces in contributions)
 
-    def differences(self, cell_sums: Iterable[list[Amount]], weight: int, initial: State, final: State) -> list[str]:
-        """The tensors of `final` that are not, bit for bit, the average."""
+    def differences(
+        self, cell_sums: Iterable[list[Amount]], weight: int, initial: State, final: State, slack: State | None = None
+    ) -> list[str]:
+        """The tensors of `final` that are not the average: bit for bit, or within their `slack` if they have any."""
         wrong = []
         for band, total in zip(self._bands, self._add(cell_sums), strict=True):
             places = self._places(band)
@@ -71,7 +73,11 @@ class Average:
                 before = initial[tensor.name].reshape(-1)[here]
                 expected = mean.astype(before.dtype) if band.kind == "values" else _moved(before, mean)
                 names = (tensor.name, *tensor.aliases)
-                wrong += [name for name in names if final[name].reshape(-1)[here].tobytes() != expected.tobytes()]
+                if slack and tensor.name in slack:
+                    gaps = np.abs(final[tensor.name].reshape(-1)[here] - expected)
+                    wrong += [] if (gaps <= slack[tensor.name].reshape(-1)[here]).all() else [tensor.name]
+                else:
+                    wrong += [name for name in names if final[name].reshape(-1)[here].tobytes() != expected.tobytes()]
                 start += tensor.size
         return wrong
 

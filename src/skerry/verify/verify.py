@@ -17,6 +17,7 @@ from skerry.verify.average import Average
 from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_stored
 from skerry.verify.fetched import FetchedFolder
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
+from skerry.verify.units import as_averaged
 from skerry.verify.verdict import Check, Verdict, except_for, judged, listed, unchecked, verdict_of
 
 
@@ -123,7 +124,7 @@ def _plan_problems(manifest: Manifest, state: State, plan: Plan) -> Iterator[str
     names = {entry.site for entry in manifest.contributors} | {entry.site for entry in manifest.excluded}
     if odd := sorted(names ^ {site.name for site in plan.sites}):
         yield f"the manifest and the roster differ in {listed(odd)}"
-    planned = {name: (t.shape, t.dtype) for t in plan.layout.tensors for name in (t.name, *t.aliases)}
+    planned = {name: (t.shape, t.dtype) for t in plan.layout.own_tensors for name in (t.name, *t.aliases)}
     if planned != {name: (values.shape, values.dtype.name) for name, values in state.items()}:
         yield "the tensors are not those of the plan's model"
 
@@ -155,7 +156,9 @@ def _check_average(folder: Path, plan: Plan, final: _Final, pieces: Sequence[int
         return judged(1, "average", [f"{path} is not the model that the run started from"], "")
     contributors = final.manifest.contributors
     weight = sum(contributor.weight for contributor in contributors)
-    wrong = Average(plan, pieces).differences((cell.amounts for cell in sums), weight, initial, final.state)
+    averaged, slack = as_averaged(plan.layout, final.state, final.manifest.scales)
+    wrong = Average(plan, pieces).differences((cell.amounts for cell in sums), weight, initial, averaged, slack)
     part = "" if len(pieces) == plan.merge.pieces else f", in {len(pieces)} random pieces of {plan.merge.pieces:,}"
+    part += f"; {len(slack)} tensors were then put into raw units, and agree to float32's rounding" if slack else ""
     problems = [f"{name} is not the average of the contributions" for name in wrong]
     return judged(1, "average", problems, f"recomputed bit for bit from {len(contributors):,} contributions{part}")

@@ -16,7 +16,7 @@ from skerry.formats.align import AlignPlan, AlignReport
 from skerry.learning.align.preview import Preview
 from skerry.learning.align.sketch import TINY, sketches_for
 from skerry.learning.align.slices import deal, gather
-from skerry.tasks.model import layout_of, state_of
+from skerry.tasks.model import layout_of, state_of, tensors_of
 from skerry.tensors.state import State
 
 WithheldLoss = Callable[[], tuple[float, int]]  # the summed loss of the site's withheld rows, and their number
@@ -51,7 +51,7 @@ class Aligner:
         layout = layout_of(model)
         self._own, self._sound = state_of(model) if sound else initial, sound
         self._preview = Preview(layout, initial, plan.preview)
-        self._tensors: dict[str, Tensor] = model.state_dict(keep_vars=True)
+        self._tensors: dict[str, Tensor] = tensors_of(model) | model.state_dict(keep_vars=True)
         self._trained = {t.name: self._tensors[t.name] for t in layout.tensors if t.trainable and t.size}
         self._start: dict[str, Tensor] = {}
         self._best: dict[str, Tensor] = {}

@@ -29,6 +29,8 @@ from skerry.learning.gossip.drift import Drift
 from skerry.learning.gossip.methods import METHODS
 from skerry.learning.gossip.methods.protocol import Turns
 from skerry.learning.gossip.outer_step import OuterStep
+from skerry.learning.statistics.buffers import FleetBuffers
+from skerry.learning.statistics.scales import FleetScales
 from skerry.learning.statistics.shared import SharedStatistic
 from skerry.planning.gossip import CATCH_UP_PARTS
 
@@ -39,7 +41,7 @@ LONGEST_MOVE = 4.0  # in lengths of the site's own weights; a peer further away 
 LONGEST_CATCH_UP = 1000.0  # likewise, for a site that may still be at the start
 
 
-class Greeting(Struct, array_like=True):
+class Greeting(Struct, array_like=True, omit_defaults=True):
     """The first turn of either side. A follower declines with an empty `body`."""
 
     age: Annotated[int, Meta(ge=0, lt=2**32)]
@@ -47,6 +49,7 @@ class Greeting(Struct, array_like=True):
     part: Annotated[int, Meta(ge=0, lt=CATCH_UP_PARTS)] | None  # asks for that part of the model instead
     statistics: list[bytes]
     body: bytes = b""
+    scales: bytes = b""
 
 
 class Tally(Struct):
@@ -83,6 +86,8 @@ class Mixer:
         self._plan, self._seed, self._optimizer, self._rows = gossip, seed, optimizer, rows
         self._inertia = settings.inertia
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
+        self._statistics.append(FleetBuffers(model))
+        self.scales = FleetScales(model, rows)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
         self._blocks = blocks_of(model, self.core) if gossip.rounds else []
@@ -116,6 +121,7 @@ class Mixer:
 
     def resume(self, progress: float) -> None:
         """Call when training starts or starts again. What was sent since the last checkpoint counts as on plan."""
+        self.scales.before_step(progress)
         rounds_gone = int(progress * self._plan.rounds)
         self._tally.sent_bytes = max(self._tally.sent_bytes, rounds_gone * self._plan.round_bytes)
         if not self._catch_up.age:
@@ -124,6 +130,7 @@ class Mixer:
     def after_step(self, progress: float) -> None:
         self._progress = progress
         self.core.after_step()
+        self.scales.after_step(progress)
         silence = progress * self._plan.rounds - self._tally.last_round
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
         self._outer_step.after_step(progress, float(self._optimizer.param_groups[0].get("lr") or 0), trust)
@@ -135,22 +142,31 @@ class Mixer:
             yield from self._lead_round(round)
 
     def follow(self, round: int, opening: bytes) -> Turns:
+        scales = self.scales.encode()  # as they were before the meeting
         peer = self._meet(opening)
+        scales = scales if peer.scales else b""
         peer_lags = self._catch_up.lags(peer.age, self._catch_up.age)
         if self.behind or self._left_bytes() < self._plan.round_bytes or peer_lags != (peer.part is not None):
-            yield self._send(self._greeting())
+            yield self._send(self._greeting(), scales=scales)
         elif peer.part is not None:
-            yield self._send(self._greeting(), self._catch_up.give(peer.part))
+            yield self._send(self._greeting(), self._catch_up.give(peer.part), scales)
         else:
-            yield from self._follow_round(round, peer)
+            yield from self._follow_round(round, peer, scales)
 
     def state_dict(self) -> dict[str, Any]:
         parts = {name: part.state_dict() for name, part in self._parts().items()}
-        return {"tally": msgspec.to_builtins(self._tally), **parts, **self._method.state_dict()}
+        return {
+            "tally": msgspec.to_builtins(self._tally),
+            "scales": self.scales.state_dict(),
+            **parts,
+            **self._method.state_dict(),
+        }
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._tally = msgspec.convert(state["tally"], Tally)
         self._method.load_state_dict(state)
+        if "scales" in state:  # a version 1 checkpoint has none
+            self.scales.load_state_dict(state["scales"])
         for name, part in self._parts().items():
             part.load_state_dict(state[name])
 
@@ -159,14 +175,14 @@ class Mixer:
         room_bytes = min(self._left_bytes() / max(1.5, self._plan.rounds - round), 2 * self._plan.round_bytes)
         turns = self._method.lead(self._round_seed(round), room_bytes, lambda found: self._mix(round, peer, found))
         if (opening := next(turns, None)) is not None:
-            peer: Greeting = self._meet((yield self._send(self._greeting(round), opening)))
+            peer: Greeting = self._meet((yield self._send(self._greeting(round), opening, self.scales.offer())))
             if peer.body and not self.behind:
                 yield from self._carry_on(turns, peer.body)
 
-    def _follow_round(self, round: int, peer: Greeting) -> Turns:
+    def _follow_round(self, round: int, peer: Greeting, scales: bytes) -> Turns:
         greeting = self._greeting(round)  # before the method mixes, which changes the statistics
         turns = self._method.follow(self._round_seed(round), peer.body, partial(self._mix, round, peer))
-        heard = yield self._send(greeting, next(turns))
+        heard = yield self._send(greeting, next(turns), scales)
         yield from self._carry_on(turns, heard)
 
     def _carry_on(self, turns: Turns, heard: bytes) -> Turns:
@@ -177,7 +193,7 @@ class Mixer:
     def _fetch_part(self) -> Turns:
         catch_up = self._catch_up
         part = catch_up.missing[0]
-        peer = self._meet((yield self._send(self._greeting(part=part))))
+        peer = self._meet((yield self._send(self._greeting(part=part), scales=self.scales.offer())))
         if not catch_up.lags(catch_up.age, peer.age):
             catch_up.doubt()
         elif peer.body and part in catch_up.missing:
@@ -209,12 +225,14 @@ class Mixer:
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
         return Greeting(self._catch_up.age, self._rows, part, statistics)
 
-    def _send(self, greeting: Greeting, body: bytes = b"") -> bytes:
-        return self._charge(encode(replace(greeting, body=body)))
+    def _send(self, greeting: Greeting, body: bytes = b"", scales: bytes = b"") -> bytes:
+        return self._charge(encode(replace(greeting, body=body, scales=scales)))
 
     def _meet(self, turn: bytes) -> Greeting:
         peer = decode(turn, Greeting)
         self._catch_up.compare(peer.age)
+        if not self._catch_up.lags(peer.age, self._catch_up.age):
+            self.scales.merge(peer.scales, copy=self._catch_up.lags(self._catch_up.age, peer.age))
         return peer
 
     def _charge(self, turn: bytes) -> bytes:

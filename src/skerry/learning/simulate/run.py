@@ -15,7 +15,7 @@ from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.training import average, train_or_load
 from skerry.learning.simulate.trial import Setup, Trial
 from skerry.tasks.loading import FleetInfo
-from skerry.tasks.model import layout_of
+from skerry.tasks.model import layout_of, load_tensors, tensors_of
 from skerry.tasks.scoring import score
 
 Figures = dict[str, float]
@@ -40,12 +40,12 @@ def run(trial: Trial) -> Figures:
 
 def scores(setup: Setup, state: Mapping[str, Tensor], heldout: Data, prefix: str = "") -> Figures:
     model = copy.deepcopy(setup.initial)
-    model.load_state_dict(state)
+    load_tensors(model, state)
     return {prefix + name: value for name, value in score(setup.task, model, heldout).items() if type(value) is float}
 
 
 def _first_state(shard: Shard) -> Mapping[str, Tensor]:
-    return shard.sites[0].model.state_dict() if 0 in shard.sites else {}
+    return tensors_of(shard.sites[0].model) if 0 in shard.sites else {}
 
 
 def _gossip_figures(fleet: Fleet) -> Figures:

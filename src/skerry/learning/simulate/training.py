@@ -9,7 +9,9 @@ from torch import Tensor
 
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
+from skerry.tasks.model import load_tensors, tensors_of
 from skerry.planning.gossip import leads, partner_in
+from skerry.tasks.model import load_tensors, tensors_of
 
 CATCH_UPS_A_ROUND = 4  # a site that is behind asks this many peers for a part between two rounds
 
@@ -61,15 +63,15 @@ def average(fleet: Fleet) -> dict[str, Tensor]:
 
 def _weighted_sum(shard: Shard) -> tuple[int, dict[str, Tensor]]:
     sites = [site for site in shard.sites.values() if site.mixer.may_contribute]
-    sums = {name: values.double() * 0 for name, values in shard.setup.initial.state_dict().items()}
+    sums = {name: values.double() * 0 for name, values in tensors_of(shard.setup.initial).items()}
     for site in sites:
-        for name, values in site.model.state_dict().items():
+        for name, values in tensors_of(site.model).items():
             sums[name].add_(values, alpha=site.rows)
     return sum(site.rows for site in sites), sums
 
 
 def _load_weights(site: Site, state: dict[str, Tensor]) -> None:
-    site.model.load_state_dict(state)
+    load_tensors(site.model, state)
 
 
 def _open(shard: Shard, round: int, only_to_catch_up: bool) -> list[Letter]:

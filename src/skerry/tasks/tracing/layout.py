@@ -1,18 +1,19 @@
 """The layout that a plan is made for: a model's tensors, and all that tracing can add to them."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 
 import torch
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.formats.layout import Layout
+from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.structure import Example, Structure
 from skerry.tasks.tracing.buffers import changing_tensors, frozen_copies
 from skerry.tasks.tracing.examples import example_of, labels_for, search
 from skerry.tasks.tracing.passes import MODES, Call, Loss, calls_of, first_weight, made_up, trial_pass
 from skerry.tasks.tracing.probe import make_probe
 from skerry.tasks.tracing.recorder import Recorder
+from skerry.tasks.tracing.scalings import scalings
 from skerry.tasks.tracing.wiring import Wiring
 
 ReadBatch = Callable[[], object]
@@ -21,8 +22,17 @@ INTEGERS = ((0, 1), (1,), (0,))  # a length may not be 0, and a table of one row
 LONGEST_REASON = 120
 
 
-def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: Iterable[ReadBatch] = ()) -> Layout:
-    """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be."""
+def traced(
+    layout: Layout,
+    model: nn.Module,
+    loss: Loss | None = None,
+    readers: Iterable[ReadBatch] = (),
+    only_scales: Container[str] | None = None,
+) -> Layout:
+    """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be.
+
+    Weights that were trained before must keep their units, so `only_scales` names the scales that they come with.
+    """
     copies, reason = frozen_copies(model), "no batch was found that it takes"
     changing = {frozen for frozen, _ in copies}
     layout = replace(layout, untraced=reason)
@@ -31,7 +41,10 @@ def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: 
             try:
                 calls, passes = _record(model, loss, example, integers, needs_loss)
                 wiring = Wiring(model, passes)
-                structure = Structure(wiring.cuts(), wiring.norms(), copies)
+                scaled = scalings(model, wiring, dict(copies))
+                if only_scales is not None:
+                    scaled = tuple(replace(each, fixed=True) for each in scaled if each.name in only_scales)
+                structure = Structure(wiring.cuts(), wiring.norms(), copies, scaled)
             except Exception as error:
                 cause = str(error).strip().partition("\n")[0][:LONGEST_REASON]
                 layout = replace(layout, untraced=f"a made-up batch raises {type(error).__name__}: {cause}")
@@ -44,7 +57,8 @@ def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: 
 
 def _marked(layout: Layout, changing: set[str]) -> Layout:
     tensors = (replace(spec, changes=not changing.isdisjoint((spec.name, *spec.aliases))) for spec in layout.tensors)
-    return replace(layout, tensors=tuple(tensors))
+    scales = (TensorSpec(each.name, (2, each.size), "float32", False, changes=True) for each in layout.scalings)
+    return replace(layout, tensors=(*tensors, *scales))
 
 
 def _examples(model: nn.Module, loss: Loss | None, readers: Iterable[ReadBatch]) -> Iterator[tuple[Example, bool]]:

@@ -79,7 +79,10 @@ class Recorder(TorchFunctionMode):
             is_free = isinstance(args[1], nn.Parameter) and not kwargs.get("sparse")
             return self._write(result, -1, args[1] if is_free else None, table=True)
         if func in DENSE or func in OTHER_LAYERS:
-            self.reads += [Port(tensor.clone(), module=self._modules[-1]) for tensor in floats_in((args, kwargs))]
+            module = self._modules[-1]
+            own = set(module.parameters()) if module is not None and func not in DENSE else set()
+            first, *others = (tensor.clone() for tensor in floats_in((args, kwargs)) if tensor not in own)
+            self.reads += [Port(first, module=module), *map(Port, others)]
             return tree_map_only(Tensor, self._write, result)
         if func in NORMS:
             return self._pass_through(func, args[0], floats_in((args[1:], kwargs)), result)

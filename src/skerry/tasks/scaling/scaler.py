@@ -1,0 +1,142 @@
+"""The hooks that put one `Scaling` to work in a model."""
+
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn.utils.rnn import PackedSequence
+
+from skerry.formats.structure import Scaling
+from skerry.tasks.scaling.moments import Moments
+from skerry.tasks.scaling.targets import Nesting, Output
+from skerry.tensors.scales import is_identity, shrinking
+
+MOST_MEASURED_VALUES = 2**18  # of one batch
+WATCHED_BATCHES = 2  # an output that no loss has compared with a target by then holds no quantities
+
+
+class Scaler:
+    """`values` holds the means and the spreads in use, and is one of the layout's tensors.
+
+    While `batch_mass` is above zero, each training batch adds that much to the `moments`, and the values follow them.
+    """
+
+    _means: Tensor  # on the model's device, like the next three
+    _spreads: Tensor
+    _directions: Tensor
+    _lost: Tensor
+
+    def __init__(self, scaling: Scaling) -> None:
+        self.scaling, self.moments, self.batch_mass = scaling, Moments.none(scaling.size), 0.0
+        self.values = torch.stack([torch.zeros(scaling.size), torch.ones(scaling.size)]).float()
+        self._cached_version, self._is_identity = self.values._version, True
+
+    def adopt(self, moments: Moments) -> None:
+        self.moments, scales = moments, moments.scales()
+        if self.scaling.outputs and not self.scaling.shifts:
+            scales = np.stack([np.zeros_like(scales[0]), np.hypot(*scales)])
+        self.values.copy_(torch.from_numpy(scales))
+
+    def refresh(self, device: torch.device) -> None:
+        """Loading a state writes to `values`, so what is derived from them is made anew when they have changed."""
+        if self._cached_version == self.values._version and (self._is_identity or self._means.device == device):
+            return
+        self._cached_version, self._is_identity = self.values._version, is_identity(self.values.numpy())
+        means, spreads = self.values.double().numpy()
+        directions, kept = shrinking(means, spreads, self.scaling.groups)
+        with torch.inference_mode(False):
+            self._means, self._spreads = self.values.to(device, copy=True)
+            self._directions = torch.from_numpy(directions).float().to(device)
+            self._lost = torch.from_numpy(directions * (1 - kept)).float().to(device)
+
+    def _measure(self, values: Tensor, features: Tensor) -> None:
+        self.adopt(self.moments.pooled(Moments.of(values, features, self.scaling.size, self.batch_mass)))
+        self.refresh(values.device)
+
+
+class InputScaler(Scaler):
+    def attach(self, module: nn.Module, nesting: Nesting) -> None:
+        module.register_forward_pre_hook(self._before, with_kwargs=True)
+
+    def _before(self, module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Any, Any]:
+        if not args:
+            args, kwargs = (kwargs["input"],), {name: value for name, value in kwargs.items() if name != "input"}
+        if isinstance(packed := args[0], PackedSequence):
+            return (packed._replace(data=self._standardised(module, packed.data)), *args[1:]), kwargs
+        return (self._standardised(module, args[0]), *args[1:]), kwargs
+
+    def _standardised(self, module: nn.Module, raw: Tensor) -> Tensor:
+        axis = _channel_axis(module)
+        if not torch.compiler.is_compiling():
+            if self.batch_mass and module.training and torch.is_grad_enabled():
+                self._measure_readings(raw.detach().movedim(axis, -1).reshape(-1, self.scaling.size))
+            self.refresh(raw.device)
+        if self._is_identity:
+            return raw
+        readings = raw.movedim(axis, -1)
+        if self.scaling.shifts:
+            scaled = (readings - self._means) / self._spreads
+        else:
+            grouped = (readings / self._spreads).reshape(*readings.shape[:-1], *self._directions.shape)
+            scaled = (grouped - (grouped * self._directions).sum(-1, keepdim=True) * self._lost).flatten(-2)
+        return scaled.movedim(-1, axis).contiguous()
+
+    def _measure_readings(self, rows: Tensor) -> None:
+        """A row of nothing but zeros is padding, unless a row is a single number."""
+        rows = rows[rows.any(1)] if rows.shape[1] > 1 and rows.any() else rows
+        rows = rows[:: rows.numel() // MOST_MEASURED_VALUES | 1].clone()
+        for start, end in self.scaling.learned:
+            rows[:, start:end] = torch.nan
+        self._measure(rows, torch.arange(self.scaling.size, device=rows.device).expand_as(rows))
+
+
+class OutputScaler(Scaler):
+    """Also takes each output's spread out of its gradient, once it knows the `slopes` of the loss.
+
+    So a plain squared or absolute error trains just as it would on standardised targets, under any optimizer.
+    """
+
+    def attach(self, module: nn.Module, nesting: Nesting) -> None:
+        self.slopes: tuple[float, float] | None = None
+        self._nesting, self._unmatched_batches, self._has_target = nesting, 0, False
+        module.register_forward_hook(self._after)
+
+    def see_targets(self, targets: Tensor, units: Tensor, outputs: Tensor) -> Tensor:
+        """Returns the outputs as they are under the scales that follow, so that not even the first step is huge."""
+        self._has_target = True
+        if not self.batch_mass:
+            return outputs
+        before = self.values.to(outputs.device, copy=True)[:, units]
+        self._measure(targets, units)
+        after = self.values.to(outputs.device)[:, units]
+        return outputs if after.equal(before) else (outputs - before[0]) / before[1] * after[1] + after[0]
+
+    def _after(self, module: nn.Module, _: object, scaled: Tensor) -> Tensor:
+        shape = (-1, *[1] * (-1 - _channel_axis(module)))
+        if not (is_compiling := torch.compiler.is_compiling()):
+            self.refresh(scaled.device)
+        raw = scaled if self._is_identity else scaled * self._spreads.view(shape) + self._means.view(shape)
+        if not (raw.requires_grad and module.training):
+            return raw
+        if is_compiling:  # where no hook can be registered
+            return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
+        is_watched = self._unmatched_batches < WATCHED_BATCHES if not self._has_target else self.batch_mass > 0
+        if is_watched or not self._is_identity:
+            raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
+        if not is_watched:
+            return raw
+        self._unmatched_batches += 1
+        units = torch.arange(self.scaling.size, device=raw.device).view(shape).expand_as(raw).contiguous()
+        return Output.watched(raw, self, units, self._nesting)
+
+    def _balanced(self, shape: tuple[int, ...], gradient: Tensor) -> Tensor:
+        """A gradient that the loss itself takes, and goes on computing with, must stay in raw units."""
+        if self._is_identity or not self.slopes or (torch.is_grad_enabled() and not torch.compiler.is_compiling()):
+            return gradient
+        return (gradient / (self._spreads * self._spreads.clamp(*self.slopes)).view(shape)).to(gradient.dtype)
+
+
+def _channel_axis(module: nn.Module) -> int:
+    return -1 - len(module.kernel_size) if isinstance(module, nn.modules.conv._ConvNd) else -1

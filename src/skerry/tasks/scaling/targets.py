@@ -1,0 +1,130 @@
+"""Finds out what a last layer's outputs are compared with, in any loss and any loop.
+
+A batch does not tell: a loss may divide its labels by 1,000, compare the outputs with the inputs, or take them for
+logits. So for a run's first steps the outputs are an `Output`, a tensor that follows itself through changes of shape
+and sums, and reports the target once a squared or absolute error, or a subtraction, meets one. Anything else that is
+done to it gives a plain tensor, and the layer stays unscaled.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Protocol
+
+import torch
+from torch import Tensor
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+# The slope of each loss is the size of its error, held between these limits.
+SLOPES = {"mse_loss": (0.0, math.inf), "l1_loss": (1.0, 1.0), "smooth_l1_loss": (0.0, 1.0), "huber_loss": (0.0, 1.0)}
+SUBTRACTIONS = {"sub", "subtract", "__sub__", "__rsub__"}
+ADDITIONS = {"add", "add_", "__add__", "__radd__", "__iadd__"}
+KEEPING = {"float", "double", "to", "type_as", "contiguous", "clone", "relu", "relu_", "clamp", "clamp_min", "softplus"}
+MOVING = {"view", "view_as", "reshape", "reshape_as", "flatten", "unflatten", "squeeze", "unsqueeze", "__getitem__"}
+MOVING |= {"transpose", "permute", "movedim", "t", "flip", "cat", "concat", "stack", "unbind", "chunk", "split"}
+LEAST_WEIGHT = 0.01  # a loss that weighs an error by less has allowed for its units already
+
+
+class Layer(Protocol):
+    slopes: tuple[float, float] | None
+
+    def see_targets(self, targets: Tensor, units: Tensor, outputs: Tensor) -> Tensor: ...
+
+
+class Nesting:
+    """Whether the model's `forward` is running. A subtraction in there is part of the model, and no error."""
+
+    is_inside = False
+
+    def enter(self, *_: object) -> None:
+        self.is_inside = True
+
+    def leave(self, *_: object) -> None:
+        self.is_inside = False
+
+
+@dataclass
+class Origin:
+    """For each value of an `Output`: what has been added to it, and for each layer the unit that wrote it, or -1."""
+
+    added: Tensor
+    nesting: Nesting
+    units: dict[Layer, Tensor] = field(default_factory=dict)
+
+
+class Output(Tensor):
+    origin: Origin | None = None
+
+    @staticmethod
+    def watched(values: Tensor, layer: Layer, units: Tensor, nesting: Nesting) -> Tensor:
+        return _marked(values, Origin(torch.zeros_like(values), nesting, {layer: units}))
+
+    @classmethod
+    def __torch_function__(
+        cls, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
+    ) -> Any:
+        name, kwargs = getattr(func, "__name__", ""), kwargs or {}
+        with torch._C.DisableTorchFunctionSubclass():
+            origins = [origin for arg in tree_leaves(args[:2]) if (origin := getattr(arg, "origin", None))]
+            if not origins or not torch.is_grad_enabled():
+                return func(*args, **kwargs)
+            origin, is_pair = origins[0], len(origins) == 1 and len(args) > 1 and isinstance(args[1], Tensor)
+            if is_pair and (name in SLOPES or (name in SUBTRACTIONS and not origin.nesting.is_inside)):
+                return _compare(func, args, kwargs, origin, SLOPES.get(name))
+            own = args[0] if getattr(args[0], "origin", None) else args[-1]
+            before = own.detach().clone() if name in ADDITIONS else None
+            result = func(*args, **kwargs)
+            if name in MOVING:
+                return _move(func, args, kwargs, origins, result)
+            if name in KEEPING and own is args[0] and result.is_floating_point() and result.shape == own.shape:
+                return _marked(result, origin)
+            if before is not None and len(origins) == 1 and result.shape == before.shape:
+                return _marked(result, replace(origin, added=origin.added + (result.detach() - before)))
+            if result is args[0] and isinstance(result, Output):  # it was changed in place
+                result.origin = None
+            return result
+
+
+def _marked(values: Tensor, origin: Origin) -> Tensor:
+    output = values.as_subclass(Output)
+    output.origin = origin
+    return output
+
+
+def _move(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origins: list[Origin], result: Any) -> Any:
+    def moved(layer: Layer | None) -> list[Tensor]:
+        def stand_in(part: Tensor) -> Tensor:
+            origin = getattr(part, "origin", None)
+            if layer is None:
+                return (origin.added if origin else torch.zeros_like(part)).contiguous()
+            return origin.units[layer].contiguous() if origin and layer in origin.units else torch.full(part.shape, -1)
+
+        return tree_leaves(func(tree_map_only(Tensor, stand_in, args[0]), *args[1:], **kwargs))
+
+    units = {layer: moved(layer) for origin in origins for layer in origin.units}
+    marked = [
+        _marked(part, Origin(added, origins[0].nesting, {layer: each[at] for layer, each in units.items()}))
+        for at, (part, added) in enumerate(zip(tree_leaves(result), moved(None), strict=True))
+    ]
+    return marked[0] if isinstance(result, Tensor) else tuple(marked)
+
+
+def _compare(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origin: Origin, slopes: tuple[float, float] | None) -> Any:
+    is_first = getattr(args[0], "origin", None) is origin
+    outputs, targets = args[:2] if is_first else args[1::-1]
+    if targets.shape != outputs.shape or targets.grad_fn is not None:
+        return func(*args, **kwargs)
+    wanted = targets.detach() - origin.added
+    for layer, units in origin.units.items():
+        written = (outputs - origin.added)[own := units >= 0]
+        change = layer.see_targets(wanted[own], units[own], written) - written
+        outputs = outputs + torch.zeros(own.shape, dtype=change.dtype, device=change.device).masked_scatter(own, change)
+    error = func(*((outputs, targets) if is_first else (targets, outputs)), *args[2:], **kwargs)
+
+    def note_weight(weight: Tensor) -> None:
+        for layer in origin.units:
+            layer.slopes = slopes if weight.abs().sum() >= LEAST_WEIGHT else None
+
+    if slopes and error.requires_grad:
+        error.register_hook(note_weight)
+    return error

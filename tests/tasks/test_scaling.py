@@ -1,0 +1,185 @@
+"""Raw readings train exactly as standardised ones do, and the folded model takes raw readings in plain PyTorch."""
+
+import copy
+import io
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional as F
+
+from skerry.learning.statistics.scales import FleetScales
+from skerry.tasks.conversion import convert, scalers_of
+from skerry.tasks.model import layout_of, restore, state_of
+from skerry.tasks.tracing.layout import traced
+from skerry.tensors.scales import fold, is_identity, unfold
+from skerry.verify.units import as_averaged
+from tests.tasks.test_tracing import Net
+
+L = nn.Linear
+MEAN, SPREAD = torch.tensor([1500.0, 60, 0, 50]), torch.tensor([200.0, 8, 0.002, 0.05])
+TARGET_MEAN, TARGET_SPREAD = torch.tensor([2000.0, 0.004]), torch.tensor([800.0, 0.001])
+
+
+def converted(model, loss=None):
+    return convert(model, traced(layout_of(model), model, loss))
+
+
+def rows(count, seed):
+    x = torch.randn(count, 1, 4, generator=torch.Generator().manual_seed(seed)).expand(-1, 6, -1)
+    y = torch.stack([x[:, 0, 0] - x[:, 0, 2], x[:, 0, 1] + x[:, 0, 2]], 1) / 2**0.5
+    return MEAN + SPREAD * x, TARGET_MEAN + TARGET_SPREAD * y
+
+
+def train(model, loss=lambda model, x, y: F.mse_loss(model(x), y), steps=300, data=rows):
+    scales, optimizer = FleetScales(model, 100), torch.optim.Adam(model.parameters(), 0.01)
+    scales.before_step(0)
+    for step in range(steps):
+        optimizer.param_groups[0]["lr"] = 0.01 * (1 - step / steps)
+        optimizer.zero_grad()
+        loss(model, *data(64, step)).backward()
+        optimizer.step()
+        scales.after_step(step / steps)
+    scales.stop()
+    return model.eval()
+
+
+def worst_r2(outputs, targets):
+    return float(1 - ((outputs.detach() - targets).square().mean(0) / targets.var(0)).max())
+
+
+def mlp():
+    return nn.Sequential(nn.Flatten(), L(24, 16), nn.ReLU(), L(16, 2))
+
+
+def convolving(*layers):
+    return Net(lambda m, x: m.head(m.first(x.transpose(1, 2)).mean(2)), first=nn.Sequential(*layers), head=L(16, 2))
+
+
+def packed(m, x):
+    sequences = nn.utils.rnn.pack_padded_sequence(x, [x.shape[1]] * len(x), batch_first=True)
+    return m.head(m.first(sequences)[1].sum(0))
+
+
+def with_an_embedding(m, x):
+    return m.head(m.first(torch.cat([x[:, 0], m.table(torch.zeros(len(x), dtype=torch.long))], 1)))
+
+
+MODELS = {
+    "linear": mlp,
+    "one layer": lambda: nn.Sequential(nn.Flatten(), L(24, 2)),
+    "no biases": lambda: nn.Sequential(nn.Flatten(), L(24, 16, bias=False), nn.BatchNorm1d(16), L(16, 2)),
+    "convolution": lambda: convolving(nn.Conv1d(4, 16, 3)),
+    "padded": lambda: convolving(nn.Conv1d(4, 16, 3, padding=1)),
+    "causal": lambda: convolving(nn.ZeroPad1d((2, 0)), nn.Conv1d(4, 16, 3)),
+    "grouped": lambda: convolving(nn.Conv1d(4, 16, 3, groups=2)),
+    "lstm": lambda: Net(lambda m, x: m.head(m.r(x)[0][:, -1]), r=nn.LSTM(4, 16, 2, batch_first=True), head=L(16, 2)),
+    "packed": lambda: Net(packed, first=nn.GRU(4, 16, bidirectional=True), head=L(16, 2)),
+    "embedding": lambda: Net(with_an_embedding, table=nn.Embedding(1, 3), first=L(7, 16), head=L(16, 2)),
+    "two heads": lambda: Net(
+        lambda m, x: torch.stack([m.a(h := m.first(x[:, 0])).squeeze(1), m.b(h)[:, 0].relu()], 1),
+        first=L(4, 16),
+        a=L(16, 1),
+        b=L(16, 1),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_raw_readings_train_and_the_plain_model_computes_the_same(name):
+    torch.manual_seed(0)
+    model, (x, y) = train(converted(MODELS[name]())), rows(500, 999)
+    scaled, layout, state = model(x), layout_of(model), state_of(model)
+    restore(model)
+    assert worst_r2(model(x), y) > 0.97
+    assert worst_r2(model(x), scaled.detach()) > 0.9999
+    assert not any(module._forward_hooks or module._forward_pre_hooks for module in model.modules())
+
+    back, slack = as_averaged(layout, *fold(layout, state))
+    assert slack and not [name for name in state if (np.abs(back[name] - state[name]) > slack.get(name, 0)).any()]
+
+
+def test_an_autoencoder_rebuilds_every_sensor_however_small_its_units():
+    decode = nn.ConvTranspose1d(8, 4, 1)
+    model = Net(lambda m, x: m.b(m.a(x.transpose(1, 2))).transpose(1, 2), a=nn.Conv1d(4, 8, 1), b=decode)
+    train(converted(model), lambda model, x, _: nn.SmoothL1Loss()(model(x), x))
+    restore(model)
+    x, _ = rows(500, 999)
+    assert worst_r2(model(x), x) > 0.99
+
+
+@pytest.mark.parametrize(
+    ("loss", "read"),
+    [
+        (lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).square().mean(), lambda out: out),
+        (lambda model, x, y: F.mse_loss(model(x), y / TARGET_MEAN), lambda out: out * TARGET_MEAN),
+        (
+            lambda model, x, y: F.l1_loss(model(x), (y - TARGET_MEAN) / TARGET_SPREAD),
+            lambda out: out * TARGET_SPREAD + TARGET_MEAN,
+        ),
+    ],
+)
+def test_a_loss_that_allows_for_the_units_itself_keeps_its_meaning(loss, read):
+    torch.manual_seed(0)
+    model, (x, y) = train(converted(mlp()), loss), rows(500, 999)
+    restore(model)
+    assert worst_r2(read(model(x)), y) > 0.97
+
+
+def test_readings_that_are_about_standard_and_rare_flags_train_bit_for_bit_as_without_skerry():
+    def data(count, seed):
+        x = 0.5 * torch.randn(count, 6, 4, generator=torch.Generator().manual_seed(seed)) + 0.5
+        x[..., 3] = (x[..., 3] > 1.9).float()
+        return x, x[:, 0, :2].clone()
+
+    plain = mlp()
+    model = train(converted(copy.deepcopy(plain)), steps=50, data=data)
+    assert all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
+    assert all(
+        a.equal(b) for a, b in zip(model.parameters(), train(plain, steps=50, data=data).parameters(), strict=True)
+    )
+
+
+def test_a_frozen_teacher_reads_in_its_students_units():
+    def forward(m, x):
+        with torch.no_grad():
+            for slow, fast in zip(m.teacher.parameters(), m.student.parameters(), strict=True):
+                slow.lerp_(fast, 0.1 * m.training)
+        return (m.student if m.training else m.teacher)(x)
+
+    student = mlp()
+    model = train(converted(Net(forward, student=student, teacher=copy.deepcopy(student).requires_grad_(False))))
+    restore(model)
+    x, y = rows(500, 999)
+    assert worst_r2(model(x), y) > 0.97
+
+
+def test_a_compiled_model_trains_on_raw_readings_without_a_break_in_its_graph():
+    model = converted(mlp())
+    compiled = torch.compile(model, backend="aot_eager", fullgraph=True)
+    train(model, lambda _, x, y: F.mse_loss(compiled(x), y))
+    x, y = rows(500, 999)
+    assert worst_r2(model(x), y) > 0.97
+
+
+def test_a_restored_model_carries_nothing_of_skerrys():
+    model = train(converted(MODELS["no biases"]()), steps=3)
+    restore(model)
+    x, saved = rows(4, 0)[0], io.BytesIO()
+    torch.save(model, saved)
+    assert b"skerry" not in saved.getvalue()
+    for other in (torch.jit.script(model), torch.export.export(model, (x,)).module(), copy.deepcopy(model)):
+        assert other(x).equal(model(x))
+
+
+def test_a_parent_runs_scales_come_back_and_any_other_parent_is_left_alone():
+    model = train(converted(mlp()), steps=20)
+    raw, scales = fold(layout_of(model), state_of(model))
+    child = mlp()
+    layout = traced(layout_of(child), child, only_scales=scales)
+    assert [scaling.fixed for scaling in layout.scalings] == [True, True]
+    assert all(
+        np.allclose(values, state_of(model)[name], atol=1e-4) for name, values in unfold(layout, raw, scales).items()
+    )
+    assert not traced(layout_of(child), child, only_scales={}).scalings
