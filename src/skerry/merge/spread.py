@@ -128,6 +128,6 @@ async def publish(
     initial = await learner.initial()
     plan = context.plan
     state, scales = await offload(lambda: fold(plan.layout, codec.assemble(totals, total_weight(decisions), initial)))
-    manifest = await offload(lambda: build_manifest(plan, decisions, state_digest(plan.layout, state), scales))
+    manifest = await offload(lambda: build_manifest(plan, decisions, state_digest(plan.layout.plain, state), scales))
     await learner.publish(state, manifest)
     return manifest

@@ -133,7 +133,7 @@ async def _fetch_model(
     totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
     average = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight(decisions), initial)
     state, scales = fold(plan.layout, average)
-    if (digest := state_digest(plan.layout, state)) != finished[sources[0]].model_digest:
+    if (digest := state_digest(plan.layout.plain, state)) != finished[sources[0]].model_digest:
         raise RunFailed("the pieces do not add up to the model that the sites hold; fetch again, into a new folder")
     manifest = build_manifest(plan, decisions, digest, scales)
     write_state(out.final_path, plan.layout, state, manifest)

@@ -14,15 +14,18 @@ State = Mapping[str, NDArray[Any]]
 
 
 def state_digest(layout: Layout, state: State) -> str:
-    return tensors_digest(
-        {name: state[spec.name] for spec in layout.own_tensors for name in (spec.name, *spec.aliases)}
-    )
+    return tensors_digest({name: state[spec.name] for spec in layout.tensors for name in (spec.name, *spec.aliases)})
 
 
 def tensors_digest(tensors: State) -> str:
     """Of every tensor under each of its names, as a model file holds them. So a file can be checked on its own."""
     digest = blake3()
-    for name, values in sorted(item for item in tensors.items() if not item[0].startswith(SCALES_PREFIX)):
+    for name, values in sorted(tensors.items()):
+        if (
+            name.startswith(SCALES_PREFIX)
+            and values.tobytes() == np.arange(2, dtype="f4").repeat(values.size // 2).tobytes()
+        ):
+            continue  # scales that change nothing, so that a model has one digest whether or not it may be scaled
         digest.update(f"{name} {values.dtype.name} {list(values.shape)}\0".encode())
         digest.update(np.ascontiguousarray(values).reshape(-1).view(np.uint8).data)
     return digest.hexdigest()

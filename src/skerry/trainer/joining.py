@@ -19,6 +19,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
 from skerry.tasks.failures import describe_error
+from skerry.tasks.model import restore
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights
 from skerry.trainer.run import Run
@@ -58,7 +59,11 @@ def join(
         except BaseException as error:
             run.leave(describe_error(error))
             raise
-        run.leave(None)
+        else:
+            run.leave(None)
+        finally:
+            trainee.mixer.scales.stop()
+            restore(model)
 
 
 def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:

@@ -109,7 +109,9 @@ def _move(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origins: li
     return marked[0] if isinstance(result, Tensor) else tuple(marked)
 
 
-def _compare(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origin: Origin, slopes: tuple[float, float] | None) -> Any:
+def _compare(
+    func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origin: Origin, slopes: tuple[float, float] | None
+) -> Any:
     is_first = getattr(args[0], "origin", None) is origin
     outputs, targets = args[:2] if is_first else args[1::-1]
     if targets.shape != outputs.shape or targets.grad_fn is not None:
