@@ -9,7 +9,6 @@ from torch import Tensor
 
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
-from skerry.tasks.model import load_tensors, tensors_of
 from skerry.planning.gossip import leads, partner_in
 from skerry.tasks.model import load_tensors, tensors_of
 
