@@ -3,6 +3,7 @@
 Sites differ in their wind and climate. Every score is taken after undoing the units, so the two can be compared.
 """
 
+import itertools
 import os
 
 import torch
@@ -31,7 +32,7 @@ def convolved(reader, x):
 
 
 def mlp(*widths):
-    layers = [m for a, b in zip(widths, widths[1:], strict=False) for m in (nn.Linear(a, b), nn.ReLU())]
+    layers = [m for a, b in itertools.pairwise(widths) for m in (nn.Linear(a, b), nn.ReLU())]
     return nn.Sequential(nn.Flatten(), *layers[:-1])
 
 
