@@ -5,9 +5,9 @@ import time
 from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
-from pydantic import Field
+from pydantic import Field, model_validator
 
 from skerry.errors import BadInput
 from skerry.fleet import units
@@ -25,6 +25,7 @@ from skerry.fleet.schema import (
     from_text,
     read_toml,
 )
+from skerry.formats.score import Metric
 
 Precision = float | Literal["lossless"]  # bits for each value of a contribution
 VPN_OVERHEAD_BYTES = 80  # what WireGuard adds to each packet over IPv6; over IPv4 it adds 60
@@ -81,6 +82,18 @@ class TrainingTable(Table):
     batch_size: int = Field(32, ge=1)
     init_from: Path | None = None
     checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
+    metric: str | None = Field(None, min_length=1)
+    better: Annotated[Literal["higher", "lower"], _lower] | None = None
+
+    @property
+    def headline(self) -> Metric | None:
+        return Metric.named(self.metric, self.better) if self.metric else None
+
+    @model_validator(mode="after")
+    def _has_metric(self) -> Self:
+        if self.better and not self.metric:
+            raise ValueError("better needs metric, the name of the score")
+        return self
 
 
 class LinkTable(Table):

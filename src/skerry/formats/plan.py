@@ -9,6 +9,7 @@ from skerry.formats.align import AlignPlan
 from skerry.formats.canonical import canonical_json
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
+from skerry.formats.score import Metric
 
 PLAN_VERSION = 2
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
@@ -37,9 +38,19 @@ class LinkPlan(Struct, frozen=True):
 
 
 class TrainingPlan(Struct, frozen=True):
-    steps: int | None  # None trains flat out until the cutoff
+    """With `steps`, each batch is one update of the weights. With `updates`, each site chooses how many batches go
+    into each. With neither, as in a plan of version 1, sites train flat out until the cutoff.
+    """
+
+    steps: int | None
     batch_size: int
     checkpoint_every_s: float
+    updates: int | None = None
+    metric: Metric | None = None  # the headline score, if the fleet file names one
+
+    @property
+    def planned_updates(self) -> int | None:
+        return self.steps or self.updates
 
 
 class MergePlan(Struct, frozen=True):

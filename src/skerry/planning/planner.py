@@ -30,6 +30,8 @@ def plan_for(request: PlanRequest) -> Plan:
     plan = msgspec.structs.replace(
         with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
     )
+    training = msgspec.structs.replace(plan.training, metric=request.metric)
+    plan = msgspec.structs.replace(plan, training=training)
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
     return msgspec.json.decode(msgspec.json.encode(plan), type=Plan)
 

@@ -9,6 +9,7 @@ from skerry.fleet.config import Fleet, Precision
 from skerry.formats.gossip import Method
 from skerry.formats.layout import Layout
 from skerry.formats.plan import SitePlan
+from skerry.formats.score import Metric
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,6 +31,7 @@ class PlanRequest:
     relays: int = 0  # of the overlay
     steps: int | None = None
     batch_size: int = 32
+    metric: Metric | None = None
     checkpoint_every_s: float | None = None
     gossip_method: Method = "sketch"
     gossip_bytes: int | None = None
@@ -67,6 +69,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         relays=len(fleet.overlay.relays) if fleet.overlay else 0,
         steps=fleet.training.steps,
         batch_size=fleet.training.batch_size,
+        metric=fleet.training.headline,
         checkpoint_every_s=fleet.training.checkpoint_every_s,
         gossip_method=fleet.gossip.method,
         gossip_bytes=fleet.gossip.budget.to_bytes(model_bytes) if fleet.gossip.budget else None,

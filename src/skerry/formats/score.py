@@ -1,0 +1,57 @@
+"""Which of a model's scores is its headline, and how two models compare by it."""
+
+import math
+import re
+from collections.abc import Mapping
+from typing import Any, Literal
+
+from msgspec import Struct
+
+Better = Literal["higher", "lower"]
+Scores = Mapping[str, Any]
+
+IN_POINTS = ("accuracy", "balanced_accuracy", "r2")  # up to 100; a fleet is held to within 2 of its baseline in each
+_LABELS = {"accuracy": "Accuracy", "balanced_accuracy": "Balanced accuracy", "r2": "100 x R²", "f1": "F1"}
+_AN_ERROR = re.compile(r"loss|err|mse|mae|mape|nll|perplexity|brier|residual", re.IGNORECASE)
+
+
+class Metric(Struct, frozen=True):
+    name: str
+    better: Better
+
+    @classmethod
+    def named(cls, name: str, better: Better | None = None) -> "Metric":
+        return cls(name, better or ("lower" if _AN_ERROR.search(name) else "higher"))
+
+    @property
+    def label(self) -> str:
+        return _LABELS.get(self.name, self.name)
+
+    def of(self, scores: Scores | None) -> float | None:
+        value = (scores or {}).get(self.name)
+        return float(value) if isinstance(value, int | float) and math.isfinite(value) else None
+
+    def merit(self, value: float) -> float:
+        """More is better."""
+        return value if self.better == "higher" else -value
+
+    def format(self, value: float | None, decimals: int = 1) -> str:
+        if value is None:
+            return ""
+        if self.name not in IN_POINTS:
+            return f"{value:.4g}"
+        return f"{value:.{decimals}f}" + ("" if self.name == "r2" else "%")
+
+
+def headline(scores: Scores | None, chosen: Metric | None) -> Metric | None:
+    """The chosen metric, or else the usual one for these scores. Flags are mostly down, so accuracy says little."""
+    if chosen is not None or not scores:
+        return chosen
+    for_flags = ["balanced_accuracy"] if "flag_recall" in scores else []
+    known = numbers(scores)
+    return next((Metric.named(name) for name in (*for_flags, "accuracy", "r2", "rmse", *known) if name in known), None)
+
+
+def numbers(scores: Scores) -> dict[str, float]:
+    """The scores that are single, finite numbers."""
+    return {name: value for name in scores if name != "rows" and (value := Metric.named(name).of(scores)) is not None}
