@@ -119,6 +119,7 @@ def test_another_pytorch_than_a_peers_or_the_shores(project, monkeypatch):
     for module in ("probe", "doctor"):
         monkeypatch.setattr(f"skerry.ops.{module}.torch_version", lambda: "1.0")
     assert "this site has PyTorch 1.0, but east has 2." in probe(*map(project.bundle, SITES))
+    assert "has PyTorch 1.0, but the bundle" in failures(project.site("north"))["version"]
 
 
 def test_a_site_that_its_peers_cannot_dial_is_told_so(project):

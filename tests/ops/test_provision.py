@@ -249,3 +249,17 @@ def test_a_damaged_bundle_is_refused(project, file, old, new, message):
     path.write_text(path.read_text().replace(old, new))
     with pytest.raises(BadInput, match=message):
         Bundle.open(path.parent)
+
+
+def test_the_bundles_of_a_large_fleet_share_the_files_that_list_all_sites(project):
+    def bytes_a_site(count):
+        rows = "".join(f"site-{index},192.0.2.1:{1000 + index}\n" for index in range(count))
+        (project.folder / "sites.csv").write_text(f"name,address\n{rows}")
+        project.set(duration="1 h", budget="100 MB")
+        project.provision()
+        sizes = {stat.st_ino: stat.st_size for stat in (path.stat() for path in project.out.rglob("*.*"))}
+        return sum(sizes.values()) / count
+
+    assert bytes_a_site(500) < 12_000
+    copy = Bundle.open(shutil.copytree(project.site("site-7"), project.folder / "copy"))
+    assert (len(copy.plan.sites), copy.addresses[499]) == (500, ("192.0.2.1", 1499))

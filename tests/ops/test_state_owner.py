@@ -1,20 +1,20 @@
 import pytest
 
-from skerry.fleet.state_owner import Occupant, check_occupant, record_occupant
+from skerry.fleet.state_owner import StateOwner, check_owner, record_owner
 
 RECORDS = "occupant.json", "state/occupant.json"
-NORTH = Occupant("first", "digest", "north")
+NORTH = StateOwner("first", "digest", "north")
 
 
 @pytest.mark.parametrize("record", RECORDS)
 def test_no_flipped_bit_or_cut_in_one_record_changes_whose_the_state_is(tmp_path, record):
-    record_occupant(tmp_path, NORTH)
+    record_owner(tmp_path, NORTH)
     sound = (tmp_path / record).read_bytes()
     flipped = [(int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)) for bit in range(8 * len(sound))]
     for damaged in (*flipped, *(sound[:length] for length in range(len(sound)))):
         (tmp_path / record).write_bytes(damaged)
-        assert check_occupant(tmp_path, NORTH) is None
-        assert check_occupant(tmp_path, Occupant("second", "other", "north")) == NORTH
+        assert check_owner(tmp_path, NORTH) is None
+        assert check_owner(tmp_path, StateOwner("second", "other", "north")) == NORTH
 
 
 @pytest.mark.parametrize(("damaged", "kept_at"), [(RECORDS[:1], "."), (RECORDS[1:], "."), (RECORDS, "earlier/*")])

@@ -8,10 +8,12 @@ import click
 
 from skerry.cli.options import fleet_argument, json_option, out_option
 from skerry.cli.output import print_json
+from skerry.fleet.bundle import IDENTITY_DIR
 from skerry.fleet.config import Fleet, load_fleet
 from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan
-from skerry.ops.provision import observer_folder, plan_run, provision, site_folder
+from skerry.ops.overlay import CONFIG_FILE
+from skerry.ops.provision import observer_folder, plan_run, provision, relay_folder, site_folder
 from skerry.ops.run_records import authority_folder, recorded_plan
 
 
@@ -70,3 +72,8 @@ def print_provisioned(fleet: Fleet, plan: Plan, out: Path, as_json: bool) -> Non
         f"  skerry doctor {example}\n"
         f"  skerry node {example}"
     )
+    if fleet.overlay:
+        click.echo(
+            f"First start Nebula on every machine, with the {IDENTITY_DIR}/{CONFIG_FILE} in its bundle. "
+            f"The relays' bundles are in {relay_folder(out, 1).parent}."
+        )

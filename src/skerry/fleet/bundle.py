@@ -18,7 +18,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, Occupant, check_occupant, record_occupant
+from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, StateOwner, check_owner, record_owner
 from skerry.formats.documents import Versioned, read_json
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.linux import try_lock
@@ -126,7 +126,7 @@ class Bundle:
     @property
     def holds_earlier_run(self) -> bool:
         """Whether the state, status and final model in the folder are still those of another run."""
-        return check_occupant(self.path, self._occupant) is not None
+        return check_owner(self.path, self._owner) is not None
 
     @property
     def is_occupied(self) -> bool:
@@ -147,9 +147,9 @@ class Bundle:
                 if time.monotonic() > deadline:
                     raise RunFailed(f"{self.path} is in use by another skerry node; stop that one first")
                 time.sleep(0.05)
-            if earlier := check_occupant(self.path, self._occupant):
+            if earlier := check_owner(self.path, self._owner):
                 self._set_aside(earlier.run)
-            record_occupant(self.path, self._occupant)
+            record_owner(self.path, self._owner)
             for path in (*self._run_files, self.path / EARLIER_DIR):  # from 0.2.1, or from a backup
                 with suppress(OSError):
                     path.chmod(path.stat().st_mode & 0o700)
@@ -160,14 +160,14 @@ class Bundle:
         return self.events_path, self.status_path, self.final_path, self.state_dir
 
     @property
-    def _occupant(self) -> Occupant:
-        return Occupant(self.plan.name, self.settings.plan, self.name)
+    def _owner(self) -> StateOwner:
+        return StateOwner(self.plan.name, self.settings.plan, self.name)
 
     def _earlier(self, run: str) -> Path:
         return self.path / EARLIER_DIR / run
 
     def _set_aside(self, run: str) -> None:
-        """The occupant changes only afterwards, so a crash in here is made good by the next start."""
+        """The owner changes only afterwards, so a crash in here is made good by the next start."""
         folder = self._earlier(run)
         make_folder(folder)
         for path in self._run_files:

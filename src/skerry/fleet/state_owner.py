@@ -20,7 +20,7 @@ EARLIER_DIR = "earlier"
 _FILE = "occupant.json"
 
 
-class Occupant(Struct, frozen=True):
+class StateOwner(Struct, frozen=True):
     run: str
     plan: str
     site: str
@@ -34,7 +34,7 @@ class _Checked(Struct):
     checksum: str
 
 
-def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
+def check_owner(folder: Path, newcomer: StateOwner) -> StateOwner | None:
     """The earlier run that must make way for `newcomer`, if any. Refuses what would make a site forget its votes."""
     if (folder / EARLIER_DIR / newcomer.run).exists():
         raise BadInput(
@@ -42,21 +42,21 @@ def check_occupant(folder: Path, newcomer: Occupant) -> Occupant | None:
         )
     if not (records := [path for path in _records(folder) if path.exists()]):
         return None
-    nobody = Occupant(f"unknown-{secrets.token_hex(4)}", "", newcomer.site)
-    occupant = next(filter(None, map(_read, records)), nobody)
-    if occupant.site != newcomer.site:
-        raise BadInput(f'{folder} holds the state of "{occupant.site}"; put "{newcomer.site}" in a folder of its own')
-    if occupant.run == newcomer.run and occupant.plan != newcomer.plan:
+    nobody = StateOwner(f"unknown-{secrets.token_hex(4)}", "", newcomer.site)
+    owner = next(filter(None, map(_read, records)), nobody)
+    if owner.site != newcomer.site:
+        raise BadInput(f'{folder} holds the state of "{owner.site}"; put "{newcomer.site}" in a folder of its own')
+    if owner.run == newcomer.run and owner.plan != newcomer.plan:
         raise BadInput(
-            f'{folder} has begun the run "{occupant.run}" under another plan. Undo the change to the fleet to go on '
+            f'{folder} has begun the run "{owner.run}" under another plan. Undo the change to the fleet to go on '
             "with it, or give the run a new name in fleet.toml to start afresh"
         )
-    return None if occupant == newcomer else occupant
+    return None if owner == newcomer else owner
 
 
-def record_occupant(folder: Path, occupant: Occupant) -> None:
+def record_owner(folder: Path, owner: StateOwner) -> None:
     for path in _records(folder):
-        write_atomically(path, msgspec.json.encode({**msgspec.structs.asdict(occupant), "checksum": occupant.checksum}))
+        write_atomically(path, msgspec.json.encode({**msgspec.structs.asdict(owner), "checksum": owner.checksum}))
 
 
 def _records(folder: Path) -> tuple[Path, Path]:
@@ -64,10 +64,10 @@ def _records(folder: Path) -> tuple[Path, Path]:
     return folder / STATE_DIR / _FILE, folder / _FILE
 
 
-def _read(path: Path) -> Occupant | None:
+def _read(path: Path) -> StateOwner | None:
     try:
         text = path.read_bytes()
-        occupant, checked = msgspec.json.decode(text, type=Occupant), msgspec.json.decode(text, type=_Checked)
+        owner, checked = msgspec.json.decode(text, type=StateOwner), msgspec.json.decode(text, type=_Checked)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError):
         return None
-    return occupant if checked.checksum == occupant.checksum else None
+    return owner if checked.checksum == owner.checksum else None

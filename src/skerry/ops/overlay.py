@@ -29,7 +29,7 @@ class Overlay:
     """Keeps its keys in `folder`, so that provisioning again gives each machine the same configuration."""
 
     def __init__(self, table: OverlayTable, folder: Path, generations: Mapping[str, int], round_trip_s: float) -> None:
-        """`generations` is the present one of each machine that was replaced."""
+        """`generations` has the present generation of each member's key."""
         self._table, self._folder, self._generations = table, folder, generations
         self._retry_ms = max(100, round(500 * round_trip_s))  # Nebula's 100 ms would repeat each handshake many times
         folder.mkdir(mode=0o700, exist_ok=True)

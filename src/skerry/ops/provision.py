@@ -3,13 +3,16 @@
 import dataclasses
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from importlib import metadata, resources
 from pathlib import Path
 
 import msgspec
 
+from skerry.daemon.inspection import torch_version
 from skerry.errors import BadInput
 from skerry.fleet.bundle import (
+    ADDRESSES_FILE,
     IDENTITY_DIR,
     PLAN_FILE,
     SETTINGS_FILE,
@@ -20,11 +23,13 @@ from skerry.fleet.bundle import (
     file_digest,
 )
 from skerry.fleet.config import Fleet
+from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address
 from skerry.fleet.schema import suggest
-from skerry.fleet.state_owner import Occupant, check_occupant
+from skerry.fleet.state_owner import StateOwner, check_owner
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
+from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
     authority_folder,
@@ -34,8 +39,11 @@ from skerry.ops.run_records import (
     recorded_plan,
 )
 from skerry.ops.task_files import collect_task_files
+from skerry.storage.files import write_atomically
 
 UNIT_FILE = "skerry.service"
+ALERTS_FILE = "alerts.yml"
+MOST_COPIED_BYTES = 16_000_000  # of all copies of the plan; a larger fleet's bundles share the lists of its sites
 
 
 def site_folder(out: Path, name: str) -> Path:
@@ -44,6 +52,10 @@ def site_folder(out: Path, name: str) -> Path:
 
 def observer_folder(out: Path) -> Path:
     return out / "observer"
+
+
+def relay_folder(out: Path, number: int) -> Path:
+    return out / "relays" / str(number)
 
 
 def plan_run(fleet: Fleet) -> Plan:
@@ -64,9 +76,12 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
     task, task_files = collect_task_files(fleet)
     extras = {TASK_DIR / path: content for path, content in task_files.items()}
     extras[Path(UNIT_FILE)] = _unit(plan)
+    extras[Path(ALERTS_FILE)] = (resources.files("skerry.ops") / ALERTS_FILE).read_bytes()
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
     bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, extras, fleet.metrics, salvages)
     bundles.check()
+    if fleet.overlay:
+        require_nebula()
     if salvages is None and plan.version > 1:
         from skerry.ops.feature_columns import columns_for_bundles  # imports torch
 
@@ -77,6 +92,8 @@ def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), 
         authority.replace(name)
     record_run(fleet, plan)
     bundles.issue(authority)
+    if fleet.overlay:
+        _write_overlay(fleet, fleet.overlay, authority, out)
     bundles.write()
 
 
@@ -111,7 +128,7 @@ class _Bundles:
     def check(self) -> None:
         digest = self.plan.digest
         for site in self.fleet.sites:
-            check_occupant(site_folder(self.out, site.name), Occupant(self.plan.name, digest, site.name))
+            check_owner(site_folder(self.out, site.name), StateOwner(self.plan.name, digest, site.name))
 
     def issue(self, authority: Authority) -> None:
         authority.issue(OBSERVER_NAME, observer_folder(self.out) / IDENTITY_DIR)
@@ -119,7 +136,9 @@ class _Bundles:
             authority.issue(site.name, site_folder(self.out, site.name) / IDENTITY_DIR)
 
     def write(self) -> None:
-        init_from = self.fleet.training.init_from
+        init_from, common = self.fleet.training.init_from, {PLAN_FILE: msgspec.json.encode(self.plan)}
+        if is_large := len(common[PLAN_FILE]) * len(self.plan.sites) > MOST_COPIED_BYTES:
+            common[ADDRESSES_FILE] = msgspec.json.encode(self.addresses)
         observer = Settings(
             skerry_version=metadata.version("skerry"),
             written_unix_s=round(time.time()),
@@ -130,18 +149,40 @@ class _Bundles:
             parent=Parent(str(init_from), file_digest(init_from)) if init_from else None,
             salvages=self.salvages,
             metrics=self.metrics,
-            addresses=self.addresses,
+            addresses=None if is_large else self.addresses,
+            torch_version=torch_version(),
             columns=self.columns,
         )
-        files = {Path(PLAN_FILE): msgspec.json.encode(self.plan), **self.extras}
         machines = [(observer_folder(self.out), observer)]
         for index, site in enumerate(self.fleet.sites):
             settings = msgspec.structs.replace(observer, index=index, data=site.data)
             machines.append((site_folder(self.out, site.name), settings))
         for folder, settings in machines:
-            for path, content in (files | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():
+            for name, content in common.items():
+                _write_or_link(folder / name, content, observer_folder(self.out) / name if is_large else None)
+            for path, content in (dict(self.extras) | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():
                 (folder / path).parent.mkdir(parents=True, exist_ok=True)
                 (folder / path).write_bytes(content)
+
+
+def _write_overlay(fleet: Fleet, table: OverlayTable, authority: Authority, out: Path) -> None:
+    members = {OBSERVER_NAME: (observer_folder(out), str(table.observer_host))}
+    members |= {site.name: (site_folder(out, site.name), site.address[0]) for site in fleet.sites if site.address}
+    generations = {name: authority.generation(name) for name in members}
+    overlay = Overlay(table, authority_folder(fleet) / "overlay", generations, fleet.link.round_trip_s)
+    configs = {folder: overlay.member_config(name, host) for name, (folder, host) in members.items()}
+    configs |= {relay_folder(out, 1 + place): overlay.relay_config(1 + place) for place in range(len(table.relays))}
+    for folder, config in configs.items():
+        write_atomically(folder / IDENTITY_DIR / CONFIG_FILE, config, mode=0o600)
+
+
+def _write_or_link(path: Path, content: bytes, same_as: Path | None) -> None:
+    """A hard link takes no room, and is an ordinary file to whatever copies one bundle. Some disks have none."""
+    path.unlink(missing_ok=True)
+    if same_as and same_as != path:
+        with suppress(OSError):
+            return path.hardlink_to(same_as)
+    path.write_bytes(content)
 
 
 def _addresses(fleet: Fleet) -> list[Address]:

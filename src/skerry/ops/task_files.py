@@ -9,6 +9,7 @@ from skerry.fleet.bundle import IDENTITY_DIR, TASK_DIR
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes
 from skerry.net.tls.identity import AUTHORITY_FILE, KEY_FILE
+from skerry.ops.overlay import CONFIG_FILE
 
 LARGEST_TASK_BYTES = 20_000_000
 
@@ -30,7 +31,7 @@ def collect_task_files(fleet: Fleet) -> tuple[str, dict[Path, bytes]]:
 
 def _is_ours(file: Path) -> bool:
     """No pattern may carry an authority's key, or another site's bundle, to a site."""
-    markers = (AUTHORITY_FILE, f"{IDENTITY_DIR}/{KEY_FILE}")
+    markers = (AUTHORITY_FILE, f"{IDENTITY_DIR}/{KEY_FILE}", f"{IDENTITY_DIR}/{CONFIG_FILE}")
     return any((folder / marker).exists() for folder in file.resolve().parents for marker in markers)
 
 
