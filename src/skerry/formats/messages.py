@@ -200,8 +200,8 @@ class Addend(Message, frozen=True, tag=20):
     name: SliceName
     payload: bytes
     sites: Count  # that were heard from, with or without a payload
-    trainers: Count  # of those, the ones whose trainers kept up or whose bytes are spent
-    rounds_left: Count  # the sum of how many more rounds each of those can afford
+    short: Count  # of those, the ones that lack the time, the bytes or the need for all planned rounds
+    rounds_left: Count  # the sum of how many more rounds each of those wants
     missing: tuple[int, ...] = ()  # sites that were given up on, or that can relay no more
     back: tuple[int, ...] = ()  # absent sites that ask to be counted in again
 

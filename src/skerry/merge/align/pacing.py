@@ -42,8 +42,11 @@ class Pacing:
         """How many passes the site could take full part in, and still fetch the totals of the rest."""
         return left_bytes / self._plan.pass_bytes - LISTENING_SHARE * (1 - progress) * self._plan.sums.passes
 
+    def planned_left(self, round: int) -> int:
+        return max(1, self._plan.sums.passes + 1 - round)
+
     def rounds_left(self, round: int, left_s: float, left_bytes: int) -> int:
         """Counting this one, and at least one."""
         by_time = left_s / self.typical_s(max(round, 1)) - SPARE_ROUNDS / 2
         by_bytes = left_bytes / self._plan.pass_bytes - SPARE_ROUNDS
-        return max(1, int(min(self._plan.sums.passes + 1 - round, by_time, by_bytes)))
+        return max(1, int(min(self.planned_left(round), by_time, by_bytes)))

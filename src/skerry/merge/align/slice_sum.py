@@ -105,7 +105,7 @@ class SliceSum:
             self._name,
             await self._round.add([addend.payload for addend in addends if addend.payload], is_total),
             sites=sum(addend.sites for addend in addends),
-            trainers=sum(addend.trainers for addend in addends),
+            short=sum(addend.short for addend in addends),
             rounds_left=sum(addend.rounds_left for addend in addends),
             missing=tuple(sorted(missing)),
             back=tuple(sorted(self._round.returning.union(*(addend.back for addend in addends)))),
@@ -129,7 +129,7 @@ class SliceSum:
     async def _poll_when_overdue(self, overdue_s: float) -> None:
         context = self._round.context
         last_call = now() + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
-        waits = Backoff(overdue_s, context.random, growth=1.5)
+        waits = Backoff(overdue_s, context.random)
         while True:
             await waits.sleep()
             if not context.reaches_quorum():

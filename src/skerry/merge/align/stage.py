@@ -26,6 +26,7 @@ from skerry.net.transport import Unreachable
 from skerry.tensors.addends import add
 from skerry.waiting import Signal, now, race, until
 
+SHORT_SHARE = 0.25
 RELAYING_ROUNDS = 2.5  # a site that can afford fewer gives up relaying, while it can still finish the round
 INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
 
@@ -118,7 +119,7 @@ class Align:
         if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
             totals = await log.totals(name.round) or []
             total = totals[name.slice] if name.slice < len(totals) else None
-        if total and self._context.account.affords(2 * len(total.payload), purpose_of(name), bulk=True):
+        if total and self._room_bytes() > len(total.payload) + self._schedule.pass_bytes / 2:  # for refusals
             return AlignReply(len(log), total)
         forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
@@ -169,12 +170,12 @@ class Align:
         context, round = self._context, len(self.log)
         offer = await self.trainer.offer(self._pacing.trainer_s(round)) if self._can_work() else None
         payloads = offer.addends if offer and offer.addends else [b""] * len(sums)
-        votes = int(offer is not None or not self._can_work())
-        left = votes * (1 if offer and offer.done else self._rounds_left())
+        left = 1 if offer and offer.done else self._rounds_left()
+        short = int(left < self._pacing.planned_left(round))
         leaving = () if self._can_work(RELAYING_ROUNDS) or context.me in self.log.end.absent else (context.me,)
         back = (context.me,) if self._asks_to_return() else ()
         for name, each, payload in zip(names, sums, payloads, strict=True):
-            each.receive(context.me, Addend(name, payload, 1, votes, left, leaving, back))
+            each.receive(context.me, Addend(name, payload, 1, short, short * left, leaving, back))
 
     def _asks_to_return(self) -> bool:
         """A site that keeps dropping out stays away for longer each time, since each absence stalls the fleet."""
@@ -190,8 +191,9 @@ class Align:
         return self._pacing.rounds_left(len(self.log), left_s, self._room_bytes())
 
     def _finish(self, whole: Addend) -> Total:
-        """The trainers' mean says how many rounds are left, so no one site's clock or budget ends the stage."""
-        left = whole.rounds_left / whole.trainers if whole.trainers else self._rounds_left()
+        """The stage is cut short only for a good share of the fleet, so no one site's clock or budget ends it."""
+        is_short = whole.short >= SHORT_SHARE * whole.sites
+        left = whole.rounds_left / whole.short if is_short else self._pacing.planned_left(len(self.log))
         progress = self.log.end.progress + (1 - self.log.end.progress) / left
         progress = 1.0 if left < 1.5 or not (whole.payload or len(self.log)) else progress  # no preview, no passes
         return Total(whole.payload, progress, self._clock.elapsed_s(), whole.missing, whole.back)
