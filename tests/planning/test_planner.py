@@ -31,8 +31,10 @@ def test_every_plan_fits_its_budget_and_deadline(sites, models, overhead, method
     plan = plan_for(request(sites, models, packet_overhead_bytes=overhead, gossip_method=method))
     expected, held = forecast(plan), plan.budget
     before_cutoff = expected.bytes_by_purpose["gossip"] + expected.bytes_by_purpose["upkeep"] + held.observer_bytes
-    assert before_cutoff + held.merge_bytes + held.last_reserve_bytes + held.margin_bytes <= round(models * M)
-    assert held.merge_bytes > expected.busiest_merge_bytes >= expected.merge_bytes
+    merge_bytes = held.merge_bytes + held.align_bytes
+    assert before_cutoff + merge_bytes + held.last_reserve_bytes + held.margin_bytes <= round(models * M)
+    assert merge_bytes > expected.busiest_merge_bytes >= expected.merge_bytes
+    assert expected.merge_share_of_bytes > 0.5 or not plan.align
     assert 0 < plan.cutoff_s < plan.duration_s - expected.window_s - plan.merge.grace_s
     assert plan.merge.pieces % (len(plan.cells) * min(map(len, plan.cells))) == 0
     assert msgspec.json.decode(msgspec.json.encode(plan), type=Plan).digest == plan.digest
@@ -42,6 +44,14 @@ def test_the_reference_budget_is_spent_and_none_of_it_on_precision():
     plan = plan_for(request())
     assert plan.merge.bits == plan_for(request(models=30)).merge.bits == 3
     assert forecast(plan).unspent_bytes < 0.05 * M
+
+
+def test_without_aligning_the_plan_is_one_lean_commit_at_the_cutoff():
+    plain, aligned = plan_for(request(align=False)), plan_for(request())
+    assert plain.align is None
+    assert plain.merge == aligned.merge
+    assert plain.cutoff_s == pytest.approx(aligned.cutoff_s + aligned.align.duration_s)
+    assert forecast(plain).window_s == forecast(plain).commit_window_s
 
 
 def test_a_small_fleet_gets_more_bits():
@@ -58,7 +68,7 @@ def test_the_poorest_and_the_slowest_site_shape_the_plan():
     sites = (SitePlan("poor", "", 3 * M, 62_500, 62_500), SitePlan("slow", "", 9 * M, 1e6, 31_250), *plain.sites[2:])
     mixed, poor = forecast(plan_for(dataclasses.replace(plain, sites=sites))), forecast(plan_for(request(16, 3)))
     assert mixed.sent_bytes == pytest.approx(poor.sent_bytes, rel=0.02)
-    assert mixed.floor_s == pytest.approx(2 * poor.floor_s, rel=0.03)
+    assert mixed.commit_floor_s == pytest.approx(2 * poor.commit_floor_s, rel=0.03)
     with pytest.raises(BadInput, match="the budget of poor"):
         plan_for(dataclasses.replace(plain, sites=sites, precision="lossless"))
 

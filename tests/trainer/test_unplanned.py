@@ -13,7 +13,7 @@ from skerry.trainer.unplanned import check_buffers
 
 def planned(model, budget_bytes):
     sites = tuple(SitePlan(f"s{index}", "", budget_bytes, 1e6, 1e6) for index in range(4))
-    fields = {"duration_s": 7200, "round_trip_s": 0.1, "steps": 2048, "precision": 8.0}
+    fields = {"duration_s": 7200, "round_trip_s": 0.1, "steps": 2048, "precision": 8.0, "align": False}
     return plan_for(PlanRequest(name="run", sites=sites, layout=layout_of(model), initial_digest="", **fields))
 
 

@@ -86,7 +86,7 @@ def schedule_align(
         duration_s = min(most_s, max(TIME_SLACK * expected_s, min(SHORT_RUN_SHARE * before_commit_s, SHORT_RUN_S)))
         return AlignSchedule(
             sums=sums,
-            allowance_bytes=round(stage_bytes(sums, costs) * (1 + UNEVEN_SHARE) + SPARE_ROUNDS * pass_bytes),
+            allowance_bytes=round(stage_bytes(sums, costs) * (1 + UNEVEN_SHARE) + 2 * SPARE_ROUNDS * pass_bytes),
             pass_bytes=pass_bytes,
             duration_s=duration_s,
             preview_s=preview_s,

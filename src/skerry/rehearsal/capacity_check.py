@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes, format_duration
-from skerry.formats.plan import Plan
+from skerry.formats.plan import AlignSchedule, Plan
+from skerry.planning.align_schedule import MOST_TIME_SHARE, SHORT_RUN_SHARE
 from skerry.planning.forecast import forecast
 from skerry.planning.gossip import DEFAULT_STEPS
 from skerry.planning.planner import make_plan
@@ -31,11 +32,12 @@ def fitting_duration_s(fleet: Fleet) -> float:
 
 def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
     """Real sites share no processor and no disk. Here, a peer that waits for its turn at one must not seem dead."""
-    crowded_s = max(0.0, task.merge_s - forecast(plan).floor_s)
+    crowded_s = max(0.0, task.merge_s - forecast(plan).commit_floor_s)
     all_checkpoints_s = task.sites * CHECKPOINT_MODELS * plan.layout.model_bytes / DISK_BYTES_S
     checkpoint_every_s = fleet.training.checkpoint_every_s or max(plan.training.checkpoint_every_s, all_checkpoints_s)
     return replace(
         plan,
+        align=plan.align and _crowded_align(plan.align, plan, task),
         link=replace(plan.link, patience_s=plan.link.patience_s + crowded_s / 4),
         training=replace(plan.training, checkpoint_every_s=checkpoint_every_s),
         merge=replace(
@@ -45,6 +47,15 @@ def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
             store_deadline_s=plan.merge.store_deadline_s + 4 * crowded_s,
         ),
     )
+
+
+def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSchedule:
+    """Sites that share processors get the passes that real ones would, even if that runs past the deadline."""
+    if task.sites <= task.cores:
+        return align
+    crowded_s = task.pass_s(plan.training.batch_size)
+    align = replace(align, preview_s=align.preview_s + 4 * crowded_s, pass_s=align.pass_s + crowded_s)
+    return replace(align, duration_s=max(align.duration_s, 2 * HEADROOM * align.expected_s))
 
 
 def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
@@ -62,7 +73,7 @@ def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
         )
     elif plan.duration_s > LONG_REHEARSAL_S:
         yield f"That is in real time. With {remedy}, links speed up to match and the bytes stay the same."
-    if task.merge_s > 1.5 * forecast(plan).floor_s:
+    if task.merge_s > 1.5 * forecast(plan).commit_floor_s:
         yield "The merge will be limited by this machine's processor, so its window says nothing about the links."
     needs = {
         "memory": (
@@ -80,6 +91,10 @@ def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
 
 
 def _fitting_duration_s(plan: Plan, task: Survey) -> float:
-    training_share = min(1.0, (plan.cutoff_s + TIMEOUTS_S) / plan.duration_s)
+    align_s = plan.align.duration_s if plan.align else 0.0
+    training_share = min(1.0, (plan.cutoff_s + align_s + TIMEOUTS_S) / plan.duration_s)
     needed_s = HEADROOM * task.training_s(plan.training.steps or DEFAULT_STEPS)
+    if plan.align:
+        aligning_s = HEADROOM * plan.align.sums.passes * task.pass_s(plan.training.batch_size)
+        needed_s = max(needed_s / (1 - SHORT_RUN_SHARE), aligning_s / MOST_TIME_SHARE)
     return max(LEAST_DURATION_S, (needed_s + TIMEOUTS_S) / training_share)

@@ -17,7 +17,7 @@ from skerry.planning.forecast import forecast
 
 TIMES = ("start", "cutoff")
 EVENTS = (
-    *("started", "caught_up", "checkpoint", "trained", "frozen", "holding", "stored"),
+    *("started", "caught_up", "checkpoint", "trained", "aligning", "aligned", "frozen", "holding", "stored"),
     *("decided", "acknowledged_by", "saved", "excluded", "manifest", "finished"),
 )
 _OWN_KEYS = {

@@ -224,6 +224,8 @@ class Launcher:
         """The longest that a merge which will finish can go without a milestone."""
         plan, gone = self._plan, {index for index, site in self._sites.items() if site.gone}
         stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s
+        if plan.align and any(site.stage == "aligning" for site in self._sites.values()):
+            stall_s += plan.align.duration_s
         if any(len(set(cell) - gone) < majority(len(cell)) for cell in plan.cells):
             return stall_s  # no timeout mends that
         # Retries slow down while a fault lasts, so the first one after it can come as late again.

@@ -14,7 +14,7 @@ from skerry.fleet.units import format_duration
 from skerry.formats.plan import Plan
 from skerry.verify.record import FaultEntry
 
-STAGES = ("starting", "training", "storing", "summing", "finished", "down")
+STAGES = ("starting", "training", "aligning", "storing", "summing", "finished", "down")
 _LIVE_EVERY_S, _PLAIN_EVERY_S = 0.2, 10.0
 _MOST_FAULTS_SHOWN = 12
 _VERBS = {

@@ -72,6 +72,8 @@ class RehearsedSite:
             return "down"
         if self.seen & {"frozen", "saved", "excluded"}:
             return "summing" if self.seen & {"saved", "excluded"} else "storing"
+        if "aligning" in self.seen:
+            return "aligning"
         return "training" if "caught_up" in self.seen else "starting"
 
     def start(self) -> None:

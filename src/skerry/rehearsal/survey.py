@@ -24,6 +24,9 @@ from skerry.trainer.stepper import Stepper
 TIMED_STEPS, MOST_TIMING_S = 20, 2.0
 PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
+PASS_S, PASS_STEPS = 0.012, 3.0  # and for one pass: its messages, and its arithmetic in steps
+PASS_ROWS = 4096  # about as many as all sites together take in a pass
+ROW_SHARE = 0.4  # of a step's time for each row: what is left in a large batch without the optimizer
 STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
 
 
@@ -41,6 +44,11 @@ class Survey:
     def training_s(self, steps: int) -> float:
         """The least time in which this machine takes that many steps at every site."""
         return STEP_OVERHEAD * steps * self.step_s * self.sites / self.cores
+
+    def pass_s(self, batch_rows: int) -> float:
+        """The least time in which this machine does all sites' work in one pass of aligning."""
+        steps = PASS_STEPS * self.sites + ROW_SHARE * PASS_ROWS / batch_rows
+        return (steps * self.step_s + PASS_S * self.sites) / min(self.cores, self.sites / 2)
 
     @property
     def merge_s(self) -> float:

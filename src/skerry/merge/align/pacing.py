@@ -11,7 +11,7 @@ from skerry.formats.plan import AlignSchedule
 ROUNDS_REMEMBERED = 9
 OVERDUE = 1.5  # in typical rounds
 LISTENING_SHARE = 0.2  # of a pass's bytes: what it costs only to fetch the totals
-SPARE_ROUNDS = 4  # the stage aims to end with the bytes for this many to spare, and the time for half as many
+SPARE_ROUNDS = 2  # the stage aims to end with the bytes and the time for this many to spare
 
 
 class Pacing:
@@ -47,6 +47,6 @@ class Pacing:
 
     def rounds_left(self, round: int, left_s: float, left_bytes: int) -> int:
         """Counting this one, and at least one."""
-        by_time = left_s / self.typical_s(max(round, 1)) - SPARE_ROUNDS / 2
+        by_time = left_s / self.typical_s(max(round, 1)) - SPARE_ROUNDS
         by_bytes = left_bytes / self._plan.pass_bytes - SPARE_ROUNDS
         return max(1, int(min(self.planned_left(round), by_time, by_bytes)))

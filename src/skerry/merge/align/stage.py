@@ -27,7 +27,7 @@ from skerry.tensors.addends import add
 from skerry.waiting import Signal, now, race, until
 
 SHORT_SHARE = 0.25
-RELAYING_ROUNDS = 2.5  # a site that can afford fewer gives up relaying, while it can still finish the round
+RELAYING_ROUNDS = 1.75  # a site that can afford fewer gives up relaying, while it can still finish the round
 INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
 
 
