@@ -1,4 +1,4 @@
-"""`skerry baseline`: the accuracy of centralized training on a fleet's pooled rows."""
+"""`skerry baseline`: the scores of centralized training on a fleet's pooled rows."""
 
 from pathlib import Path
 
@@ -7,6 +7,7 @@ import click
 from skerry.cli.options import fleet_argument, json_option, seed_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.config import load_fleet
+from skerry.formats.score import Metric, describe_scores, shown
 
 
 @click.command("baseline")
@@ -22,23 +23,24 @@ def command(fleet_path: Path, sites: int | None, seed: int | None, threads: int 
     improving, and reports the highest held-out scores. Every site's data must be readable on this machine.
     """
     fleet = load_fleet(fleet_path, sites, seed)
-    from skerry.rehearsal.baseline import train_baseline  # imports torch
+    from skerry.rehearsal.baseline import Attempt, train_baseline  # imports torch
 
     with console(stderr=True).status("Pooling the sites' rows") as status:
-        baseline = train_baseline(
-            fleet, threads, lambda at: status.update(f"{at.setting}: {at.accuracy:.2f} after {at.steps:,} steps")
-        )
+
+        def show(at: Attempt, metric: Metric) -> None:
+            status.update(f"{at.setting}: {metric.format(metric.of(at.score), 2)} after {at.steps:,} steps")
+
+        baseline = train_baseline(fleet, threads, show)
     if as_json:
         print_json(baseline)
         return
+    metrics = shown(baseline.score, baseline.metric)
     print_table(
-        [
-            (at.setting, f"{at.steps:,}", f"{at.accuracy:.2f}", f"{at.balanced_accuracy:.2f}")
-            for at in baseline.attempts
-        ],
-        ("Setting", "Steps", "Accuracy", "Balanced"),
+        [(at.setting, f"{at.steps:,}", *(m.format(m.of(at.score), 2) for m in metrics)) for at in baseline.attempts],
+        ("Setting", "Steps", *(metric.label for metric in metrics)),
     )
     console().print(
         f"\nCentralized, on the {baseline.rows:,} rows of {baseline.sites} sites: "
-        f"accuracy {baseline.accuracy:.2f}, balanced accuracy {baseline.balanced_accuracy:.2f}"
+        + describe_scores(baseline.score, baseline.metric),
+        markup=False,
     )

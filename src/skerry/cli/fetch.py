@@ -14,6 +14,7 @@ from skerry.cli.options import bundle_argument, json_option, out_option
 from skerry.cli.output import console, print_json
 from skerry.fleet.bundle import FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
+from skerry.formats.score import Metric, Scores, headline
 from skerry.ops.fetch import Fetched, fetch
 
 
@@ -54,19 +55,20 @@ def command(bundle_path: Path, out: Path, audit: int, wait: bool, as_json: bool)
             }
         )
     else:
-        _describe(fetched, out, [score["accuracy"] for score in scores.values() if "accuracy" in score])
+        _describe(fetched, out, list(scores.values()), bundle.plan.training.metric)
 
 
-def _describe(fetched: Fetched, out: Path, accuracies: list[float]) -> None:
+def _describe(fetched: Fetched, out: Path, scores: list[Scores], chosen: Metric | None) -> None:
     manifest = fetched.manifest
     click.echo(
         f"Wrote {out / FINAL_FILE}: model {manifest.model_digest[:12]}, from {len(manifest.contributors)} "
         f"contributors, with {len(manifest.excluded)} excluded."
     )
-    if accuracies:
+    metric = headline(next(iter(scores), None), chosen)
+    if metric and (values := [value for each in scores if (value := metric.of(each)) is not None]):
         click.echo(
-            f"On their own held-out rows, {len(accuracies)} sites score it {statistics.median(accuracies):.1f}% "
-            f"at the median and {min(accuracies):.1f}% at the worst."
+            f"On their own held-out rows, {len(values)} sites score it {metric.format(statistics.median(values))} "
+            f"at the median and {metric.format(min(values, key=metric.merit))} at the worst, by {metric.name}."
         )
     if absent := [name for name in fetched.unreachable if name not in fetched.summaries]:
         click.echo(f"No summary from {list_names(absent)}. Fetch again to add them.")

@@ -20,6 +20,7 @@ from skerry.errors import BadInput
 from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes, format_duration
+from skerry.formats.score import describe_scores
 from skerry.rehearsal.faults import Faults
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
@@ -113,8 +114,11 @@ def print_summary(summary: Summary) -> None:
         window = f"{format_duration(summary.merge_window_s)}, or {summary.merge_window_T:.2f} T"
         late = f"; {format_duration(summary.overtime_s)} past the deadline" if summary.overtime_s else ""
         rows.append(("Merge window", f"{window}; the floor is {summary.merge_floor_T:.2f} T{late}"))
-    if summary.accuracy is not None and summary.balanced_accuracy is not None:
-        rows.append(("Accuracy", f"{summary.accuracy:.2f}, balanced {summary.balanced_accuracy:.2f}"))
+    if summary.skipped_rows or summary.skipped_batches or summary.rollbacks:
+        skipped = f"{summary.skipped_rows:,} rows and {summary.skipped_batches:,} batches"
+        rows.append(("Skipped", f"{skipped}, with {summary.rollbacks:,} rollbacks; `skerry status` at a site says why"))
+    if scores := describe_scores(summary.score, summary.metric):
+        rows.append(("Score", scores))
     print_table(rows)
 
 

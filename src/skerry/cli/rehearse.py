@@ -11,6 +11,7 @@ from skerry.cli.output import console, print_json, print_table
 from skerry.fleet import units
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes
+from skerry.formats.score import shown
 
 SAMPLE_SITES = 16
 BUDGET_FACTORS = (0.7, 1, 2)
@@ -40,7 +41,7 @@ def command(
     duration_s: float | None,
     as_json: bool,
 ) -> None:
-    """Rehearse a few budgets on a sample of the sites, and plot accuracy against cost.
+    """Rehearse a few budgets on a sample of the sites, and plot the score against cost.
 
     Each rehearsal is squeezed into the shortest time in which this machine can take all of its steps.
     """
@@ -54,22 +55,19 @@ def command(
     if as_json:
         print_json(comparison)
     else:
+        best = comparison.baseline
+        metrics = shown(best.score, best.metric)
         rows = [
             (
                 f"{format_bytes(trial.budget_bytes)} ({trial.budget_bytes / comparison.model_bytes:.3g} models)",
                 format_bytes(trial.max_bytes_sent) if trial.max_bytes_sent else "",
                 "" if trial.bill is None else f"{trial.bill:,.2f} {comparison.currency}",
-                *map(_points, (trial.accuracy, trial.balanced_accuracy)),
+                *(metric.format(metric.of(trial.score), 2) for metric in metrics),
                 trial.problem or "",
             )
             for trial in comparison.trials
         ]
-        best = comparison.baseline
-        rows.append(("Centralized", "", "", _points(best.accuracy), _points(best.balanced_accuracy), ""))
-        print_table(rows, ("Budget", "Most sent", "Fleet's bill", "Accuracy", "Balanced", ""))
+        rows.append(("Centralized", "", "", *(metric.format(metric.of(best.score), 2) for metric in metrics), ""))
+        print_table(rows, ("Budget", "Most sent", "Fleet's bill", *(metric.label for metric in metrics), ""))
         click.echo(f"\nThe plot is {out / PLOT_FILE}.")
     sys.exit(1 if any(trial.problem and trial.max_bytes_sent for trial in comparison.trials) else 0)
-
-
-def _points(score: float | None) -> str:
-    return "" if score is None else f"{score:.2f}"

@@ -1,6 +1,5 @@
 """`skerry status`"""
 
-import dataclasses
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -15,6 +14,7 @@ from skerry.daemon.snapshot import Snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER, Plan
+from skerry.formats.score import describe_scores
 from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
 
 MOST_ROWS = 20
@@ -78,8 +78,13 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         yield "Outcome", site.outcome + (f": {site.reason}" if site.reason else "")
     if site.model_digest:
         yield "Model", site.model_digest
-    if snapshot.score and "accuracy" in snapshot.score:
-        yield "Score", f"{snapshot.score['accuracy']:.1f}% on this site's held-out rows"
+    if scores := describe_scores(snapshot.score or {}, plan.training.metric):
+        yield "Score", f"{scores} on this site's held-out rows"
+    elif trainer.metric and trainer.score is not None:
+        points = [point.score for point in snapshot.history if point.score is not None]
+        earlier = points[: -1 : max(1, len(points) // 4)]
+        over_time = " → ".join(map(trainer.metric.format, [*earlier, trainer.score]))
+        yield "Score", f"{trainer.metric.name.replace('_', ' ')} {over_time} of this site's own model"
     yield from (("Waiting", _describe(need)) for need in needs([snapshot]))
     if site.unreachable:
         yield "Unreachable", list_names(site.unreachable)
@@ -96,7 +101,15 @@ def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
     print_table(_fleet_rows(bundle.plan, fleet, None if every_site else MOST_ROWS))
     if fleet.trend:
         click.echo()
-        header = ("Up to", "Median loss", "Worst loss", "Median drift", "Worst drift", "Median accuracy")
+        name = next((each.trainer.metric.name for each in fleet.sites.values() if each.trainer.metric), "score")
+        header = (
+            "Up to",
+            "Median loss",
+            "Worst loss",
+            "Median drift",
+            "Worst drift",
+            f"Median {name.replace('_', ' ')}",
+        )
         print_table(map(_trend_line, fleet.trend), header)
     if fleet.sites and (every_site or len(bundle.plan.sites) <= MOST_ROWS):
         click.echo()
@@ -142,8 +155,8 @@ def _grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | 
 
 
 def _trend_line(trend: Trend) -> list[str]:
-    elapsed_s, *figures = dataclasses.astuple(trend)
-    return [format_duration(elapsed_s), *map(_figure, figures)]
+    figures = trend.median_loss, trend.worst_loss, trend.median_drift, trend.worst_drift, trend.median_score
+    return [format_duration(trend.elapsed_s), *map(_figure, figures)]
 
 
 def _site_line(snapshot: Snapshot) -> list[object]:

@@ -6,6 +6,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
+from skerry.formats.score import Metric
 from skerry.formats.status import SiteStatus
 
 SNAPSHOT_VERSION = 1
@@ -35,6 +36,8 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     step_s: float = 0.0  # how long the last step took
     loss: float | None = None
     accuracy: float | None = None  # of the site's own model on some held-out rows, when last measured
+    score: float | None = None  # likewise, by the headline `metric`
+    metric: Metric | None = None
     drift: float | None = None
     exchanges: int = 0
     rollbacks: int = 0
@@ -43,6 +46,13 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     skip_cause: str | None = None  # of the first
     data_notes: tuple[str, ...] = ()  # which rows and files `read_rows` left out
 
+    @property
+    def skips(self) -> str | None:
+        if not (self.skipped_rows or self.skipped_batches):
+            return None
+        counts = f"{self.skipped_rows:,} rows and {self.skipped_batches:,} batches"
+        return f"it has skipped {counts}, such as {self.skip_cause}"
+
 
 class Progress(Struct, frozen=True):
     elapsed_s: float
@@ -50,6 +60,12 @@ class Progress(Struct, frozen=True):
     loss: float | None
     drift: float | None
     accuracy: float | None = None  # of the site's own model, on a sample of its held-out rows
+    score: float | None = None  # likewise, by the headline metric
+
+    @property
+    def headline(self) -> float | None:
+        """Version 1 recorded only the accuracy."""
+        return self.accuracy if self.score is None else self.score
 
 
 class Snapshot(Struct, frozen=True, kw_only=True):

@@ -46,7 +46,8 @@ class StatusWriter:
         elapsed_s, point_s = self._elapsed_s(), self._bundle.plan.cutoff_s / HISTORY_POINTS
         last_s = self._history[-1].elapsed_s if self._history else 0.0
         if trainer.state == "training" and elapsed_s // point_s > last_s // point_s:
-            self._history.append(Progress(elapsed_s, trainer.steps, trainer.loss, trainer.drift, trainer.accuracy))
+            measures = trainer.loss, trainer.drift, trainer.accuracy, trainer.score
+            self._history.append(Progress(elapsed_s, trainer.steps, *measures))
             self._log.emit("progress", **msgspec.structs.asdict(self._history[-1]), exchanges=trainer.exchanges)
 
     def look_for_score(self) -> None:

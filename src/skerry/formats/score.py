@@ -52,6 +52,19 @@ def headline(scores: Scores | None, chosen: Metric | None) -> Metric | None:
     return next((Metric.named(name) for name in (*for_flags, "accuracy", "r2", "rmse", *known) if name in known), None)
 
 
+def shown(scores: Scores, chosen: Metric | None) -> list[Metric]:
+    """The headline, and then the other scores that a fleet is held to."""
+    first = headline(scores, chosen)
+    others = [Metric.named(name) for name in IN_POINTS if name in scores and not (first and first.name == name)]
+    return [metric for metric in (first, *others) if metric and metric.of(scores) is not None]
+
+
+def describe_scores(scores: Scores, chosen: Metric | None) -> str:
+    return ", ".join(
+        f"{each.name.replace('_', ' ')} {each.format(each.of(scores), 2)}" for each in shown(scores, chosen)
+    )
+
+
 def numbers(scores: Scores) -> dict[str, float]:
     """The scores that are single, finite numbers."""
     return {name: value for name in scores if name != "rows" and (value := Metric.named(name).of(scores)) is not None}

@@ -35,6 +35,7 @@ class Trend:
     median_drift: float | None
     worst_drift: float | None
     median_accuracy: float | None  # of the sites' own models
+    median_score: float | None  # likewise, by the headline metric
 
 
 @dataclass(frozen=True)
@@ -88,7 +89,7 @@ def needs(snapshots: Iterable[Snapshot]) -> list[Need]:
 
 def problems(snapshot: Snapshot) -> list[str]:
     site, trainer = snapshot.site, snapshot.trainer
-    found = [trainer.warning] if trainer.warning else []
+    found = [each for each in (trainer.warning, trainer.skips) if each]
     if trainer.problem:
         found.append(trainer.problem)
     elif site.phase == "training" and trainer.state in ("absent", "stalled", "failed", "stopped"):
@@ -111,6 +112,7 @@ def _trend(points: list[Progress]) -> list[Trend]:
             *_median_and_worst(point.loss for point in period),
             *_median_and_worst(point.drift for point in period),
             _median_and_worst(point.accuracy for point in period)[0],
+            _median_and_worst(point.headline for point in period)[0],
         )
         for _, period in sorted(periods.items())
     ]

@@ -23,33 +23,33 @@ from torch import nn
 from skerry.data.batches import Data
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
+from skerry.formats.score import IN_POINTS, Metric, Scores, numbers
 from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.model import unconverted_model
-from skerry.tasks.scoring import score
+from skerry.tasks.scoring import checked_headline, score
 
 LARGEST_BATCH = 256
 LEAST_HEAT_STEPS = 256
 SURVIVORS = {1: 2, 4: 1}  # after this many times the first heat's steps, this many settings of each kind go on
-LEAST_GAIN = 0.1  # points
+LEAST_GAIN, LEAST_RELATIVE_GAIN = 0.1, 0.01  # in points, and of a score that is not in points
 
 
 class Attempt(Struct):
     setting: Setting
     steps: int = 0
-    accuracy: float = 0.0
-    balanced_accuracy: float = 0.0
-
-    @property
-    def merit(self) -> float:
-        return (self.accuracy + self.balanced_accuracy) / 2
+    accuracy: float | None = None
+    balanced_accuracy: float | None = None
+    score: dict[str, float] = {}  # the best that each score has been
 
 
 class Baseline(Struct, frozen=True):
-    accuracy: float
-    balanced_accuracy: float
+    accuracy: float | None
+    balanced_accuracy: float | None
+    score: dict[str, float]
+    metric: Metric  # the headline
     sites: int
     seed: int
     rows: int
@@ -57,8 +57,33 @@ class Baseline(Struct, frozen=True):
     attempts: tuple[Attempt, ...]  # best first
 
 
+@dataclass(frozen=True)
+class _Judge:
+    """A classifier that has no metric chosen for it is judged by the mean of its two accuracies."""
+
+    headline: Metric
+    by_both_accuracies: bool
+
+    def merit(self, attempt: Attempt) -> float:
+        if self.by_both_accuracies and attempt.accuracy is not None and attempt.balanced_accuracy is not None:
+            return (attempt.accuracy + attempt.balanced_accuracy) / 2
+        value = self.headline.of(attempt.score)
+        return -math.inf if value is None else self.headline.merit(value)
+
+    def has_gained(self, attempt: Attempt, before: float) -> bool:
+        merit = self.merit(attempt)
+        return merit > before + (LEAST_GAIN if self.headline.name in IN_POINTS else LEAST_RELATIVE_GAIN * abs(merit))
+
+    def best_of(self, scores: Sequence[Scores]) -> dict[str, float]:
+        best: dict[str, float] = {}
+        for name, value in (item for each in scores for item in numbers(each).items()):
+            metric = self.headline if name == self.headline.name else Metric.named(name)
+            best[name] = max(value, best.get(name, value), key=metric.merit)
+        return best
+
+
 def train_baseline(
-    fleet: Fleet, threads: int | None = None, on_score: Callable[[Attempt], None] = lambda _: None
+    fleet: Fleet, threads: int | None = None, on_score: Callable[[Attempt, Metric], None] = lambda *_: None
 ) -> Baseline:
     """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
     torch.set_num_threads(1)  # a core for each trainer is quicker than many cores for each operation
@@ -67,15 +92,17 @@ def train_baseline(
     if (heldout := task.heldout(FleetInfo(count, seed))) is None:
         raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")
     model = unconverted_model(task, seed, fleet.training.init_from)
-    if "accuracy" not in score(task, model, heldout):
-        raise BadInput(f'{task.name} is no classifier. Have metrics(model, data) return an "accuracy" from 0 to 100.')
+    chosen = fleet.training.headline
+    if (metric := checked_headline(score(task, model, heldout), chosen, task.name)) is None:
+        raise BadInput(f"{task.name} gives no score to train a baseline for. Give it a function metrics(model, data).")
+    judge = _Judge(metric, by_both_accuracies=chosen is None)
     sites = [
         task.site_data(SiteInfo(index, count, site.name, site.data, seed)) for index, site in enumerate(fleet.sites)
     ]
     for site, data in zip(fleet.sites, sites, strict=True):
-        check_fit(task, model, data, f"the data of {site.name}")
+        objective = check_fit(task, model, data, f"the data of {site.name}")
 
-    pool = Pool(sites)
+    pool = Pool(sites, objective)
     rows = len(pool.places)
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
     model.to("cuda" if torch.cuda.is_available() else "cpu")
@@ -83,16 +110,20 @@ def train_baseline(
         _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
         for setting in _settings(task, pool)
     ]
-    race = _Race(task, heldout, rows // batch_size, threads or len(os.sched_getaffinity(0)), on_score)
+    race = _Race(task, heldout, judge, rows // batch_size, threads or len(os.sched_getaffinity(0)), on_score)
     race.run(entrants)
-    attempts = sorted((entrant.best for entrant in entrants), key=lambda attempt: -attempt.merit)
-    accuracy, balanced = max(a.accuracy for a in attempts), max(a.balanced_accuracy for a in attempts)
-    return Baseline(accuracy, balanced, count, seed, rows, batch_size, tuple(attempts))
+    attempts = tuple(sorted((entrant.best for entrant in entrants), key=judge.merit, reverse=True))
+    best = judge.best_of([attempt.score for attempt in attempts])
+    return Baseline(*_accuracies(best), best, metric, count, seed, rows, batch_size, attempts)
+
+
+def _accuracies(scores: dict[str, float]) -> tuple[float | None, float | None]:
+    return scores.get("accuracy"), scores.get("balanced_accuracy", scores.get("accuracy"))
 
 
 def _settings(task: Task, pool: Pool) -> list[Setting]:
     settings = []
-    for adjusted in (True, False) if task.loss is None and pool.label_counts is not None else (False,):
+    for adjusted in (True, False) if pool.label_counts is not None else (False,):
         settings += [Setting("adamw", rate, 1e-4, adjusted) for rate in (0.0005, 0.002, 0.005)]
         settings += [Setting("adamw", 0.002, 1e-3, adjusted), Setting("sgd", 0.2, 2e-4, adjusted)]
         if task.build_optimizer is not None:
@@ -110,16 +141,17 @@ class _Entrant:
 class _Race:
     task: Task
     heldout: Data
+    judge: _Judge
     steps_a_pass: int
     threads: int
-    on_score: Callable[[Attempt], None]
+    on_score: Callable[[Attempt, Metric], None]
     _abandoned: threading.Event = field(default_factory=threading.Event)
 
     def run(self, entrants: Sequence[_Entrant]) -> None:
         heat_steps = max(LEAST_HEAT_STEPS, self.steps_a_pass // 8)
         for multiple, survivors in SURVIVORS.items():
             self._each(entrants, partial(self._train_until, steps=multiple * heat_steps))
-            ranked = sorted(entrants, key=lambda entrant: -entrant.best.merit)
+            ranked = sorted(entrants, key=lambda entrant: -self.judge.merit(entrant.best))
             kinds = ([each for each in ranked if each.best.setting.adjusted == adjusted] for adjusted in (True, False))
             entrants = [entrant for kind in kinds for entrant in kind[:survivors]]
         self._each(entrants, self._finish)
@@ -139,8 +171,8 @@ class _Race:
 
     def _finish(self, entrant: _Entrant) -> None:
         trainer, before = entrant.trainer, -math.inf
-        while entrant.best.merit >= before + LEAST_GAIN or trainer.steps < self.steps_a_pass:
-            before = entrant.best.merit
+        while self.judge.has_gained(entrant.best, before) or trainer.steps < self.steps_a_pass:
+            before = self.judge.merit(entrant.best)
             self._train_until(entrant, trainer.steps * 3 // 2)
         self._train_until(entrant, trainer.steps * 5 // 4, anneal=True)
         self._score(entrant, trainer.model)
@@ -157,6 +189,6 @@ class _Race:
     def _score(self, entrant: _Entrant, model: nn.Module) -> None:
         scores, best = score(self.task, model, self.heldout), entrant.best
         best.steps = entrant.trainer.steps
-        best.accuracy = max(best.accuracy, scores["accuracy"])
-        best.balanced_accuracy = max(best.balanced_accuracy, scores.get("balanced_accuracy") or scores["accuracy"])
-        self.on_score(best)
+        best.score = self.judge.best_of([best.score, scores])
+        best.accuracy, best.balanced_accuracy = _accuracies(best.score)
+        self.on_score(best, self.judge.headline)

@@ -1,5 +1,6 @@
 """The same sample of a fleet rehearsed at several budgets, and a plot of what each one buys."""
 
+import math
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from rich.console import Console
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
+from skerry.formats.score import IN_POINTS, Metric, numbers, shown
 from skerry.planning.planner import make_plan
 from skerry.rehearsal.capacity_check import fitting_duration_s
 from skerry.rehearsal.rehearsal import Options, own_folder, rehearse
@@ -28,11 +30,14 @@ class Trial(Struct, frozen=True):
     bill: float | None = None  # for the whole fleet, if every site sent as much, and the fleet file names a price
     accuracy: float | None = None
     balanced_accuracy: float | None = None
+    score: dict[str, float] = {}
 
 
 class Centralized(Struct, frozen=True):
     accuracy: float | None = None
     balanced_accuracy: float | None = None
+    score: dict[str, float] = {}
+    metric: Metric | None = None
 
 
 class Comparison(Struct, frozen=True):
@@ -68,9 +73,8 @@ def compare_budgets(
             (folder / BASELINE_FILE).write_bytes(baseline)
             problem = None if summary.succeeded else f"the rehearsal failed; see `skerry verify {folder}`"
             bill = price.per_byte * summary.max_bytes_sent * fleet_sites if price else None
-            trials.append(
-                Trial(budget_bytes, problem, summary.max_bytes_sent, bill, summary.accuracy, summary.balanced_accuracy)
-            )
+            scores = summary.accuracy, summary.balanced_accuracy, numbers(summary.score)
+            trials.append(Trial(budget_bytes, problem, summary.max_bytes_sent, bill, *scores))
         if baseline is None:
             raise BadInput(f"No budget fits. With the largest: {trials[-1].problem}")
         centralized = msgspec.json.decode(baseline, type=Centralized)
@@ -84,16 +88,20 @@ def compare_budgets(
 def _plot(comparison: Comparison, price_per_byte: float) -> Figure:
     figure = Figure(figsize=(7, 4.5), layout="constrained")
     axes = figure.subplots()
-    scored = [trial for trial in comparison.trials if trial.accuracy is not None]
+    scored = [trial for trial in comparison.trials if trial.score]
     sent_mb = [(trial.max_bytes_sent or 0) / 1e6 for trial in scored]
-    for name, colour in (("accuracy", "C0"), ("balanced_accuracy", "C1")):
-        label = name.replace("_", " ")
-        axes.plot(sent_mb, [getattr(trial, name) for trial in scored], "o-", color=colour, label=label)
-        if (best := getattr(comparison.baseline, name)) is not None:
-            axes.axhline(best, color=colour, linestyle="--", linewidth=1, label=f"centralized {label}")
+    first, *others = shown(comparison.baseline.score, comparison.baseline.metric)
+    in_points = first.name in IN_POINTS  # other scores have other units, and so stand alone
+    for number, metric in enumerate([first, *others] if in_points else [first]):
+        colour, best = f"C{number}", comparison.baseline.score[metric.name]
+        values = [trial.score.get(metric.name, math.nan) for trial in scored]
+        axes.plot(sent_mb, values, "o-", color=colour, label=metric.label)
+        axes.axhline(best, color=colour, linestyle="--", linewidth=1, label=f"{metric.label}, centralized")
+        if in_points:
             axes.axhspan(best - MOST_GAP, best, color=colour, alpha=0.08)
-    axes.set(xlabel="MB sent by the busiest site", ylabel="Held-out score, %")
-    axes.set_title(f"{comparison.sites:,} of {comparison.fleet_sites:,} sites; shaded is within {MOST_GAP:g} points")
+    axes.set(xlabel="MB sent by the busiest site", ylabel=f"Held-out score ({first.better} is better)")
+    shaded = f"; shaded is within {MOST_GAP:g} points" if in_points else ""
+    axes.set_title(f"{comparison.sites:,} of {comparison.fleet_sites:,} sites{shaded}")
     axes.legend()
     if bill_per_mb := price_per_byte * 1e6 * comparison.fleet_sites:
         top = axes.twiny()

@@ -4,16 +4,17 @@ import copy
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any, Literal, cast
 
 import torch
 from torch import Tensor, nn
-from torch.nn.functional import cross_entropy
-from torch.utils.data import ConcatDataset, IterableDataset
+from torch.utils._pytree import tree_leaves, tree_map
+from torch.utils.data import ConcatDataset
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
+from skerry.data.skipping import Guarded, GuardedStream
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import class_axis
+from skerry.tasks.objective import Objective, class_axis
 
 WARM_UP_STEPS = 30
 CLIP = 1.0
@@ -23,24 +24,42 @@ AVERAGE_EVERY = 4
 class Pool:
     """Every site's rows, which remember their site's label mix."""
 
-    def __init__(self, sites: Sequence[Data]) -> None:
+    def __init__(self, sites: Sequence[Data], objective: Objective) -> None:
+        self.objective = objective
         sizes = torch.tensor([row_count(data) for data in sites])
         self.places = Rows(torch.arange(int(sizes.sum())), torch.arange(len(sites)).repeat_interleave(sizes))
-        counts = [found for data in sites if (found := label_counts(data)) is not None]
-        self.label_counts = nn.utils.rnn.pad_sequence(counts, batch_first=True) if len(counts) == len(sites) else None
+        self.label_counts = _label_counts(sites) if objective.recipe_loss is None else None
+        self._firsts = sizes.cumsum(0) - sizes
         self._reading = threading.Lock()  # a user's Dataset need not be thread-safe
-        self._data: Data
+        self._sites = [_indexable(data) for data in sites]
+        self._whole: Data | None = None  # otherwise each site's part of a batch is taken by itself, which is quicker
         if len(tables := [data for data in sites if isinstance(data, Rows)]) == len(sites):
-            self._data = Rows(
-                torch.cat([rows.features for rows in tables]), torch.cat([rows.labels for rows in tables])
-            )
-        else:
-            parts: list[Any] = [list(data) if isinstance(data, IterableDataset) else data for data in sites]
-            self._data = ConcatDataset(parts)
+            self._whole = Rows(*map(torch.cat, ([t.features for t in tables], [t.labels for t in tables])))
+        elif isinstance(first := sites[0], Guarded) and (first.collate or objective.own_loss):
+            self._whole = Guarded(ConcatDataset(self._sites), first.place, first.collate, first.takes_gaps)
 
-    def take(self, indexes: Tensor) -> Any:
+    def take(self, indexes: Tensor, sites: Tensor) -> tuple[Any, Tensor]:
+        """A batch of the usable ones among these rows, or None, and their sites."""
         with self._reading:
-            return take(self._data, indexes)
+            if self._whole is not None:
+                return take(self._whole, indexes), sites
+            parts = {s: take(self._sites[s], indexes[sites == s] - self._firsts[s]) for s in set(sites.tolist())}
+        if not (parts := {site: part for site, part in parts.items() if part is not None}):
+            return None, sites
+        rows = torch.tensor([len(tree_leaves(part)[0]) for part in parts.values()])
+        batch = tree_map(lambda *columns: torch.cat(columns), *parts.values())
+        return batch, torch.tensor(list(parts)).repeat_interleave(rows)
+
+
+def _label_counts(sites: Sequence[Data]) -> Tensor | None:
+    counts = [found for data in sites if (found := label_counts(data)) is not None]
+    return nn.utils.rnn.pad_sequence(counts, batch_first=True) if len(counts) == len(sites) else None
+
+
+def _indexable(data: Data) -> Data:
+    if isinstance(data, GuardedStream):
+        return Guarded(cast(Data, list(data)), data.place, data.collate, data.takes_gaps)
+    return data
 
 
 @dataclass(frozen=True)
@@ -73,8 +92,10 @@ class PooledTrainer:
         self.steps += 1
         for group, rate in zip(self._optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * min(fade, self.steps / WARM_UP_STEPS)
-        indexes, sites = next(self._places)
-        torch.autograd.backward(self._loss(for_model(self._pool.take(indexes), self.model), sites))
+        batch, sites = self._pool.take(*next(self._places))
+        if batch is None:
+            return
+        torch.autograd.backward(self._loss(for_model(batch, self.model), sites))
         if nn.utils.clip_grad_norm_(self._parameters, CLIP).isfinite():
             self._optimizer.step()
         self._optimizer.zero_grad()
@@ -90,18 +111,17 @@ class PooledTrainer:
                 average.copy_(now)
 
     def _loss(self, batch: Any, sites: Tensor) -> Tensor:
-        if self._task.loss is not None:
-            return self._task.loss(self.model, batch)
+        objective = self._pool.objective
+        if objective.recipe_loss is not None:
+            return objective.loss(self.model, batch)
         *features, labels = batch
         with torch.autocast("cpu", enabled=_has_fast_bfloat16()):
-            output = self.model(*features)
-        if (axis := class_axis(output, labels)) is None:
-            return nn.functional.mse_loss(output.float(), labels.float().view_as(output))
-        logits = output.float().movedim(axis, 1)
-        if self.setting.adjusted and (counts := self._pool.label_counts) is not None:
-            shift = nn.functional.pad(counts[sites], (0, logits.shape[1] - counts.shape[1])).log1p()
-            logits = logits + shift.view(*shift.shape, *[1] * (logits.ndim - 2)).to(logits.device)
-        return cross_entropy(logits, labels.long())
+            output = self.model(*features).float()
+        if self.setting.adjusted and (counts := self._pool.label_counts) is not None and len(sites) == len(labels):
+            axis = cast(int, class_axis(output, labels))
+            shift = nn.functional.pad(counts[sites], (0, output.shape[axis] - counts.shape[1])).log1p()
+            output = output + shift.view(*shift.shape, *[1] * (output.ndim - 2)).movedim(1, axis).to(output.device)
+        return objective.of_outputs(output, labels)
 
     def _build_optimizer(self) -> torch.optim.Optimizer:
         rate, decay = self.setting.rate, self.setting.decay

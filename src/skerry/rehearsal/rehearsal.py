@@ -16,6 +16,7 @@ from skerry.fleet.bundle import PLAN_FILE, SITES_DIR
 from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
+from skerry.formats.score import numbers
 from skerry.linux import try_lock
 from skerry.ops.provision import write_bundles
 from skerry.planning.planner import make_plan
@@ -159,8 +160,8 @@ def _run_sites(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, 
 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
     info = FleetInfo(len(fleet.sites), fleet.run.seed)
-    if "accuracy" not in score_model(fleet.run.task, info, out / record.INITIAL_FILE):
-        raise BadInput(f"{fleet.run.task}: a baseline needs an accuracy. Give the task heldout() rows with classes.")
+    if not numbers(score_model(fleet.run.task, info, out / record.INITIAL_FILE)):
+        raise BadInput(f"{fleet.run.task}: a baseline needs a score. Give the task heldout() rows.")
 
     def train() -> Baseline:
         if len(os.sched_getaffinity(0)) < 2 * len(fleet.sites):

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +10,7 @@ from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan, SitePlan
+from skerry.formats.score import Metric, headline
 from skerry.verify import record
 from skerry.verify.fetched import FetchedFolder
 from skerry.verify.record import RunRecord, is_rehearsal
@@ -59,11 +61,20 @@ class RunData:
     def bytes_by_purpose(self) -> Counter[str]:
         return sum((Counter(site.bytes_by_purpose) for site in self.sites), Counter[str]())
 
+    @cached_property
+    def metric(self) -> Metric | None:
+        scores = (self.summary.score if self.summary else {}, *(site.score for site in self.sites))
+        so_far = (site.snapshot.trainer.metric for site in self.sites if site.snapshot)
+        return headline(next(filter(None, scores), None), self.plan.training.metric) or next(filter(None, so_far), None)
+
+    def baseline_score(self, name: str) -> float | None:
+        return Metric.named(name).of({**self.baseline, **self.baseline.get("score", {})})
+
     def score(self, name: str) -> float | None:
         """On the fleet's held-out rows in a rehearsal. Otherwise the sites' own scores, weighted by their rows."""
-        if self.summary and name in self.summary.score:
+        if self.summary and self.summary.score.get(name) is not None:
             return float(self.summary.score[name])
-        scores = [site.score for site in self.sites if name in site.score]
+        scores = [site.score for site in self.sites if site.score.get(name) is not None]
         rows = sum(score["rows"] for score in scores)
         return sum(score[name] * score["rows"] for score in scores) / rows if rows else None
 

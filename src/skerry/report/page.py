@@ -51,10 +51,10 @@ def _headlines(run: RunData) -> list[Headline]:
         headlines.append(Headline("Contributors", counts, f"{len(manifest.excluded):,} excluded"))
     else:
         headlines.append(Headline("Final model", "none", "no site holds a sound one"))
-    if (accuracy := run.score("accuracy")) is not None:
-        baseline = run.baseline.get("accuracy")
-        note = "on held-out rows" if baseline is None else f"centralized: {baseline:.1f}%"
-        headlines.append(Headline("Accuracy", f"{accuracy:.1f}%", note))
+    if (metric := run.metric) and (value := run.score(metric.name)) is not None:
+        baseline = run.baseline_score(metric.name)
+        note = "on held-out rows" if baseline is None else f"centralized: {metric.format(baseline)}"
+        headlines.append(Headline(metric.label, metric.format(value), note))
     busiest = max(run.sites, key=lambda site: site.sent_bytes / site.plan.budget_bytes)
     budget = f"of a budget of {format_bytes(busiest.plan.budget_bytes)}"
     headlines.append(Headline("Most sent by a site", format_bytes(busiest.sent_bytes), budget))
@@ -79,4 +79,4 @@ def _trouble(site: SiteData) -> str:
     if status.phase != "finished":
         notes.append(f"last seen {status.phase.replace('_', ' ')}")
         notes += [f"waiting for {wait.what} ({', '.join(wait.sites)})" for wait in status.waiting]
-    return "; ".join(filter(None, [*notes, trainer.problem, trainer.warning]))
+    return "; ".join(filter(None, [*notes, trainer.problem, trainer.warning, trainer.skips]))

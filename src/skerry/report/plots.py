@@ -13,6 +13,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 from numpy.typing import NDArray
 
+from skerry.formats.score import IN_POINTS
 from skerry.report.data import RunData, SiteData
 
 MOST_NAMED_SITES = 24
@@ -51,7 +52,7 @@ def draw_plots(run: RunData) -> list[Plot]:
     own = "Each site's own model on its held-out rows."
     distance = "The distance to a peer, as a share of the distance from the start."
     plots: list[tuple[str, str, Callable[[Axes, RunData], bool], bool]] = [
-        ("Accuracy over time", f"{own} {spread}", _accuracy, False),
+        (f"{run.metric.label if run.metric else 'Score'} over time", f"{own} {spread}", _score, False),
         ("Drift over time", f"{distance} {spread}", lambda axes, run: _history(axes, run, "drift"), False),
         ("Training loss", spread, lambda axes, run: _history(axes, run, "loss"), False),
         ("Recall by class", "Of the final model, over all sites' held-out rows.", _recall, False),
@@ -98,16 +99,19 @@ def _history(axes: Axes, run: RunData, measure: str) -> bool:
     return True
 
 
-def _accuracy(axes: Axes, run: RunData) -> bool:
-    if not _history(axes, run, "accuracy"):
+def _score(axes: Axes, run: RunData) -> bool:
+    if (metric := run.metric) is None or not _history(axes, run, "headline"):
         return False
-    if (final := run.score("accuracy")) is not None:
+    axes.autoscale(axis="y")
+    if (final := run.score(metric.name)) is not None:
         cutoff = run.plan.cutoff_s / _time_unit(run.plan.cutoff_s)[1]
         axes.plot(cutoff, final, "D", color=_RED, label="final model", clip_on=False)
-    if "accuracy" in run.baseline:
-        axes.axhline(run.baseline["accuracy"], color=_INK, linestyle="--", linewidth=1, label="centralized")
-    axes.set_ylim(0, 100)
-    axes.yaxis.set_major_formatter(PercentFormatter())
+    if (baseline := run.baseline_score(metric.name)) is not None:
+        axes.axhline(baseline, color=_INK, linestyle="--", linewidth=1, label="centralized")
+    if metric.name in IN_POINTS:
+        axes.set_ylim(min(0, final or 0), 100)
+    if metric.name.endswith("accuracy"):
+        axes.yaxis.set_major_formatter(PercentFormatter())
     return True
 
 

@@ -11,6 +11,7 @@ from torch import Tensor, nn
 
 from skerry.data.batches import IGNORED, Data, add_counts, for_model, in_order, row_count, unguarded
 from skerry.errors import BadInput
+from skerry.formats.score import Metric, headline, numbers
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
 
@@ -39,6 +40,15 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
         if task.metrics is not None:
             scores |= _numbers(task.metrics(_on_cpu(model), unguarded(data)), task)
         return {"rows": row_count(data), **(scores or _own_loss(task, model, data))}
+
+
+def checked_headline(scores: Scores, chosen: Metric | None, task_name: str) -> Metric | None:
+    if chosen is not None and not isinstance(scores.get(chosen.name), int | float):
+        raise BadInput(
+            f'training.metric: {task_name} gives no number named "{chosen.name}". '
+            f"Name one of these, or have metrics(model, data) return it: {', '.join(numbers(scores))}."
+        )
+    return headline(scores, chosen)
 
 
 @contextmanager
@@ -90,8 +100,10 @@ def _flag_scores(predictions: Predictions) -> Scores:
         "accuracy": 100 * float((found + spared).sum() / (up + down).sum()),
         "balanced_accuracy": 100 * float(torch.stack([found / up, spared / down]).nanmean(0).nanmean()),
     }
-    each = {"flag_recall": _listed(100 * found / up)} if len(up) <= MOST_LISTED else {}
-    return scores | ({"f1": 100 * float(f1.nanmean())} if up.any() else {}) | each
+    return scores | {
+        "f1": 100 * float(f1.nanmean().nan_to_num()),
+        "flag_recall": _listed(100 * found / up)[:MOST_LISTED],
+    }
 
 
 def _quantity_scores(predictions: Predictions) -> Scores:

@@ -1,5 +1,6 @@
 """The promises, checked against what the sites logged, what the launcher saw, and what they told the observer."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
@@ -10,14 +11,14 @@ from skerry.fleet.units import format_bytes
 from skerry.formats.documents import read_json
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
+from skerry.formats.score import IN_POINTS, shown
 from skerry.formats.status import SiteStatus
 from skerry.verify import record
 from skerry.verify.record import RunRecord, SiteRecord
 from skerry.verify.summary import traffic_of
 from skerry.verify.verdict import Check, except_for, judged, listed, unchecked
 
-MOST_GAP = 2.0  # in points, of accuracy and of balanced accuracy
-SCORES = ("accuracy", "balanced_accuracy")
+MOST_GAP = 2.0  # in points; or in percent of the baseline's headline, for a task that has no score in points
 
 
 def manifest_matches_events(run: RunRecord, manifest: Manifest) -> Check:
@@ -133,12 +134,27 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
         return judged(5, "accuracy", [f"{record.SUMMARY_FILE} scores another model"], "")
     if any(baseline.get(key, summary[key]) != summary[key] for key in ("sites", "seed")):
         return unchecked(5, "accuracy", f"{record.BASELINE_FILE} is for another number of sites, or another seed")
-    if any(scores.get(name) is None for scores in (summary, baseline) for name in SCORES):
-        return unchecked(5, "accuracy", "the task has no held-out rows, or is no classifier")
-    gaps = {name: baseline[name] - summary[name] for name in SCORES}
-    lines = {name: f"{name.replace('_', ' ')} {summary[name]:.1f} against {baseline[name]:.1f}" for name in SCORES}
-    problems = [f"{lines[name]}, a gap of {gap:.2f}" for name, gap in gaps.items() if gap > MOST_GAP]
-    return judged(5, "accuracy", problems, "; ".join(lines.values()))
+    ours, best = _scores_in(summary), _scores_in(baseline)
+    metrics = [metric for metric in shown(best, run.plan.training.metric) if metric.name in ours]
+    if not metrics:
+        return unchecked(5, "accuracy", "the task has no held-out rows, or no score")
+    lines, problems = [], []
+    for metric in metrics:
+        value, target = metric.of(ours), float(best[metric.name])
+        digits = ".1f" if metric.name in IN_POINTS else ".4g"
+        value = math.nan if value is None else value
+        lines.append(f"{metric.name.replace('_', ' ')} {value:{digits}} against {target:{digits}}")
+        most_gap = MOST_GAP if metric.name in IN_POINTS else MOST_GAP / 100 * abs(target)
+        is_judged = metric.name in IN_POINTS or len(metrics) == 1
+        if is_judged and not (gap := metric.merit(target) - metric.merit(value)) <= most_gap:
+            problems.append(f"{lines[-1]}, a gap of {gap:{'.2f' if metric.name in IN_POINTS else '.3g'}}")
+    return judged(5, "accuracy", problems, "; ".join(lines))
+
+
+def _scores_in(document: dict[str, Any]) -> dict[str, Any]:
+    """A baseline of format version 1 has only the two accuracies."""
+    accuracies = {name: document[name] for name in IN_POINTS if document.get(name) is not None}
+    return {**document.get("score", {}), **accuracies}
 
 
 def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) -> Iterator[Check]:

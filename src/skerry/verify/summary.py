@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from skerry.budget.meter import MERGE_PURPOSES
 from skerry.fleet.bundle import file_digest
+from skerry.formats.score import Metric, headline
 from skerry.formats.status import Waiting
 from skerry.planning.forecast import forecast
 from skerry.tensors.files import read_manifest
@@ -56,6 +57,10 @@ class Summary(Struct, frozen=True, kw_only=True):
     accuracy: float | None
     balanced_accuracy: float | None
     score: dict[str, Any]
+    metric: Metric | None = None  # which of the scores is the headline
+    skipped_rows: int = 0  # of all sites together, like the next two
+    skipped_batches: int = 0
+    rollbacks: int = 0
     peak_memory_bytes: int  # of all sites together, sampled
     peak_site_memory_bytes: int
     peak_site_sockets: int
@@ -156,6 +161,10 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
         accuracy=score.get("accuracy"),
         balanced_accuracy=score.get("balanced_accuracy"),
         score=score,
+        metric=headline(score, plan.training.metric),
+        skipped_rows=sum(trainer.skipped_rows for trainer in trainers),
+        skipped_batches=sum(trainer.skipped_batches for trainer in trainers),
+        rollbacks=sum(trainer.rollbacks for trainer in trainers),
         peak_memory_bytes=peak_memory_bytes,
         peak_site_memory_bytes=max(site.launch.peak_memory_bytes for site in run.sites),
         peak_site_sockets=max(site.launch.peak_sockets for site in run.sites),

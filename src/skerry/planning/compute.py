@@ -1,0 +1,29 @@
+"""How much a site computes when the fleet file gives no `steps`.
+
+The plan fixes the number of updates of the weights, from the gossip that the budget affords: more updates between two
+exchanges would only let sites drift apart. Each site then puts as many rows into an update as it needs to see all of
+its rows several times, or as many as its machine has time for. So more compute only ever buys a less noisy gradient.
+"""
+
+from skerry.formats.gossip import GossipPlan
+from skerry.formats.plan import Plan
+
+UPDATES_A_ROUND = 8
+FEWEST_UPDATES = 2048
+PASSES = 8  # over a site's rows; more gain nothing
+
+
+def plan_updates(gossip: GossipPlan) -> int:
+    return max(FEWEST_UPDATES, UPDATES_A_ROUND * gossip.rounds)
+
+
+def rows_an_update(plan: Plan, rows: int) -> float:
+    """What a site with that many rows would like in each update. It takes one batch at least."""
+    return PASSES * rows / plan.training.updates if plan.training.updates else 0.0
+
+
+def rows_drawn(plan: Plan, rows: int, batch_s: float) -> int:
+    """How many rows a site trains on in the whole run, with repeats, if a batch takes that long."""
+    training, in_time = plan.training, plan.cutoff_s / max(batch_s, 1e-9)
+    batches_an_update = max(1, round(rows_an_update(plan, rows) / training.batch_size))
+    return training.batch_size * int(min(in_time, batches_an_update * (training.planned_updates or in_time)))
