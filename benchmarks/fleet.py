@@ -5,46 +5,37 @@ python -m benchmarks.fleet window --sites 600 --faults kill
 python -m benchmarks.fleet real-size
 """
 
-import shutil
-import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 import click
 
+from benchmarks.accuracy import accuracy
+from benchmarks.figures import budget_option, conclude, out_option
 from benchmarks.memory import watch_daemons
 from benchmarks.rehearsals import (
     FLEET,
     REAL_SIZE_FLEET,
     REAL_SIZE_STEPS,
     faults_of,
-    is_verified,
     merge_only,
     run_folder,
     surveyed_plan,
 )
 from simulator.milestones import milestones
-from skerry.cli.local import print_summary
-from skerry.cli.options import amount, duration_option, seed_option, sites_option
+from skerry.cli.options import seed_option, sites_option
 from skerry.cli.output import console
-from skerry.cli.verify import print_verdict
 from skerry.fleet import units
 from skerry.fleet.config import MergeTable, load_fleet
 from skerry.fleet.units import Budget
 from skerry.planning.align import commit_bits
 from skerry.planning.forecast import forecast
-from skerry.rehearsal.baseline import Baseline
-from skerry.rehearsal.capacity_check import fitting_duration_s
 from skerry.rehearsal.forks import Job
-from skerry.rehearsal.rehearsal import Options, run_plan, sped_up, with_budget
-from skerry.verify.record import BASELINE_FILE, SUMMARY_FILE, RunRecord, read_json
-from skerry.verify.summary import Summary, merge_window_s
-from skerry.verify.verify import verify
-
-out_option = click.option("--out", type=click.Path(path_type=Path), help="Keep the run's folder here.")
-budget_option = click.option("--budget", type=amount(units.parse_budget), default="5 models", show_default=True)
+from skerry.rehearsal.rehearsal import Options, run_plan, with_budget
+from skerry.verify.record import SUMMARY_FILE, RunRecord
+from skerry.verify.summary import merge_window_s
 
 
 @click.group()
@@ -52,46 +43,7 @@ def main() -> None:
     """The reference runs."""
 
 
-@main.command()
-@sites_option
-@seed_option
-@budget_option
-@duration_option
-@out_option
-@click.option("--task", default="skerry.tasks.turbine", show_default=True)
-@click.option("--steps", type=int, help="In place of the reference fleet's.")
-@click.option("--baseline", type=click.Path(exists=True, path_type=Path), help="An earlier run's baseline.json.")
-def accuracy(
-    sites: int | None,
-    seed: int | None,
-    budget: Budget,
-    duration_s: float | None,
-    out: Path | None,
-    task: str,
-    steps: int | None,
-    baseline: Path | None,
-) -> None:
-    """A whole run, squeezed into the time that this machine needs, with 5% of sites killed for good in the merge."""
-    fleet = with_budget(load_fleet(FLEET, sites, seed), budget)
-    fleet = replace(
-        fleet,
-        run=fleet.run.model_copy(update={"task": task}),
-        training=fleet.training.model_copy(update={"steps": steps or fleet.training.steps}),
-    )
-    fleet = sped_up(fleet, fleet.run.duration_s / (duration_s or fitting_duration_s(fleet)))
-    plan, surveyed = surveyed_plan(fleet)
-    faults = faults_of({"kind": "kill", "sites": "5%", "at": "cutoff", "spread": f"{forecast(plan).floor_s} s"})
-    with run_folder(out) as folder:
-        summary = run_plan(fleet, plan, surveyed, folder, Options(faults, baseline=not baseline), console(stderr=True))
-        if baseline:
-            shutil.copyfile(baseline, folder / BASELINE_FILE)
-        best = read_json(folder / BASELINE_FILE, Baseline)
-        gaps = {
-            "accuracy": summary.accuracy,
-            "gap": summary.accuracy and best.accuracy - summary.accuracy,
-            "balanced_gap": summary.balanced_accuracy and best.balanced_accuracy - summary.balanced_accuracy,
-        }
-        _conclude(folder, summary, gaps)
+main.add_command(accuracy)
 
 
 @main.command()
@@ -139,7 +91,7 @@ def window(
         struck = {fault.site for fault in run.faults}
         others_s = merge_window_s(run, [site for site in run.sites if site.name not in struck])
         figures = {"round_trip_s": plan.link.round_trip_s, "others_window_T": others_s and others_s / summary.T_s}
-        _conclude(folder, summary, figures, milestones(partial(_first_times_t, run, summary.T_s)))
+        conclude(folder, summary, figures, milestones(partial(_first_times_t, run, summary.T_s)))
 
 
 @main.command()
@@ -161,7 +113,7 @@ def real_size(seed: int | None, out: Path | None) -> None:
         with Job(partial(watch_daemons, folder, until=folder / SUMMARY_FILE)) as watcher:
             summary = run_plan(fleet, plan, surveyed, folder, options, console(stderr=True))
             daemon_bytes = watcher.result()
-        _conclude(folder, summary, {"daemon_peak_GB": daemon_bytes / 1e9})
+        conclude(folder, summary, {"daemon_peak_GB": daemon_bytes / 1e9})
 
 
 def _first_times_t(run: RunRecord, model_time_s: float, name: str) -> Iterator[tuple[float, str]]:
@@ -169,35 +121,6 @@ def _first_times_t(run: RunRecord, model_time_s: float, name: str) -> Iterator[t
     for site in run.sites:
         if events := site.named(name):
             yield (events[0]["time"] - cutoff_unix_s) / model_time_s, site.name
-
-
-def _conclude(folder: Path, summary: Summary, own_figures: dict[str, float | None], notes: Iterable[str] = ()) -> None:
-    verdict = verify(folder)
-    print_summary(summary)
-    print_verdict(verdict)
-    for note in notes:
-        click.echo(note)
-    window_t = summary.merge_window_T
-    figures = {
-        "sites": summary.sites,
-        "seed": summary.seed,
-        "bits": summary.bits,
-        "contributors": summary.contributors,
-        "steps": summary.steps.median,
-        **own_figures,
-        "sent_models": summary.max_bytes_sent / summary.model_bytes,
-        "merge_share": summary.merge_share_of_bytes,
-        "window_s": summary.merge_window_s,
-        "window_T": window_t,
-        "over_floor": window_t and window_t / summary.merge_floor_T,
-        "sockets": summary.peak_site_sockets,
-        "memory_GB": summary.peak_memory_bytes / 1e9,
-        "verified": is_verified(verdict),
-    }
-    click.echo(
-        " ".join(f"{key}={round(value, 3) if type(value) is float else value}" for key, value in figures.items())
-    )
-    sys.exit(0 if figures["verified"] and verdict.ok else 1)
 
 
 if __name__ == "__main__":

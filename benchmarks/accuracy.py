@@ -1,0 +1,96 @@
+"""The gap to centralized accuracy, on real node processes."""
+
+import shutil
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import click
+
+from benchmarks.figures import budget_option, conclude, out_option
+from benchmarks.rehearsals import FLEET, faults_of, run_folder, surveyed_plan
+from skerry.cli.options import duration_option, seed_option, sites_option
+from skerry.cli.output import console
+from skerry.fleet.config import load_fleet
+from skerry.fleet.units import Budget
+from skerry.formats.plan import Plan
+from skerry.planning.forecast import forecast
+from skerry.rehearsal.baseline import Baseline
+from skerry.rehearsal.capacity_check import allow_for_crowding, fitting_duration_s
+from skerry.rehearsal.faults import Faults
+from skerry.rehearsal.rehearsal import Options, run_plan, sped_up, with_budget
+from skerry.tensors.files import read_manifest
+from skerry.verify.record import BASELINE_FILE, RunRecord, read_json
+
+KILLED_SHARE = 0.05
+
+
+@click.command()
+@sites_option
+@seed_option
+@budget_option
+@duration_option
+@out_option
+@click.option("--task", default="skerry.tasks.turbine", show_default=True)
+@click.option("--steps", type=int, help="In place of the reference fleet's.")
+@click.option("--baseline", type=click.Path(exists=True, path_type=Path), help="An earlier run's baseline.json.")
+@click.option("--align/--no-align", default=True, show_default=True)
+@click.option("--kill/--no-kill", default=True, show_default=True)
+@click.option("--own-loop", is_flag=True, help="Train with AdamW in a loop of the user's own.")
+def accuracy(
+    sites: int | None,
+    seed: int | None,
+    budget: Budget,
+    duration_s: float | None,
+    out: Path | None,
+    task: str,
+    steps: int | None,
+    baseline: Path | None,
+    align: bool,
+    kill: bool,
+    own_loop: bool,
+) -> None:
+    """A whole run, squeezed into the time that this machine needs, with 5% of sites killed for good in the merge."""
+    fleet = with_budget(load_fleet(FLEET, sites, seed), budget)
+    fleet = replace(
+        fleet,
+        run=fleet.run.model_copy(update={"task": task}),
+        training=fleet.training.model_copy(update={"steps": steps or fleet.training.steps}),
+        merge=fleet.merge.model_copy(update={"align": align}),
+    )
+    fleet = sped_up(fleet, fleet.run.duration_s / (duration_s or fitting_duration_s(fleet)))
+    plan, surveyed = surveyed_plan(fleet)
+    faults = _kills(allow_for_crowding(plan, fleet, surveyed)) if kill else Faults()
+    script = Path(__file__).with_name("own_loop.py")
+    loop = f"{sys.executable} {script} {task} {{bundle}} {{index}} {{count}} {{seed}} {fleet.training.steps}"
+    options = Options(faults, baseline=not baseline, loop=loop if own_loop else None)
+    with run_folder(out) as folder:
+        summary = run_plan(fleet, plan, surveyed, folder, options, console(stderr=True))
+        if baseline:
+            shutil.copyfile(baseline, folder / BASELINE_FILE)
+        best = read_json(folder / BASELINE_FILE, Baseline)
+        finished = RunRecord(folder).finished
+        corrections = read_manifest(finished[0].final_path).corrections if finished else ()
+        figures = {
+            "accuracy": summary.accuracy,
+            "gap": summary.accuracy and best.accuracy - summary.accuracy,
+            "balanced_gap": summary.balanced_accuracy and best.balanced_accuracy - summary.balanced_accuracy,
+            "passes": corrections[0].passes if corrections else 0,
+            "best_pass": corrections[0].best_pass if corrections else 0,
+            "corrections": len(corrections),
+        }
+        conclude(folder, summary, figures)
+
+
+def _kills(plan: Plan) -> Faults:
+    """Half of them while the fleet aligns, and so does a small fleet's only one."""
+    sites = len(plan.sites)
+    killed, commit_s = max(1, round(KILLED_SHARE * sites)), forecast(plan).commit_floor_s
+
+    def kill(count: int, at: str, spread_s: float) -> dict[str, object]:
+        return {"kind": "kill", "sites": f"{100 * count / sites}%", "at": at, "spread": f"{spread_s} s"}
+
+    if plan.align is None:
+        return faults_of(kill(killed, "cutoff", commit_s))
+    aligning = kill(killed - killed // 2, "aligning", plan.align.expected_s)
+    return faults_of(aligning, *([kill(killed // 2, "aligned", commit_s)] if killed > 1 else []))
