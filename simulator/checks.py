@@ -103,14 +103,23 @@ class Checks:
         )
         return "waiting for a lost contribution"
 
-    def survivors_are_saved(self) -> None:
-        """Some time after the fleet has finished, every running contributor has had three acknowledgements."""
+    def survivors_are_saved(self, within_s: float) -> None:
+        """Once the fleet has finished, every running contributor gets three acknowledgements, if its cell can pay."""
         fleet = self._fleet
-        for entry in fleet.finals[0].manifest.contributors:
-            site = self._index[entry.site]
-            running = [member for member in fleet.topology.members(site) if fleet.machines[member].life]
-            if site in running and len(running) > KEEPERS:
-                require(fleet.events("saved", site), f"saved: {entry.site} is in the model, but was never saved")
+
+        def unsaved() -> list[str]:
+            contributors = {self._index[entry.site] for entry in fleet.finals[0].manifest.contributors}
+            sites = contributors - {event.site for event in fleet.events("saved")}
+            return [self._plan.sites[site].name for site in sorted(sites) if self._could_be_saved(site)]
+
+        fleet.run_until(lambda: not unsaved(), within_s)
+        require(not unsaved(), f"saved: {unsaved()} are in the model, but were never saved")
+
+    def _could_be_saved(self, site: int) -> bool:
+        """It and three other members are running, and none of them has run out of bytes."""
+        machines = [self._fleet.machines[member] for member in self._fleet.topology.members(site)]
+        running = {machine.site: machine for machine in machines if machine.life}
+        return site in running and len(running) > KEEPERS and not any(map(self._is_spent, running.values()))
 
     def _watch_waits(self) -> None:
         """From now on, at growing intervals: a site whose commit has stood still since the last look says why."""

@@ -21,6 +21,7 @@ from skerry.planning.forecast import forecast
 LONGEST_FAULT_S = 24 * HOUR_S
 SETTLING_S = 6 * 24 * HOUR_S  # retries back off in proportion to the outage, so healing can take days to be noticed
 SPARE_MODELS = 40
+BURSTS_S = 0, 0, 0.005, 0.03, 0.15
 DISK_FATES: list[DiskFate] = ["intact", "intact", "intact", "empty", "empty", "old", "old", "corrupt", "torn"]
 TRIGGERS = (
     "caught_up",
@@ -289,6 +290,7 @@ def run_once(seed: int, small: bool, spare_models: float = 0) -> tuple[Outcome, 
     random = Random(seed)
     setting = replace(draw_setting(random, small=small), spare_models=spare_models)
     with simulate(setting.plan(), seed) as fleet:
+        fleet.timeline.burst_s = Random(f"bursts {seed}").choice(BURSTS_S)
         checks, storm = Checks(fleet), Storm(fleet, random)
         broken, ending = None, "broken"
         try:
@@ -296,7 +298,11 @@ def run_once(seed: int, small: bool, spare_models: float = 0) -> tuple[Outcome, 
             fleet.finish(SETTLING_S)
             fleet.run_for(HOUR_S)
             checks.safety(storm.trouble.harmed)
-            ending = checks.progress()
+            verdict = checks.progress()
+            if verdict == "finished":
+                checks.survivors_are_saved(SETTLING_S)
+                checks.safety(storm.trouble.harmed)
+            ending = verdict
         except Broken as error:
             broken = error.with_traceback(None)
         except Livelock as error:

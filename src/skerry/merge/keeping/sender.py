@@ -91,8 +91,10 @@ class Sender:
 
     def _held_back_bytes(self, peer: int, copy: Copy | None, pieces: list[int], purpose: Purpose) -> float:
         context = self._context
-        if context.peers.standing.finished:  # the result itself is all that matters now
-            return self._sum_bytes if purpose is Purpose.STORE else 0
+        if context.peers.standing.finished:  # only a peer that still lacks the result can have a better claim
+            finished = sum(member in context.peers.finished for member in context.members) + 1
+            is_awaited = purpose is Purpose.STORE and finished < len(context.members)
+            return self._sum_bytes / finished if is_awaited else 0
         claim = self._claim(peer, copy, pieces, purpose)
         if context.peers.standing.collecting and (copy or purpose is not Purpose.SUM):
             return context.account.ledger.bulk_room
