@@ -19,6 +19,7 @@ from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Manifest, Record, contribution_digest
 from skerry.formats.messages import Memory
 from skerry.formats.series import copy_series, piece_key
+from skerry.merge.keeping.sender import LATE_DOWNLOADS, billed_bytes
 
 MOST_RESTARTS = 3  # of one site; with more, a budget may be spent before the merge is done
 OUT_OF_BUDGET = "out of budget after too many restarts"
@@ -116,10 +117,15 @@ class Checks:
         require(not unsaved(), f"saved: {unsaved()} are in the model, but were never saved")
 
     def _could_be_saved(self, site: int) -> bool:
-        """It and three other members are running, and none of them has run out of bytes."""
+        """Its pieces exist, it and three other members run, and none is down to its bytes for latecomers."""
+        if self._is_lost(self._plan.sites[site].name):
+            return False
         machines = [self._fleet.machines[member] for member in self._fleet.topology.members(site)]
         running = {machine.site: machine for machine in machines if machine.life}
-        return site in running and len(running) > KEEPERS and not any(map(self._is_spent, running.values()))
+        merge = self._plan.merge
+        least_bytes = LATE_DOWNLOADS * billed_bytes(self._plan, merge.total_bytes) + merge.batch_bytes
+        rooms = [machine.life.site.account.ledger.bulk_room for machine in running.values() if machine.life]
+        return site in running and len(running) > KEEPERS and min(rooms) > least_bytes
 
     def _watch_waits(self) -> None:
         """From now on, at growing intervals: a site whose commit has stood still since the last look says why."""

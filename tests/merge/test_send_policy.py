@@ -16,10 +16,11 @@ def allowed(room_bytes, debts, cell_is_short=False):
 @pytest.mark.parametrize(
     ("room_bytes", "refused"),
     [
-        (6000, set()),
-        (5000, {Claim.RESTORE}),
-        (3000, {Claim.RESTORE, Claim.RELAY}),
-        (1500, {Claim.RESTORE, Claim.RELAY, Claim.SHARE, Claim.RESCUE}),
+        (7000, set()),
+        (6000, {Claim.RESTORE}),
+        (5000, {Claim.RESTORE, Claim.RELAY}),
+        (3000, {Claim.RESTORE, Claim.RELAY, Claim.STAND_IN}),
+        (1500, {Claim.RESTORE, Claim.RELAY, Claim.STAND_IN, Claim.SHARE, Claim.RESCUE}),
     ],
 )
 def test_as_bytes_run_out_the_own_contribution_is_sent_to_the_last(room_bytes, refused):

@@ -13,7 +13,7 @@ DAY_S = 24 * HOUR_S
 
 @contextmanager
 def story(sites=8, ending="finished", **setting):
-    with simulate(Setting(sites, linger_s=10 * DAY_S, **setting).plan(), seed=1) as fleet:
+    with simulate(Setting(sites, **{"linger_s": 10 * DAY_S, **setting}).plan(), seed=1) as fleet:
         checks, trouble = Checks(fleet), Trouble(fleet)
         fleet.run_for(10)
         try:

@@ -18,6 +18,7 @@ class Account:
     def __init__(self, ledger: Ledger, control_db: Disk, emit: Emit) -> None:
         self.ledger = ledger
         self._control_db, self._emit = control_db, emit
+        self.settled_at = 0.0  # see `Context.until_settled`
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
         self._due = Signal()
@@ -50,10 +51,14 @@ class Account:
         is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s
         return is_overdue and not self.ledger.prepaid and not self.ledger.covers(amount, bulk=True)
 
-    async def until_covered(self, amount: int) -> None:
-        """Wait until the cell has recorded this many more bytes, or as many as are left."""
-        while not self.ledger.covers(min(amount, self.ledger.bulk_room), bulk=True):
-            await self._wait_for_a_mark(amount, bulk=True)
+    async def until_room(self) -> None:
+        """Work that is not essential waits here, so that it leaves the last reserve alone."""
+        await until(lambda: self.ledger.bulk_room > 0, self._moved)
+
+    async def until_covered(self, amount: Callable[[], int]) -> None:
+        """Wait until the cell has recorded this many more bytes."""
+        while not self.ledger.covers(amount(), bulk=True):
+            await self._wait_for_a_mark(amount(), bulk=True)
 
     async def until_prepaid_is_needed(self, patience_s: float) -> int:
         """Returns how many prepaid bytes to draw, once they are the last or the cell has not answered in time."""

@@ -39,18 +39,20 @@ class Ledger:
         self.spent = self.reserved = self._inherited = reserved
         self._earlier = Counter(earlier)
 
-    def catch_up(self, witnessed: int, forgotten_incarnations: int = 0) -> None:
-        """Take in the cell's mark. If another incarnation put it there, that one may have sent everything below it.
+    def catch_up(self, witnessed: int, forgotten_incarnations: int = 0) -> bool:
+        """Take in the cell's mark, and return whether the disk had forgotten it.
 
-        If it then lost its quorum, it also sent control bytes above the mark, which the site allows a margin for.
+        Another incarnation then put it there, and may have sent everything below it. If that one lost its quorum, it
+        also sent control bytes above the mark, for which one more margin is charged.
         An incarnation that the cell remembers and the disk does not may have died before any mark covered its start.
         """
         known = max(self._inherited, self.witnessed)
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
-            self.spent += max(0, min(self._plan.margin_bytes, self._control_limit - self.spent))
+            self.spent += max(0, min(self._plan.margin_bytes, self._bulk_limit - self.spent))
             self._inherited = witnessed
         self.spent += forgotten_incarnations * self._plan.margin_bytes // 2
+        return witnessed > known
 
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount
@@ -129,6 +131,7 @@ class Ledger:
         """
         size = max(self._least_tranche, min(self._plan.tranche_bytes, (self.spent - self._inherited) // 2))
         forfeitable = int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room
+        waiting_bytes = max(0, min(waiting_bytes, self._bulk_limit - self.spent))
         return self._next_mark(self.witnessed, min(size, max(forfeitable, 4 * self._step)), waiting_bytes)
 
     def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:

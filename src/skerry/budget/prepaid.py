@@ -26,13 +26,16 @@ class Prepaid:
         if stored and self._account.ledger.is_inherited:
             self._account.ledger.prepaid = msgspec.msgpack.decode(stored, type=int)
 
-    async def pay(self, least_bytes: int) -> None:
-        """Prepay half of what is left, and at least this much if the site has it."""
+    async def pay(self, least_bytes: int, kept_bytes: int) -> None:
+        """Prepay half of what is left, or `least_bytes` if that is more, but leave `kept_bytes` for a lost disk."""
         ledger = self._account.ledger
-        amount = min(ledger.bulk_room, max(least_bytes, ledger.bulk_room // 2))
-        if amount > 0 and not ledger.prepaid:
+
+        def amount() -> int:
+            return max(0, min(ledger.bulk_room - kept_bytes, max(least_bytes, ledger.bulk_room // 2)))
+
+        if amount() and not ledger.prepaid:
             await self._account.until_covered(amount)
-            ledger.prepay(max(0, min(amount, ledger.bulk_room)))
+            ledger.prepay(amount())
             self._account.review()
             with suppress(OSError):  # a restart then forfeits it
                 await self._write(ledger.prepaid)

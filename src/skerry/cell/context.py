@@ -1,5 +1,6 @@
 """What every protocol of one site works with."""
 
+import asyncio
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -43,6 +44,10 @@ class Context:
 
     def cell_state(self) -> CellState:
         return self.health.cell_state(now())
+
+    async def until_settled(self) -> None:
+        """Wait before bulk that only this site needs, if it keeps losing its disk. Its peers pay for each attempt."""
+        await asyncio.sleep(max(0, self.account.settled_at - now()))
 
     def backoff(self, patiences: float, growth: float = 2.0, stalled_s: float = math.inf) -> Backoff:
         return Backoff(patiences * self.patience_s, self.random, growth, stalled_s)

@@ -5,7 +5,6 @@ A site cannot tell an empty or old disk from a sound one, so it catches up at ev
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
@@ -17,11 +16,12 @@ from skerry.errors import RunFailed
 from skerry.fleet.cells import majority
 from skerry.formats.manifest import Decision
 from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Witness
-from skerry.net.transport import Refusal
-from skerry.waiting import until
+from skerry.waiting import now, until
 
 # A stray message of a dead incarnation can supersede a site too, but not again and again.
 INCARNATIONS_BEFORE_YIELDING = 3
+FREE_RESTARTS = 1  # after each further one, a site that has lost its disk takes one more patience to settle
+MOST_SETTLING_PATIENCES = 12
 
 
 class Member:
@@ -115,7 +115,9 @@ class Member:
         covered = max(self._counted_incarnation, memory.metered.get(context.me, 0) - 1)
         forgotten_incarnations = max(0, incarnation.number - 1 - covered)
         self._counted_incarnation = incarnation.number - 1
-        context.account.ledger.catch_up(memory.ceilings.get(context.me, 0), forgotten_incarnations)
+        if context.account.ledger.catch_up(memory.ceilings.get(context.me, 0), forgotten_incarnations):
+            restarts = min(max(0, incarnation.number - 1 - FREE_RESTARTS), MOST_SETTLING_PATIENCES)
+            context.account.settled_at = now() + restarts * context.patience_s
         context.account.review()
 
     async def _catch_up(self, incarnation: Incarnation) -> None:
@@ -126,8 +128,7 @@ class Member:
             self._correct_meter(incarnation)
             await retries.sleep()
         self._correct_meter(incarnation)
-        with suppress(Refusal):  # a member that cannot write grants nothing, but can still use its peers' votes
-            await self._voter.write(*context.members)
+        await self._voter.write(*context.members)  # a member that cannot grants nothing, but can use its peers' votes
         self._voter.incarnation = self._counted_incarnation = incarnation.number
         self._voter.changed.fire()
         self.caught_up.set()

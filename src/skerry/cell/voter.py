@@ -48,7 +48,10 @@ class Voter:
             case Accept():
                 site, granted = request.value.site, memory.accept(request.ballot, request.value)
                 vote = Vote(granted, incarnation, memory.restarts(), None if granted else memory.slot(site))
-        await self.write(site)
+        if not await self.write(site):
+            if isinstance(request, Join):  # the caller must hear from another member what the cell remembers
+                raise Refusal("it cannot write its disk")
+            return Vote(False, 0, {})  # an abstention, so that peers do not count the site as down
         if isinstance(request, Join | Witness):
             vote = msgspec.structs.replace(vote, clock_unix_s=self._clock.wall_clock())
         return vote
@@ -62,11 +65,13 @@ class Voter:
             self.memory.learn(decision)
             self.changed.fire()
 
-    async def write(self, *sites: int) -> None:
+    async def write(self, *sites: int) -> bool:
+        """Returns whether the disk took it."""
         try:
             await self._control_db.put({_key(site): msgspec.msgpack.encode(self.memory.about(site)) for site in sites})
-        except OSError as error:
-            raise Refusal(f"cannot write its disk: {error}") from error
+        except OSError:
+            return False
+        return True
 
 
 def _key(site: int) -> str:

@@ -117,13 +117,15 @@ class Site:
         context, has_restarted = self._context, self.peers.standing.late or not self._merge.committing.is_set()
         if has_restarted and not self.account.ledger.prepaid:
             await asyncio.sleep(self.plan.merge.grace_s)
-        await self._prepaid.pay(round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes)))
+        download_bytes = round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes))
+        budget = self.plan.budget
+        await self._prepaid.pay(download_bytes, kept_bytes=budget.tranche_bytes + budget.margin_bytes)
         await self._prepaid.keep_drawing(context.patience_s / 4, context.backoff(0.25, growth=1.5))
 
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.
 
-        So does one that has long been unable to reach what its share needs, since the others may be able to.
+        So does one whose disk fails, or that has long been unable to reach what its share needs.
         """
         await self._merge.committing.wait()
         checks, able_at = self._context.backoff(0.125, growth=1.05), now()
@@ -131,7 +133,11 @@ class Site:
             await checks.sleep()
             if self._context.reaches_quorum() and not any(item.sites for item in self._merge.out_of_reach()):
                 able_at = now()
-            if self._host.transport.is_slow() or now() - able_at > self.plan.merge.grace_s:
+            if (
+                self._merge.has_disk_failed()
+                or self._host.transport.is_slow()
+                or now() - able_at > self.plan.merge.grace_s
+            ):
                 self._host.emit("slow")
                 self.peers.hand_off_work()
 

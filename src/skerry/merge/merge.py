@@ -21,7 +21,7 @@ from skerry.merge.store import Store
 from skerry.merge.sum import Sum
 from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
-from skerry.waiting import race, until
+from skerry.waiting import now, race, until
 
 
 class Merge:
@@ -75,6 +75,7 @@ class Merge:
         await self.sum.look_for_damage()
         fetcher = self.spread.open_totals(decisions)
         self.server.opened.fire()
+        await context.until_settled()
         totals = await fetcher.obtain(range(context.plan.merge.pieces))
         for cell_sums in self.sum.by_cell.values():
             cell_sums.close()
@@ -89,6 +90,9 @@ class Merge:
             self.sum.prefetch(record, self.sum.own_pieces())
         if context.plan.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
             context.tasks.spawn(self._check_clock())
+
+    def has_disk_failed(self) -> bool:
+        return bool(self._piece_store.failure)
 
     def pieces_held(self) -> int:
         return len(self._piece_store.held[self.spread.totals.series]) if self.spread.totals else 0
@@ -108,6 +112,8 @@ class Merge:
             waiting.append(Waiting("peers that answer, but lack the bytes or the pieces", ()))
         if self._piece_store.failure:
             waiting.append(Waiting(f"its own disk ({self._piece_store.failure})", ()))
+        if now() < context.account.settled_at:
+            waiting.append(Waiting("a pause before it downloads, as it has lost its disk and keeps restarting", ()))
         if silent := context.names_down(self.decide.undecided()):
             waiting.append(Waiting("its cell's decision on silent sites", silent))
         if awaited := self.sum.awaited():

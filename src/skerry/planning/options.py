@@ -24,6 +24,8 @@ PIECES_A_COLUMN = 8
 MOST_VALUES_A_PIECE = 65536
 GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes may end early
 MOST_WAITING_SHARE = 0.05  # of the duration: what may be set aside for a site that is slow to store
+RESTARTS = 4  # of a site inside the commit, that its slack pays for
+MOST_RESTARTS_SHARE = 0.04  # of the budget
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 
 
@@ -82,7 +84,7 @@ class Options:
         A long run can afford to wait out the whole storing deadline. A short one cannot, so it excludes sooner a site
         that has only itself to blame.
         """
-        after_exclusion_s = window_s - merge.store_s + 2 * self._link.patience_s
+        after_exclusion_s = window_s - merge.store_s / 2 + 2 * self._link.patience_s
         ample_s = min(merge.store_deadline_s + after_exclusion_s, MOST_WAITING_SHARE * self._request.duration_s)
         closing_s = max(2 * window_s + self._grace_s + self._link.patience_s, ample_s)
         return msgspec.structs.replace(merge, own_fault_deadline_s=closing_s - after_exclusion_s), closing_s
@@ -126,11 +128,14 @@ class Options:
         # Only control packets go out of the last reserve. But bulk sent just before it may all be sent again.
         margin_bytes = costs.resent_bytes(bulk=False) + 2 * costs.catch_up_bytes
         queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
-        finishing_bytes = 2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
+        finishing_bytes = 3 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
+        # What a restart costs does not shrink with the contribution, as repairs do.
+        restart_bytes = costs.catch_up_bytes + tranche_bytes // 2
+        restarts_bytes = min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * self._budget_bytes))
         return BudgetPlan(
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
-            merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
+            merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes) + restarts_bytes,
             observer_bytes=max(20_000, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
         )

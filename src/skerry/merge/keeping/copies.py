@@ -59,7 +59,7 @@ class Copies:
         if winner and isinstance(decision, Record):
             winner.record = decision
             winner.set_keepers(decision.keepers)
-            if self._context.me in decision.keepers and not self._context.peers.finished:
+            if self._context.me in decision.keepers and not self._context.peers.finished and self._has_room_for(winner):
                 self._keep(winner)
 
     async def answer(self, request: Keep) -> Kept:
@@ -90,14 +90,16 @@ class Copies:
         else:
             await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
         decision = voter.decided(record.site)
-        if decision:
-            await voter.write(record.site)
+        if (decision and not await voter.write(record.site)) or (self._piece_store.failure and not copy.is_whole()):
+            return Kept(willing=False)
         return Kept(True, len(held), copy.is_whole(), decision)
 
     def _has_room_for(self, copy: Copy) -> bool:
         context, merge = self._context, self._context.plan.merge
         if copy.sum_fetcher.has(range(merge.pieces)):
             return True
+        if self._piece_store.failure:
+            return False
         needed_bytes = merge.contribution_bytes + merge.total_bytes  # to serve it, and to do our part in the spread
         if context.peers.standing.finished:
             needed_bytes = Packets(context.plan.link.packet_overhead_bytes).ack_bytes(merge.contribution_bytes, 1)
@@ -114,6 +116,8 @@ class Copies:
             fetcher.want(third)
             head_start_s = plan.merge.store_s / KEEPERS - 3 * plan.link.round_trip_s
             await until(lambda: fetcher.has(third), self._piece_store.changed[fetcher.series], timeout_s=head_start_s)
+        if copy.is_decided() and not fetcher.has(range(plan.merge.pieces)):
+            await self._context.until_settled()
         pieces = await fetcher.obtain(range(plan.merge.pieces))
         if await self._offload(lambda: contribution_digest(pieces)) != copy.record.digest:
             raise RunFailed(f"the copy of {self._context.name(copy.record.site)} does not match its digest")

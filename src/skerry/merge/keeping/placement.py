@@ -51,7 +51,12 @@ class Placement:
         context = self._context
         retries, wait_s = context.backoff(1), context.plan.merge.grace_s
         asked: tuple[int, ...] = ()
+        pauses = context.backoff(0.05, growth=1.5)
         while True:
+            if context.peers.standing.finished:  # there is no hurry, and a keeper that flaps must not drain the site
+                await pauses.sleep()
+            if self._decided:
+                await context.account.until_room()
             keepers = self._choose()
             dropped = [keeper for keeper in asked if keeper not in keepers]
             context.peers.tell(dropped, Keep(self._record, self._decided, keepers, 0), Purpose.STORE)
@@ -113,9 +118,11 @@ class Placement:
 
     def _may_replace(self) -> bool:
         context = self._context
+        if context.peers.standing.finished:
+            return True
         if not (context.cell_state() is CellState.STEADY or now() < self._free_until):
             return False
-        if self._record.site != context.me or context.peers.standing.finished:
+        if self._record.site != context.me:
             return True
         if not self._decided and len(self._able(self._asked)) < KEEPERS - 1:
             return True
@@ -137,7 +144,10 @@ class Placement:
     def _choose(self) -> tuple[int, ...]:
         """Whoever is furthest along, in the fixed order of preference."""
         may_replace = self._may_replace()
-        usable = self._able(keeper for keeper in self._candidates if may_replace or keeper in self._asked)
+        candidates = self._candidates
+        if self._context.peers.standing.finished:  # nobody will look for the copy now, so any member can keep it
+            candidates = list(dict.fromkeys([*candidates, *self._context.topology.keepers(self._record.site)]))
+        usable = self._able(keeper for keeper in candidates if may_replace or keeper in self._asked)
         ranked = sorted(usable, key=self._rank)
         return tuple(keeper for keeper in usable if keeper in ranked[:KEEPERS])
 

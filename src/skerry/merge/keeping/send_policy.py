@@ -9,6 +9,7 @@ it.
     OWN          the site's contribution, to its two best keepers  the site is excluded
     RESCUE       an undecided orphan, to a keeper                  a dead site is excluded
     SHARE        pieces to add, and the finished sum               another member sends them
+    STAND_IN     a down or short site's contribution, to a keeper  the keeper asks another, or the site is excluded
     RELAY        any other undecided contribution, to a keeper     the keeper asks the contribution's site
     RESTORE      one more copy of a decided contribution           the copy is made after the merge
 
@@ -21,7 +22,8 @@ from enum import Enum, auto
 
 # What must be left for whatever goes wrong next, in contributions:
 ORPHAN_RESERVE = 0.5  # once the orphans have been sent
-RESTORING_RESERVE = 1.25  # once one more copy has been made
+RELAYING_RESERVE = 1.25  # once pieces have been passed on that their own site could have sent
+RESTORING_RESERVE = 2.0  # once one more copy has been made
 
 
 class Claim(Enum):
@@ -29,6 +31,7 @@ class Claim(Enum):
     OWN = auto()
     RESCUE = auto()
     SHARE = auto()
+    STAND_IN = auto()
     RELAY = auto()
     RESTORE = auto()
 
@@ -57,8 +60,10 @@ def held_back_bytes(claim: Claim, debts: Debts, contribution_bytes: int, *, cell
             return debts.last_copies + (debts.share if cell_is_short else 0)
         case Claim.RESCUE | Claim.SHARE:  # half a rescue is worth nothing, so it needs room for the whole
             return debts.last_copies + debts.own + debts.rescues + reserve_bytes
-        case Claim.RELAY:
+        case Claim.STAND_IN:
             return debts.total
+        case Claim.RELAY:
+            return debts.total + RELAYING_RESERVE * contribution_bytes
         case Claim.RESTORE:
             return debts.total + RESTORING_RESERVE * contribution_bytes
 

@@ -21,6 +21,7 @@ from skerry.net.packets import Packets
 from skerry.waiting import now
 
 CALLS_SHARE = 0.045  # of the payload: requests, grants, tranches and TLS
+LATE_DOWNLOADS = 1.5  # that a cell keeps bytes for: for each member that has not finished, and for one more
 LOW_SHARE = 0.4  # of the merge's bytes; about what is left of them after a merge without faults
 
 
@@ -91,10 +92,10 @@ class Sender:
 
     def _held_back_bytes(self, peer: int, copy: Copy | None, pieces: list[int], purpose: Purpose) -> float:
         context = self._context
-        if context.peers.standing.finished:  # only a peer that still lacks the result can have a better claim
+        if context.peers.standing.finished:  # a peer that lacks the result, or will lose it, has the better claim
             finished = sum(member in context.peers.finished for member in context.members) + 1
-            is_awaited = purpose is Purpose.STORE and finished < len(context.members)
-            return self._sum_bytes / finished if is_awaited else 0
+            downloads = LATE_DOWNLOADS * (len(context.members) - finished + 1) / finished
+            return min(downloads, LATE_DOWNLOADS) * self._sum_bytes if purpose is Purpose.STORE else 0
         claim = self._claim(peer, copy, pieces, purpose)
         if context.peers.standing.collecting and (copy or purpose is not Purpose.SUM):
             return context.account.ledger.bulk_room
@@ -116,7 +117,10 @@ class Sender:
             return Claim.RESTORE
         if copy.record.site == self._context.me:
             return Claim.OWN if peer in copy.best_keepers() else Claim.RELAY
-        return Claim.RESCUE if is_last else Claim.RELAY
+        peers, site = self._context.peers, copy.record.site
+        if peers.is_up(site) and site not in peers.short:
+            return Claim.RELAY
+        return Claim.RESCUE if is_last else Claim.STAND_IN
 
     def _debts(self, rescues_up_to: Copy | None = None) -> Debts:
         """Rescues are made one after the other, so one need not leave room for those after it."""

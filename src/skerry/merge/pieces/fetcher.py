@@ -172,7 +172,7 @@ class PieceFetcher:
             self._dispatch()
             if not self._wanted:
                 break
-            await change(self._changed, peers.changed, deadline=expiry)
+            await change(self._changed, peers.changed, self._piece_store.recovered, deadline=expiry)
         self._running = False
 
     def _dispatch(self) -> None:
@@ -182,6 +182,10 @@ class PieceFetcher:
             self._start_afresh()
         for transfer in filter(self._is_misplaced, self._transfers):
             transfer.task.cancel()
+        if self._piece_store.failure:  # what arrived now could not be kept
+            return
+        if self.purpose is Purpose.STORE and context.account.ledger.bulk_room <= 0:  # acknowledgements cost bytes too
+            return
         under_way = {piece for transfer in self._transfers for piece in transfer.pieces}
         queues: dict[tuple[int | None, Urgency], list[int]] = defaultdict(list)
         for piece in self._wanted:

@@ -15,6 +15,7 @@ class PieceStore:
         self.held: dict[str, set[int]] = defaultdict(set)
         self.begun: dict[str, dict[int, bytes]] = defaultdict(dict)  # in memory only: see `resume`
         self.changed: dict[str, Signal] = defaultdict(Signal)
+        self.recovered = Signal()
         self.failure: str | None = None  # why the latest write failed, if it did
 
     async def open(self) -> None:
@@ -26,20 +27,34 @@ class PieceStore:
     async def put(self, series: str, pieces: Mapping[int, bytes]) -> None:
         """Waits for as long as the disk is full."""
         retries = self._context.backoff(0.5, growth=1.5)
-        while True:
-            try:
-                await self._disk.put({piece_key(series, piece): data for piece, data in pieces.items()})
-                break
-            except OSError as error:
-                if self.failure != str(error):
-                    self._context.emit("disk_error", cause=str(error))
-                self.failure = str(error)
-                await retries.sleep()
-        self.failure = None
+        while not await self._write({piece_key(series, piece): data for piece, data in pieces.items()}):
+            await retries.sleep()
         self.held[series].update(pieces)
         for piece in self.begun[series].keys() & pieces:
             del self.begun[series][piece]
         self.changed[series].fire()
+
+    async def _write(self, entries: Mapping[str, bytes]) -> bool:
+        try:
+            await self._disk.put(entries)
+        except OSError as error:
+            if self.failure != str(error):
+                self._context.emit("disk_error", cause=str(error))
+            if not self.failure:
+                self._context.tasks.spawn(self._wait_for_room(entries))
+            self.failure = str(error)
+            return False
+        if self.failure:
+            self.failure = None
+            self.recovered.fire()
+        return True
+
+    async def _wait_for_room(self, entries: Mapping[str, bytes]) -> None:
+        """Nothing is pulled while the disk fails, and the write that found that out may have been cancelled."""
+        retries = self._context.backoff(0.5, growth=1.5)
+        while self.failure:
+            await retries.sleep()
+            await self._write(entries)
 
     async def get(self, series: str, pieces: Iterable[int]) -> dict[int, bytes]:
         """Those of the pieces that are held. One that turns out to be damaged is held no longer."""

@@ -1,0 +1,89 @@
+"""Stories of sites that have trouble storing: who is waited for, for how long, and who ends saved."""
+
+import pytest
+
+from simulator.plans import HOUR_S
+from skerry.formats.status import Waiting
+from tests.simulator.telling import contributors, holders, run_to, status, story
+from tests.simulator.test_running_low import spend
+
+REAL_SIZE = {"parameters": 50_000_000, "rate_bytes_s": 250_000, "round_trip_s": 1.2, "duration_s": 72 * HOUR_S}
+SHORT_RUN = {"rate_bytes_s": 250_000, "duration_s": 180}
+CANNOT_STORE = {
+    "full disk": lambda trouble: trouble.fill_disk(0),
+    "crawling link": lambda trouble: trouble.slow_down(0, 0.02),
+    "reaches no quorum": lambda trouble: trouble.cut_one_way(0, range(8), outgoing=True, firewall=True),
+}
+
+
+@pytest.mark.parametrize("fault", CANNOT_STORE)
+@pytest.mark.parametrize("setting", [REAL_SIZE, SHORT_RUN], ids=["real size", "short run"])
+def test_one_site_that_cannot_store_makes_nobody_miss_the_deadline(setting, fault):
+    with story(8, coarse=setting is REAL_SIZE, **setting) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = CANNOT_STORE[fault](trouble)
+        fleet.run_for(fleet.plan.duration_s - fleet.now_s)
+        assert {final.site for final in fleet.finals} >= set(range(1, 8))
+        heal()
+
+
+def test_the_others_name_the_site_that_is_still_storing_and_it_names_its_disk():
+    with story(8) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.fill_disk(0)
+        fleet.run_for(2.5 * fleet.plan.merge.store_s)
+        assert Waiting("members that are still storing their contributions", ("site-0",)) in status(fleet, 5).waiting
+        assert any("its own disk" in wait.what for wait in status(fleet, 0).waiting)
+        heal()
+        assert 0 in contributors(fleet)
+
+
+def test_a_sound_site_whose_keepers_fail_one_after_another_is_waited_for_in_a_short_run():
+    with story(16, **SHORT_RUN) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heals = [trouble.fill_disk(keeper) for keeper in holders(fleet, 0)[1:]]
+        run_to(fleet, "finished")
+        for heal in heals:
+            heal()
+        assert 0 in contributors(fleet)
+
+
+def test_a_site_with_bytes_for_little_more_than_two_copies_contributes_without_delay():
+    with story(8) as (fleet, _):
+        merge = fleet.plan.merge
+        fleet.run_for(fleet.plan.cutoff_s - 300)
+        spend(fleet, 0, round(fleet.plan.budget.last_reserve_bytes + 2.5 * merge.contribution_bytes))
+        assert contributors(fleet) == set(range(8))
+        assert fleet.now_s < fleet.plan.duration_s
+        assert [event.site for event in fleet.events("short")] == [0]
+
+
+def test_a_site_without_the_bytes_for_one_copy_says_so_and_delays_nobody():
+    with story(8) as (fleet, trouble):
+        trouble.harmed.add(0)
+        fleet.run_for(fleet.plan.cutoff_s - 300)
+        spend(fleet, 0, fleet.plan.budget.last_reserve_bytes + fleet.plan.merge.contribution_bytes // 4)
+        assert contributors(fleet) == set(range(1, 8))
+        assert fleet.now_s < fleet.plan.duration_s
+        assert status(fleet, 0).reason == "its budget was spent"
+
+
+def test_the_mates_of_a_dead_keeper_are_saved_though_the_merge_ends_first():
+    with story(12) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        fleet.run_for(0.5 * fleet.plan.merge.store_s)
+        trouble.crash(0)
+        contributors(fleet)
+        fleet.run_for(fleet.plan.merge.store_deadline_s)
+        assert {event.site for event in fleet.events("saved")} == set(range(1, 12))
+
+
+def test_a_keeper_whose_disk_stays_full_for_a_day_drains_nobody():
+    with story(4) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.fill_disk(0)
+        assert fleet.run_until(lambda: len(fleet.finals) == 3, within_s=HOUR_S)
+        before_bytes = fleet.network.sent_bytes[1].total()
+        fleet.run_for(24 * HOUR_S)
+        assert fleet.network.sent_bytes[1].total() - before_bytes < fleet.plan.merge.contribution_bytes / 4
+        heal()
