@@ -27,6 +27,8 @@ def site_data(site):
             Path(path).read_bytes()
         case ["quotes", "in site_data"]:
             float(SECRET)
+        case ["few", "rows"]:
+            return rows(site.index, 15)
         case ["too", "wide"]:
             return torch.ones(9, 17), [0] * 9
     return rows(site.index, 100 + 50 * site.index)

@@ -61,3 +61,9 @@ def test_two_schedulers_of_one_class_resume_as_themselves_if_they_are_named(bund
     second.resume(first.capture(0.5))
     second.enter_loop()
     assert {name: scheduler.gamma for name, scheduler in schedulers.items()} == {"0.5": 0.5, "0.9": 0.9}
+
+
+def test_a_model_with_another_activation_is_refused_with_the_sites_name(bundle):
+    model = task.build_model()
+    model[1] = nn.Sigmoid()
+    assert f"at {bundle.name} computes another function" in refusal(bundle, model, model.parameters(), 100)

@@ -35,6 +35,8 @@ class FolderLearner:
         await trainer.wait_for(lambda: trainer.status.state != "aligning", merge.grace_s / 2)
         await trainer.wait_for(lambda: trainer.status.state not in WRITING, merge.store_deadline_s / 2)
         checkpoint = await asyncio.to_thread(self._last_checkpoint)
+        if checkpoint is None and trainer.status.problem == (reason := self._bundle.plan.training.too_few_rows):
+            raise NothingToContribute(reason)
         if checkpoint is None or checkpoint.label.steps == 0:
             raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label

@@ -81,6 +81,8 @@ class TrainingTable(Table):
     steps: int | None = Field(None, ge=1)
     batch_size: int = Field(32, ge=1)
     init_from: Path | None = None
+    least_rows: int | None = Field(None, ge=1)
+    standardize: bool = True
     checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
     metric: str | None = Field(None, min_length=1)
     better: Annotated[Literal["higher", "lower"], _lower] | None = None

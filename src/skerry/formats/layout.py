@@ -3,6 +3,7 @@
 import math
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.formats.structure import PROBE_TOLERANCE, SCALES_PREFIX, Probe, Scaling, Structure
 
@@ -55,6 +56,14 @@ class Layout(Struct, frozen=True):
     def plain(self) -> "Layout":
         """Only what the model's state dict shows."""
         return Layout(tuple(TensorSpec(t.name, t.shape, t.dtype, t.trainable, t.aliases) for t in self.own_tensors))
+
+    @property
+    def unscaled(self) -> "Layout":
+        """With no scales but a parent run's, which its weights need."""
+        kept = tuple(scaling for scaling in self.scalings if scaling.fixed)
+        scales = (tensor for tensor in self.tensors if any(tensor.name == scaling.name for scaling in kept))
+        structure = self.structure and replace(self.structure, scalings=kept)
+        return replace(self, tensors=(*self.own_tensors, *scales), structure=structure)
 
     def is_same_model(self, other: "Layout") -> bool:
         """Two traces of one model may differ in their batch, and in the last digits of their results."""

@@ -47,10 +47,21 @@ class TrainingPlan(Struct, frozen=True):
     checkpoint_every_s: float
     updates: int | None = None
     metric: Metric | None = None  # the headline score, if the fleet file names one
+    least_rows: int = 1
 
     @property
     def planned_updates(self) -> int | None:
         return self.steps or self.updates
+
+    def hides(self, rows: int) -> bool:
+        """Whether so many rows are enough to hide one. A site with fewer sends nothing that is computed from them."""
+        return rows >= self.least_rows
+
+    @property
+    def too_few_rows(self) -> str:
+        return (
+            f"it has fewer than {self.least_rows} rows, so peers could read one from what it sent (training.least_rows)"
+        )
 
 
 class MergePlan(Struct, frozen=True):

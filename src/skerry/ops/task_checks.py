@@ -36,4 +36,6 @@ def check_data(bundle: Bundle) -> str:
             check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
         score(task, model, heldout)
     counts = f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
+    if not bundle.plan.training.hides(row_count(data)):
+        counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     return "; ".join([counts, *agreement.notes()])

@@ -15,6 +15,8 @@ from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
+LEAST_ROWS = 16  # that hide one of them from a peer: see journal/small-sites.md
+
 
 def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:
     try:
@@ -30,7 +32,9 @@ def plan_for(request: PlanRequest) -> Plan:
     plan = msgspec.structs.replace(
         with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
     )
-    training = msgspec.structs.replace(plan.training, metric=request.metric)
+    training = msgspec.structs.replace(
+        plan.training, metric=request.metric, least_rows=request.least_rows or LEAST_ROWS
+    )
     plan = msgspec.structs.replace(plan, training=training)
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
     return msgspec.json.decode(msgspec.json.encode(plan), type=Plan)

@@ -32,6 +32,8 @@ class PlanRequest:
     steps: int | None = None
     batch_size: int = 32
     metric: Metric | None = None
+    least_rows: int | None = None
+    standardize: bool = True
     checkpoint_every_s: float | None = None
     gossip_method: Method = "sketch"
     gossip_bytes: int | None = None
@@ -56,7 +58,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
             SitePlan(site.name, site.region, site.budget.to_bytes(model_bytes), site.up_bytes_s, site.down_bytes_s)
             for site in fleet.sites
         ),
-        layout=layout,
+        layout=layout if fleet.training.standardize else layout.unscaled,
         initial_digest=initial_digest,
         duration_s=fleet.run.duration_s,
         round_trip_s=fleet.link.round_trip_s,
@@ -69,6 +71,8 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         relays=len(fleet.overlay.relays) if fleet.overlay else 0,
         steps=fleet.training.steps,
         batch_size=fleet.training.batch_size,
+        least_rows=fleet.training.least_rows,
+        standardize=fleet.training.standardize,
         metric=fleet.training.headline,
         checkpoint_every_s=fleet.training.checkpoint_every_s,
         gossip_method=fleet.gossip.method,

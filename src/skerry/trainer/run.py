@@ -76,6 +76,9 @@ class Run:
             trainee.resume(checkpoint)
             link.emit("resumed", steps=trainee.steps)
             self._frozen |= not checkpoint.rest
+        if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass
+            self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
+            link.emit("too_few_rows", problem=self._reporter.problem)
         self._follower = Follower(bundle, trainee, self._exchange, link.emit)
         self._answer: Totals | Replay | Aligned | None = None  # the daemon's, to the follower's last offer
         self._reporter.enter(self._frozen_state() if self._frozen else "waiting")
@@ -338,6 +341,9 @@ class Run:
 
     def _take_turn(self, turn: messages.Turn) -> bytes | None:
         if self._reporter.state not in ("training", "fetching_model"):
+            return None
+        seen_rows = self.steps * self._plan.training.batch_size
+        if self._reporter.state == "training" and seen_rows and not self._plan.training.hides(seen_rows):
             return None
         if not (self._checked or self._ensure_sound()):
             return None

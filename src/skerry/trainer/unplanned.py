@@ -1,4 +1,4 @@
-"""The plan takes large buffers and frozen weights as constant, since only training can show which of them change."""
+"""The plan takes a large buffer or frozen weight as constant unless tracing saw it change. A loop may still do so."""
 
 from collections.abc import Callable
 
@@ -20,7 +20,7 @@ TIMES_SENT = 5  # to three keepers, into the sum, and in the result
 
 def check_buffers(plan: Plan, model: nn.Module, initial: Callable[[], State]) -> None:
     """Raises `BadInput` now, rather than let the merge run dry at the end of the run."""
-    large = [spec for spec in plan.layout.tensors if not spec.trainable and spec.size > LARGEST_EXACT_BUFFER]
+    large = [spec for spec in plan.layout.tensors if not spec.moving and spec.size > LARGEST_EXACT_BUFFER]
     if not large:
         return
     before, tensors = initial(), model.state_dict()

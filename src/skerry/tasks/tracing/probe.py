@@ -51,7 +51,7 @@ def difference(model: nn.Module, loss: Loss | None, probe: Probe) -> str | None:
         except Exception as error:
             return f"while {mode}, it raises {type(error).__name__} on a made-up batch that the planned model takes"
         if (gap := probe.gap(name, values.tolist())) > (PROBE_TOLERANCE if is_exact else ROUGH_TOLERANCE):
-            return f"while {mode}, its results on a made-up batch are off by {min(gap, 1):.1%} or more"
+            return f"while {mode}, its results on a made-up batch are off by {min(gap, 1):.1%}"
     return None
 
 

@@ -34,7 +34,8 @@ class Follower:
         self._bundle, self._trainee, self._exchange, self._emit = bundle, trainee, exchange, emit
         folder = StateFolder(bundle.state_dir)
         self._own, self._corrected = Checkpoints(folder.checkpoints, emit), Checkpoints(folder.corrected, emit)
-        self._schedule = None if self._corrected.last(weights_only=True) else bundle.plan.align
+        sits_out = not bundle.plan.training.hides(trainee.rows) or self._corrected.last(weights_only=True)
+        self._schedule = None if sits_out else bundle.plan.align
         self._aligner: Aligner | None = None
         self._label: Label | None = None  # of the site's own last model, if that is fit to contribute
         self._round, self._lineage, self._wanted = 0, b"", True
