@@ -11,6 +11,7 @@ from contextlib import suppress
 import msgspec
 
 from skerry.budget.account import Account
+from skerry.formats.events import Emit
 from skerry.storage.disk import Disk
 from skerry.waiting import Backoff
 
@@ -18,8 +19,8 @@ KEY = "prepaid"
 
 
 class Prepaid:
-    def __init__(self, account: Account, control_db: Disk) -> None:
-        self._account, self._control_db = account, control_db
+    def __init__(self, account: Account, control_db: Disk, emit: Emit) -> None:
+        self._account, self._control_db, self._emit = account, control_db, emit
 
     async def open(self) -> None:
         (stored,) = await self._control_db.get([KEY])
@@ -39,6 +40,7 @@ class Prepaid:
             self._account.review()
             with suppress(OSError):  # a restart then forfeits it
                 await self._write(ledger.prepaid)
+                self._emit("prepaid", bytes=ledger.prepaid)
 
     async def keep_drawing(self, patience_s: float, retries: Backoff) -> None:
         """Turn prepaid bytes into an open tranche, whenever bulk bytes have waited this long for the cell."""

@@ -44,7 +44,7 @@ class Site:
         self._merge = Merge(
             self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload
         )
-        self._prepaid = Prepaid(self.account, host.control_db)
+        self._prepaid = Prepaid(self.account, host.control_db, host.emit)
         self._linger = Linger(self._context, host.control_db)
         self._router = Router(self._context, self._voter, self._member, self._merge)
         self.align = self._merge.align

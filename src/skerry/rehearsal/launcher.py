@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 
 from skerry.errors import BAD_INPUT_STATUS, EXCLUDED_STATUS, BadInput, RunFailed
-from skerry.fleet.cells import majority
+from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.plan import Plan
 from skerry.ops.provision import site_folder
 from skerry.rehearsal.faults import Injection, Sides
@@ -236,21 +236,28 @@ class Launcher:
         self._measure(sites)
         last_events = {ENDED} if self._setup.loop else _SCORED
         self._wait_for(lambda site: site.lost or site.stage != "finished" or bool(site.seen & last_events))
+        self._wait_for(self._is_saved_if_it_can_be, STOP_WAIT_S + self._plan.merge.store_s)
         for site in sites:
             site.ask_to_stop()
         self._wait_for(lambda site: False)
 
-    def _wait_for(self, ready: Callable[[RehearsedSite], bool]) -> None:
+    def _is_saved_if_it_can_be(self, site: RehearsedSite) -> bool:
+        """A keeper that stands in for a failed one may get its copy only after the merge."""
+        members = next(cell for cell in self._plan.cells if site.index in cell)
+        running = sum(member not in self._sites or self._sites[member].running for member in members)
+        return site.lost or site.stage != "finished" or running <= KEEPERS or bool(site.seen & {"saved", "excluded"})
+
+    def _wait_for(self, ready: Callable[[RehearsedSite], bool], wait_s: float = STOP_WAIT_S) -> None:
         """Until every site is ready or has ended, or none has got there for a while."""
         waited_for = list(self._sites.values())
-        give_up_s = time.monotonic() + STOP_WAIT_S
+        give_up_s = time.monotonic() + wait_s
         while waited_for and time.monotonic() < give_up_s:
             self._pause(TICK_S)
             for site in waited_for:
                 site.poll()
                 self._follow(site)
             if (left := [site for site in waited_for if site.running and not ready(site)]) != waited_for:
-                waited_for, give_up_s = left, time.monotonic() + STOP_WAIT_S
+                waited_for, give_up_s = left, time.monotonic() + wait_s
 
     def _close(self) -> None:
         for site in self._sites.values():
