@@ -212,7 +212,7 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
     """A fleet whose sites all start within the first seconds of the run."""
     fleet = Fleet(plan, seed, codec_type(plan))
     with (
-        mock.patch("skerry.merge.merge.Codec", lambda *_: fleet.codec),
+        mock.patch("skerry.merge.merge.Codec.of", lambda _: fleet.codec),
         mock.patch("skerry.merge.align.stage.add", aligner.add_terms),
         mock.patch("skerry.merge.align.stage.len", true_length, create=True),
         mock.patch(

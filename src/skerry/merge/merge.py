@@ -38,7 +38,7 @@ class Merge:
         self._context = context
         self._voter, self._member, self._clock, self._learner, self._offload = voter, member, clock, learner, offload
         plan = context.plan
-        self._codec = Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
+        self._codec = Codec.of(plan)
         self._piece_store = piece_store = PieceStore(context, disk)
         self._checking_clock = False
         self.copies = Copies(context, piece_store, voter, offload)

@@ -44,7 +44,7 @@ class Forecast:
 
 def forecast(plan: Plan) -> Forecast:
     costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
-    sizes = Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
+    sizes = Sizes.of(plan)
     merge = costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=False)
     aligning, align_s = {}, 0.0
     if plan.align:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import msgspec
 
 from skerry.formats.layout import Layout
+from skerry.formats.plan import Plan
 from skerry.tensors.band import Band
 from skerry.tensors.floats import ChangeBand, ValueBand
 from skerry.tensors.grid import GridBand
@@ -33,6 +34,10 @@ class Codec:
         if bands.changes:
             self._exact.append(ChangeBand(bands.changes, pieces))
         self._bands: list[Band] = [*self._exact, self._grid] if self._grid else [*self._exact]
+
+    @staticmethod
+    def of(plan: Plan) -> "Codec":
+        return Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
 
     def encode(self, state: State, initial: State, weight: int, typical_weight: float, seed: int) -> list[bytes]:
         """Freeze a contribution. Rounding errors average out only if every site passes a different `seed`."""

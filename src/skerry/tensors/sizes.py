@@ -7,6 +7,7 @@ import ml_dtypes  # noqa: F401 (teaches NumPy the name "bfloat16")
 import numpy as np
 
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.plan import Plan
 
 LARGEST_EXACT_BUFFER = 16384  # values; a larger float buffer is most likely frozen, and is rounded if it is not
 SEGMENT_OVERHEAD_BYTES = 10  # at most
@@ -58,6 +59,10 @@ class Sizes:
         padded = sum(math.ceil(size / pieces) * np.dtype(dtype).itemsize for dtype, size in self._values.items())
         padded += math.ceil(self._changes / pieces) * 8
         self.contribution_bytes = self.framing_bytes + self.grid_bytes + padded * pieces
+
+    @staticmethod
+    def of(plan: Plan) -> "Sizes":
+        return Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
 
     def largest_contribution_bytes(self) -> int:
         """A rounded contribution fills its limit. A lossless one compresses to less."""
