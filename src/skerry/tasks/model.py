@@ -21,6 +21,7 @@ from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tasks.conversion import convert, converted_for, release, scalers_of
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
+from skerry.tasks.observers import start_observers
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
@@ -171,7 +172,7 @@ def _build_seeded(task: Task, seed: int) -> nn.Module:
         random.seed(seed)
         np.random.seed(seed % 2**32)
         torch.manual_seed(seed)
-        return task.build_model()
+        return start_observers(task.build_model())
 
 
 def _read_parent(path: Path, model: nn.Module) -> dict[str, Tensor]:

@@ -12,6 +12,7 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_state, layout_of, load_state, state_of, unconverted_model
+from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.probe import difference
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State, state_digest
@@ -86,7 +87,7 @@ def check_layout(model: nn.Module, planned: Layout, place: str) -> None:
 def _convert_checked(bundle: Bundle, task: Task, model: nn.Module, place: str, initial: Callable[[], State]) -> None:
     layout = bundle.plan.layout
     release(model)
-    check_layout(model, layout, place)
+    check_layout(start_observers(model), layout, place)
     state = initial()
     load_state(convert(model, layout), state)
     if layout.probe and (problem := difference(model, task.loss, layout.probe)):

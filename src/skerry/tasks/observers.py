@@ -1,0 +1,23 @@
+"""Gives the buffers of PyTorch's quantization observers a start from which they can be averaged.
+
+They begin as infinities, or with no shape until the first batch.
+"""
+
+import sys
+
+import torch
+from torch import nn
+
+
+def start_observers(model: nn.Module) -> nn.Module:
+    """In place. Each weight is observed once. Other ranges start at 0, which a quantized range always holds."""
+    if (observers := sys.modules.get("torch.ao.quantization.observer")) is None:
+        return model
+    with torch.no_grad():
+        for module in model.modules():
+            if isinstance(quantize := getattr(module, "weight_fake_quant", None), nn.Module):
+                quantize(module.weight)
+        for module in model.modules():
+            for bound in module.buffers(recurse=False) if isinstance(module, observers.ObserverBase) else ():
+                bound.nan_to_num_(posinf=0, neginf=0)
+    return model
