@@ -10,10 +10,11 @@ from skerry.waiting import Signal, change, now
 class RunClock:
     def __init__(self, plan: Plan, wall_clock: Callable[[], float]) -> None:
         self.wall_clock = wall_clock
+        self.cutoff_s = plan.cutoff_s  # until an order moves it
         self._start_unix_s = plan.start_unix_s
         self._tolerance_s = plan.link.patience_s / 2
         self._offset_s: float | None = None  # from monotonic to Unix time
-        self._moved = Signal()
+        self.moved = Signal()
 
     def elapsed_s(self) -> float:
         """Since the run's start. Until the site has caught up, by its own wall clock."""
@@ -24,7 +25,19 @@ class RunClock:
 
     async def until(self, elapsed_s: float) -> None:
         while (remaining_s := elapsed_s - self.elapsed_s()) > 0:
-            await change(self._moved, deadline=now() + remaining_s)
+            await change(self.moved, deadline=now() + remaining_s)
+
+    @property
+    def is_agreed(self) -> bool:
+        return self._offset_s is not None
+
+    async def until_cutoff(self) -> None:
+        while (remaining_s := self.cutoff_s - self.elapsed_s()) > 0:
+            await change(self.moved, deadline=now() + remaining_s)
+
+    def advance_cutoff(self, cutoff_s: float) -> None:
+        self.cutoff_s = min(self.cutoff_s, cutoff_s)
+        self.moved.fire()
 
     def set(self, offsets_s: Sequence[float]) -> None:
         """Take peers' wall clocks, each less our monotonic one. A small difference is only the network's delay."""
@@ -34,7 +47,7 @@ class RunClock:
             self._offset_s = own_s
         if abs(agreed_s - self._offset_s) > self._tolerance_s:
             self._offset_s = agreed_s
-        self._moved.fire()
+        self.moved.fire()
 
     def _unix_s(self) -> float:
         return self.wall_clock() if self._offset_s is None else now() + self._offset_s

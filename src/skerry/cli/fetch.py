@@ -12,10 +12,12 @@ from rich.progress import Progress
 
 from skerry.cli.options import bundle_argument, json_option, out_option
 from skerry.cli.output import console, print_json
+from skerry.errors import BadInput
 from skerry.fleet.bundle import FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
 from skerry.formats.score import Metric, Scores, headline
 from skerry.ops.fetch import Fetched, fetch
+from skerry.ops.fetch_snapshot import fetch_snapshot
 
 
 @click.command("fetch")
@@ -29,13 +31,23 @@ from skerry.ops.fetch import Fetched, fetch
     help="Also bring N random pieces of every contribution, for `verify` to check.",
 )
 @click.option("--wait", is_flag=True, help="Wait until the merge has finished.")
+@click.option("--snapshot", is_flag=True, help="During training: bring one site's present model instead.")
+@click.option("--site", metavar="NAME", help="The site that --snapshot asks. By default, any.")
 @json_option
-def command(bundle_path: Path, out: Path, audit: int, wait: bool, as_json: bool) -> None:
+def command(
+    bundle_path: Path, out: Path, audit: int, wait: bool, snapshot: bool, site: str | None, as_json: bool
+) -> None:
     """Bring the final model and the sites' summaries ashore, with the observer's bundle.
 
     If it is cut off, run it again: it keeps what has arrived.
     """
+    if snapshot and (audit or wait):
+        raise BadInput("--snapshot: --audit and --wait are for the final model; leave them out")
+    if site is not None and not snapshot:
+        raise BadInput("--site: it goes only with --snapshot")
     bundle = Bundle.open(bundle_path)
+    if snapshot:
+        return _snapshot(bundle, out, site, as_json)
     screen = console(stderr=True)
     with Progress(console=screen, transient=True, disable=not screen.is_terminal) as bars:
 
@@ -56,6 +68,17 @@ def command(bundle_path: Path, out: Path, audit: int, wait: bool, as_json: bool)
         )
     else:
         _describe(fetched, out, list(scores.values()), bundle.plan.training.metric)
+
+
+def _snapshot(bundle: Bundle, out: Path, site: str | None, as_json: bool) -> None:
+    fetched = uvloop.run(fetch_snapshot(bundle, out, site))
+    if as_json:
+        print_json(fetched)
+    else:
+        click.echo(
+            f"Wrote {fetched.snapshot}: the model of {fetched.site} at step {fetched.steps:,}, "
+            f"rounded to {fetched.bits:g} bits a value. The merged model will be better than any one site's."
+        )
 
 
 def _describe(fetched: Fetched, out: Path, scores: list[Scores], chosen: Metric | None) -> None:

@@ -18,6 +18,7 @@ COMMANDS = {
     "doctor": "Check a site's data, model, disk, clock and peers.",
     "node": "Run one site, and resume if it ran before.",
     "status": "Show where a site, or the whole fleet, stands.",
+    "finish": "End training now, and merge.",
     "fetch": "Bring the final model and the sites' summaries ashore.",
     "verify": "Check a final model, or every promise of a run.",
     "report": "Write a run's report as one HTML page.",

@@ -15,6 +15,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.formats.score import describe_scores
+from skerry.formats.status import as_ordered
 from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
 
 MOST_ROWS = 20
@@ -54,7 +55,7 @@ def _show_site(bundle: Bundle, as_json: bool) -> None:
 
 
 def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
-    site, trainer = snapshot.site, snapshot.trainer
+    site, trainer, plan = snapshot.site, snapshot.trainer, as_ordered(plan, [snapshot.site])
     yield "Site", f'{site.site}, in the run "{plan.name}"'
     if snapshot.running:
         yield "Node", f"running as process {snapshot.pid}"
@@ -63,6 +64,8 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
     yield "Phase", _words(site.phase)
     if site.phase != "finished":
         yield "Clock", _timeline(plan, site.elapsed_s, is_overdue(plan, snapshot))
+    if site.ordered_cutoff_s is not None:
+        yield "Order", f"to end training at {format_duration(site.ordered_cutoff_s)}"
     steps = f"{trainer.steps:,}" + (f" of {plan.training.steps:,}" if plan.training.steps else "")
     learning = f"loss {_figure(trainer.loss)}, drift {_figure(trainer.drift)}, {trainer.exchanges:,} exchanges"
     yield "Training", f"{_words(trainer.state)}, {steps} steps, {learning}"
@@ -118,11 +121,14 @@ def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
 
 def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     yield "Run", f"{plan.name}: {len(fleet.sites)} of {len(plan.sites)} sites answered"
+    sites = [snapshot.site for snapshot in fleet.sites.values()]
     if fleet.elapsed_s is not None:
         yield "Phases", ", ".join(f"{count} {_words(phase)}" for phase, count in fleet.phases.items())
         if set(fleet.phases) != {"finished"}:
-            yield "Clock", _timeline(plan, fleet.elapsed_s, fleet.overdue)
-        top = max((snapshot.site for snapshot in fleet.sites.values()), key=lambda s: s.bytes_spent / s.budget_bytes)
+            yield "Clock", _timeline(as_ordered(plan, sites), fleet.elapsed_s, fleet.overdue)
+            if ordered := sum(site.ordered_cutoff_s is not None for site in sites):
+                yield "Order", f"to finish early has reached {ordered} of the {len(sites)} sites that answered"
+        top = max(sites, key=lambda s: s.bytes_spent / s.budget_bytes)
         yield (
             "Budget",
             f"{top.site} has spent most: {format_bytes(top.bytes_spent)} of {format_bytes(top.budget_bytes)}",

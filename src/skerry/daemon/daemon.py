@@ -16,6 +16,7 @@ import uvloop
 
 from skerry import linux
 from skerry.daemon import trainer_messages as messages
+from skerry.daemon.call_back import CALL_BACK, call_back
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.earlier_runs import earlier_handlers
 from skerry.daemon.event_log import EventLog
@@ -26,18 +27,20 @@ from skerry.daemon.inspection import answer_inspection
 from skerry.daemon.learner import FolderLearner
 from skerry.daemon.metrics import serve_metrics
 from skerry.daemon.port import kept_for_node
+from skerry.daemon.rounded_model import rounded_model
 from skerry.daemon.site import Site
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
 from skerry.errors import EXCLUDED_STATUS, BadInput, shareable
 from skerry.fleet.bundle import Bundle
-from skerry.formats.messages import Gossip, Inspect
+from skerry.formats.messages import MODEL, Gossip, Inspect
 from skerry.formats.plan import OBSERVER
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Identity
+from skerry.net.tls.signatures import is_genuine
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, race
 
@@ -111,6 +114,7 @@ class Daemon:
             random=Random(),
             offload=asyncio.to_thread,
             emit=self.emit,
+            is_genuine=partial(is_genuine, identity, bundle.settings.plan),
         )
         site = Site(plan, index, host)
         self.site: Site = site
@@ -176,6 +180,10 @@ class Daemon:
             self._status_writer.note_progress(self.trainer.status)
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
+        if question == MODEL and peer == OBSERVER:
+            return await rounded_model(self.bundle.plan, self.folder, self.site.account)
+        if question == CALL_BACK and peer != OBSERVER:
+            return await call_back(self.bundle, self.site.account, peer)
         return answer_inspection(question, self.snapshot)
 
     def _trainer_socket(self) -> socket.socket:

@@ -59,7 +59,7 @@ class GossipRelay:
 
     async def run(self) -> None:
         """Call once the run's clock is known. Returns by the cutoff."""
-        await race(self._lead_rounds(), self._clock.until(self._plan.cutoff_s))
+        await race(self._lead_rounds(), self._clock.until_cutoff())
 
     async def follow(self, peer: int, message: Gossip) -> bytes | None:
         key, opening = (peer, message.round), message.turn == 0
@@ -135,7 +135,7 @@ class GossipRelay:
     def _may_gossip(self) -> bool:
         return (
             self._trainer.gossips
-            and self._clock.elapsed_s() < self._plan.cutoff_s
+            and self._clock.elapsed_s() < self._clock.cutoff_s
             and self._meter.affords(self._plan.gossip.round_bytes, Purpose.GOSSIP, bulk=True)
         )
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from skerry.formats.events import Emit
+from skerry.formats.messages import Order
 from skerry.merge.learner import Learner, Offload
 from skerry.net.transport import Transport
 from skerry.storage.disk import Disk
@@ -20,3 +21,4 @@ class Host:
     random: Random
     offload: Offload
     emit: Emit
+    is_genuine: Callable[[Order], bool] = lambda _: False  # checks an order's signature

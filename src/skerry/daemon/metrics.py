@@ -21,7 +21,7 @@ from skerry.fleet.units import format_address
 from skerry.formats.documents import read_json
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
-from skerry.formats.status import Phase
+from skerry.formats.status import Phase, as_ordered
 from skerry.storage.files import write_atomically
 
 
@@ -88,7 +88,11 @@ class SiteCollector(Collector):
         labels = {"run": self._plan.name, "site": site.site}
         for name, meaning, value in (
             ("elapsed_seconds", "Time since the start, on the run's clock", site.elapsed_s),
-            ("deadline_seconds", "When the run should be over, on the same clock", self._plan.duration_s),
+            (
+                "deadline_seconds",
+                "When the run should be over, on the same clock",
+                as_ordered(self._plan, [site]).duration_s,
+            ),
             ("clock_error_seconds", "How far this machine's clock is ahead of its cell's", site.clock_error_s),
             ("budget_bytes", "The most that this site may send", site.budget_bytes),
             ("spent_bytes", "Charged to the budget, over all of the site's incarnations", site.bytes_spent),

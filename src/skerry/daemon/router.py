@@ -7,6 +7,7 @@ import msgspec
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.cell.finish_order import FinishOrder
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.errors import RunFailed
@@ -29,9 +30,9 @@ def decode_request(payload: bytes) -> m.Request:
 
 
 class Router:
-    def __init__(self, context: Context, voter: Voter, member: Member, merge: Merge) -> None:
+    def __init__(self, context: Context, voter: Voter, member: Member, merge: Merge, order: FinishOrder) -> None:
         self._context, self._voter, self._member, self._merge = context, voter, member, merge
-        self._peers = context.peers
+        self._peers, self._order = context.peers, order
         self._routes: dict[type, Callable[[int, Any], Awaitable[bytes | None]]] = {}
 
     def route(self, kind: type[Routed], handler: Callable[[int, Routed], Awaitable[bytes | None]]) -> None:
@@ -50,11 +51,15 @@ class Router:
         purpose = _purpose(peer, request)
         has_pieces = isinstance(answer, m.Pieces) and bool(answer.pieces) and purpose is not Purpose.DECIDE
         has_total = isinstance(answer, m.AlignReply) and bool(answer.total and answer.total.payload)
-        bulk = has_pieces or has_total or (isinstance(request, m.Gossip) and answer is not None)
+        bulk = has_pieces or has_total or (isinstance(request, m.Gossip) and answer is not None) or request == m.MODEL
         return Parcel(msgspec.msgpack.encode(answer), purpose, bulk, m.urgency_of(request))
 
     def _check_allowed(self, peer: int, request: m.Request) -> None:
         match request:
+            case m.Finish():
+                return
+            case _ if peer == m.ORDERER:
+                raise Refusal("this connection is only for orders")
             case m.Hello() | m.Inspect() | m.Pull():
                 return
             case m.Gossip() | m.Addend() | m.PollTotal() if peer != OBSERVER:
@@ -75,9 +80,13 @@ class Router:
             case m.Hello():
                 if peer != OBSERVER:
                     self._peers.note(peer, request.standing)
+                    if not request.standing.has_order:
+                        self._order.tell(peer)
                 return self._peers.standing
             case m.Join() | m.Witness() | m.Prepare() | m.Accept():
                 return await self._voter.vote(peer, request)
+            case m.Finish():
+                return await self._order.answer(request)
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():

@@ -10,6 +10,7 @@ from skerry.budget.meter import Purpose
 from skerry.budget.prepaid import Prepaid
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
+from skerry.cell.finish_order import FinishOrder
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.daemon.host import Host
@@ -46,7 +47,8 @@ class Site:
         )
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)
         self._linger = Linger(self._context, host.control_db)
-        self._router = Router(self._context, self._voter, self._member, self._merge)
+        self._order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
+        self._router = Router(self._context, self._voter, self._member, self._merge, self._order)
         self.align = self._merge.align
         self.route = self._router.route
         self.caught_up = self._member.caught_up
@@ -55,7 +57,7 @@ class Site:
 
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
-        await asyncio.gather(self.account.open(), self._voter.open(), self._merge.open())
+        await asyncio.gather(self.account.open(), self._voter.open(), self._merge.open(), self._order.open())
         await self._prepaid.open()
         self._host.emit("started")
         try:
@@ -87,6 +89,7 @@ class Site:
             pieces=self.plan.merge.pieces,
             waiting=self._waiting(),
             unreachable=self._context.names(self.peers.health.down_since),
+            ordered_cutoff_s=self.clock.cutoff_s if self.clock.cutoff_s < self.plan.cutoff_s else None,
             model_digest=self.manifest.model_digest if self.manifest else None,
             align=self.align.trainer.report if self.align else None,
         )
@@ -96,6 +99,7 @@ class Site:
 
     async def _live(self) -> None:
         self.peers.share_standing(self.peers.standing, Purpose.UPKEEP)
+        self._order.spread()
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())

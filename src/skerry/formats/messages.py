@@ -6,9 +6,13 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from skerry.formats.manifest import Decision, Record
+from skerry.formats.plan import OBSERVER
 
 Count = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+
+ORDERER = -3  # the observer's index when it brings an order, which a spent allowance for watching must not keep out
+ASHORE = OBSERVER, ORDERER
 
 
 class Message(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -66,6 +70,7 @@ class Standing(Message, frozen=True):
     late: bool = False  # and only because it has just come back: its link is sound
     collecting: bool = False  # it will make all of its cell's sums: see `merge.keeping.sender`
     short: bool = False  # it cannot pay for both its own copies and its share of the sum
+    has_order: bool = False  # to finish early
 
 
 class Hello(Message, frozen=True, tag=0):
@@ -231,6 +236,28 @@ class AlignReply(Message, frozen=True):
     lineage: bytes = b""  # of its whole log, if forked
 
 
+MODEL = Inspect("model")  # the one question whose answer is bulk
+
+
+class Order(Message, frozen=True):
+    """The observer's order to end training at this time on the run's clock. The signature also covers the plan."""
+
+    cutoff_s: Seconds
+    certificate: bytes
+    signature: bytes
+
+
+class Finish(Message, frozen=True, tag=22):
+    """Passes an order on. Without one, it only asks. Answered with `FinishReply`."""
+
+    order: Order | None
+
+
+class FinishReply(Message, frozen=True):
+    cutoff_s: float
+    elapsed_s: float | None  # None until the site has its cell's clock
+
+
 def urgency_of(request: "Request") -> Urgency:
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
 
@@ -248,6 +275,7 @@ Request = (
     | Pull
     | Gossip
     | Inspect
+    | Finish
     | Addend
     | PollTotal
 )

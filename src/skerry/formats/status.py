@@ -1,10 +1,13 @@
 """A site's account of where it stands."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.formats.align import AlignReport
+from skerry.formats.plan import Plan
 
 Phase = Literal[
     "catching_up", "waiting_for_start", "training", "aligning", "storing", "summing", "spreading", "finished"
@@ -33,3 +36,11 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     unreachable: tuple[str, ...]
     model_digest: str | None
     align: AlignReport | None = None  # once the trainer has begun to align
+    ordered_cutoff_s: float | None = None  # if `skerry finish` has moved the cutoff
+
+
+def as_ordered(plan: Plan, sites: Iterable[SiteStatus]) -> Plan:
+    """For showing times: the plan, with its cutoff and deadline moved by the earliest order that these sites have."""
+    orders_s = [site.ordered_cutoff_s for site in sites if site.ordered_cutoff_s is not None]
+    cutoff_s = min(orders_s, default=plan.cutoff_s)
+    return replace(plan, cutoff_s=cutoff_s, duration_s=plan.duration_s - (plan.cutoff_s - cutoff_s))

@@ -25,6 +25,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.series import DECISION_BYTES, DECISIONS, copy_series, decode_decisions, totals_series
 from skerry.net.transport import Unreachable
 from skerry.ops.download import Downloader
+from skerry.ops.finish import ordered_cutoff_s
 from skerry.ops.observer import Answers, Caller, observing
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
@@ -33,6 +34,8 @@ from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.scales import fold
 from skerry.tensors.state import State, state_digest
 from skerry.verify.fetched import FetchedFolder
+
+ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
 
 Progress = Callable[[str, int], Callable[[], None]]  # takes what is pulled and how many pieces; gives a counter
 
@@ -51,7 +54,7 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
     manifest = _fetched_before(out, plan)
     async with observing(bundle) as observer:
         if wait and not manifest:
-            await _await_merge(observer)
+            await _await_merge(bundle, observer)
         fresh, unreachable = await _gather_summaries(observer, wait)
         if not manifest:
             _check_one_model(fresh, unreachable)
@@ -78,7 +81,7 @@ def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
     return read_manifest(out.final_path) if out.final_path.exists() else None
 
 
-async def _await_merge(observer: Caller) -> None:
+async def _await_merge(bundle: Bundle, observer: Caller) -> None:
     """From the cutoff on, asks one site at a time, ever less often. Past the deadline, gives up if all are gone."""
     plan, everyone = observer.plan, range(len(observer.plan.sites))
 
@@ -87,7 +90,8 @@ async def _await_merge(observer: Caller) -> None:
             return (await observer.ask(site, Hello(Standing()), Standing)).finished
         return None
 
-    await asyncio.sleep(plan.start_unix_s + plan.cutoff_s - time.time())
+    while (left_s := plan.start_unix_s + ordered_cutoff_s(bundle) - time.time()) > 0:
+        await asyncio.sleep(min(left_s, ORDER_POLL_S))
     pause_s, longest_s = max(1.0, plan.merge.store_s / 4), max(1.0, plan.merge.linger_s / 8)
     while not (answer := await has_finished(random.choice(everyone))):
         if answer is None and time.time() > plan.start_unix_s + plan.duration_s:
@@ -159,12 +163,17 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
 def _initial_weights(bundle: Bundle, path: Path) -> State:
     if path.exists():
         return read_state(path)
+    state = planned_weights(bundle)
+    write_state(path, bundle.plan.layout, state)
+    return state
+
+
+def planned_weights(bundle: Bundle) -> State:
+    """The weights that the run started from, built from the task."""
     from skerry.tasks.model import state_of
     from skerry.trainer.initial import planned_model, site_task
 
-    state = state_of(planned_model(bundle, site_task(bundle)))
-    write_state(path, bundle.plan.layout, state)
-    return state
+    return state_of(planned_model(bundle, site_task(bundle)))
 
 
 async def _fetch_audit(

@@ -21,7 +21,7 @@ from skerry.daemon.inspection import read_answer
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.formats.messages import Inspect, Request
+from skerry.formats.messages import ORDERER, Inspect, Request
 from skerry.formats.plan import OBSERVER
 from skerry.net.tcp import TcpTransport, Unmetered
 from skerry.net.tls.identity import Identity
@@ -71,11 +71,14 @@ class Caller:
 
 
 @asynccontextmanager
-async def calling(bundle: Bundle, meter: Meter, handler: Handler | None = None) -> AsyncIterator[Caller]:
-    """With a handler, also listens on the bundle's own address."""
+async def calling(
+    bundle: Bundle, meter: Meter, handler: Handler | None = None, index: int | None = None
+) -> AsyncIterator[Caller]:
+    """With a handler, also listens on the bundle's own address. `index` is claimed in place of the bundle's."""
+    index = bundle.index if index is None else index
     identity = Identity.load(bundle.identity_dir)
     transport = TcpTransport(
-        bundle.plan, bundle.index, bundle.addresses, identity, lambda *_, **__: None, listen=handler is not None
+        bundle.plan, index, bundle.addresses, identity, lambda *_, **__: None, listen=handler is not None
     )
     await transport.start(meter, handler or refuse)
     try:
@@ -85,12 +88,12 @@ async def calling(bundle: Bundle, meter: Meter, handler: Handler | None = None) 
 
 
 @asynccontextmanager
-async def observing(bundle: Bundle) -> AsyncIterator[Caller]:
+async def observing(bundle: Bundle, *, ordering: bool = False) -> AsyncIterator[Caller]:
     """The observer has no budget of its own. Each site meters and caps what it sends in answer."""
     if bundle.index != OBSERVER:
         raise BadInput(f'{bundle.path} is the bundle of the site "{bundle.name}"; use the observer\'s bundle')
     linux.raise_file_limit()  # one socket for each site
-    async with calling(bundle, Unmetered()) as caller:
+    async with calling(bundle, Unmetered(), index=ORDERER if ordering else OBSERVER) as caller:
         yield caller
 
 

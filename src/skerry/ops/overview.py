@@ -10,6 +10,7 @@ import msgspec
 from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import Plan
+from skerry.formats.status import as_ordered
 
 TREND_POINTS = 8
 WRONG_CLOCK_S = 30.0
@@ -75,7 +76,7 @@ def own_snapshot(bundle: Bundle) -> Snapshot | None:
 
 
 def is_overdue(plan: Plan, snapshot: Snapshot) -> bool:
-    return snapshot.site.phase != "finished" and snapshot.site.elapsed_s > plan.duration_s
+    return snapshot.site.phase != "finished" and snapshot.site.elapsed_s > as_ordered(plan, [snapshot.site]).duration_s
 
 
 def needs(snapshots: Iterable[Snapshot]) -> list[Need]:

@@ -11,6 +11,7 @@ from skerry.errors import BadInput
 from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan, SitePlan
 from skerry.formats.score import Metric, headline
+from skerry.formats.status import as_ordered
 from skerry.verify import record
 from skerry.verify.fetched import FetchedFolder
 from skerry.verify.record import RunRecord, is_rehearsal
@@ -112,4 +113,4 @@ def _fetched(folder: FetchedFolder) -> RunData:
         else SiteData(site, None, 0, {})
         for site in plan.sites
     ]
-    return RunData(plan, verify(folder.path), sites)
+    return RunData(as_ordered(plan, (snapshot.site for snapshot in snapshots.values())), verify(folder.path), sites)

@@ -130,6 +130,7 @@ class Identity:
     generations: dict[str, int]  # the least that is accepted of each replaced site
     dialling: ssl.SSLContext
     listening: ssl.SSLContext
+    authority_pem: str
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -147,13 +148,16 @@ class Identity:
                 context.load_verify_locations(cadata=fleet.authority_pem)
             except OSError as error:
                 raise BadInput(f"{folder}: the site's key cannot be loaded ({error}); {fix}") from None
-        return cls(fleet.name, fleet.knock_key, fleet.generations, dialling, listening)
+        return cls(fleet.name, fleet.knock_key, fleet.generations, dialling, listening, fleet.authority_pem)
 
 
 def holder(tls: ssl.SSLObject) -> tuple[str, int]:
     """The name and generation that the other end of a finished handshake has proved."""
-    subject = x509.load_der_x509_certificate(tls.getpeercert(binary_form=True) or b"").subject
-    name, generation = (str(attribute.value) for attribute in subject)
+    return named_in(x509.load_der_x509_certificate(tls.getpeercert(binary_form=True) or b""))
+
+
+def named_in(certificate: x509.Certificate) -> tuple[str, int]:
+    name, generation = (str(attribute.value) for attribute in certificate.subject)
     return name, int(generation)
 
 

@@ -1,0 +1,38 @@
+"""`skerry finish`"""
+
+import shlex
+from pathlib import Path
+
+import click
+import uvloop
+
+from skerry.cli.options import bundle_argument, json_option
+from skerry.cli.output import print_json
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.units import format_duration, list_names
+from skerry.ops.finish import order_finish
+from skerry.planning.forecast import forecast
+
+
+@click.command("finish")
+@bundle_argument
+@json_option
+def command(bundle_path: Path, as_json: bool) -> None:
+    """End training now, and merge. It takes the observer's bundle, and cannot be undone.
+
+    A few sites are given a signed order, which they pass on to the rest. It is safe to repeat.
+    """
+    bundle = Bundle.open(bundle_path)
+    ordered = uvloop.run(order_finish(bundle))
+    if as_json:
+        print_json(ordered)
+        return
+    left_s = ordered.cutoff_s - ordered.elapsed_s
+    when = f"ends in {format_duration(left_s)}" if left_s > 0 else f"ended {format_duration(-left_s)} ago"
+    click.echo(f"Training {when}{'' if ordered.is_new else ', as was already settled'}.")
+    if ordered.told:
+        click.echo(f"The order is with {list_names(ordered.told)}, and spreads from there.")
+    click.echo(
+        f"The merge takes about {format_duration(forecast(bundle.plan).window_s)}.\n"
+        f"Next: skerry fetch {shlex.quote(str(bundle_path))} --out result --wait"
+    )

@@ -1,0 +1,61 @@
+"""A site's last checkpoint for `fetch --snapshot`, rounded as finely as the observer's allowance pays for."""
+
+import asyncio
+import bisect
+import math
+
+import msgspec
+from msgspec import Struct
+
+from skerry.budget.meter import Meter, Purpose
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.folder import StateFolder
+from skerry.fleet.units import format_bytes
+from skerry.formats.layout import Layout
+from skerry.formats.plan import Plan
+from skerry.net.packets import Packets
+from skerry.net.path_mtu import LEAST_IPV6_MSS
+from skerry.net.transport import Refusal
+from skerry.tensors.codec import Codec
+from skerry.tensors.sizes import Sizes
+from skerry.tensors.state import State
+
+BITS = [quarters / 4 for quarters in range(4, 33)]  # from 1 to 8
+ROOM_SHARE = 0.85  # of what is left of the allowance; the rest is for resent packets and for `status`
+VALUES_A_PIECE = 65536
+
+
+class RoundedModel(Struct, frozen=True, array_like=True):
+    steps: int
+    bits: float
+    pieces: list[bytes]
+
+    def decode(self, layout: Layout, initial: State) -> State:
+        codec = Codec(layout, self.bits, len(self.pieces))
+        totals = [codec.add_sums(i, [codec.add_parts(i, [piece], [1])], 1) for i, piece in enumerate(self.pieces)]
+        return codec.assemble(totals, 1, initial)
+
+
+async def rounded_model(plan: Plan, folder: StateFolder, meter: Meter) -> bytes:
+    """Raises `Refusal`, with the reason."""
+    pieces, packets = (
+        math.ceil(plan.layout.size / VALUES_A_PIECE),
+        Packets(plan.link.packet_overhead_bytes, 6, LEAST_IPV6_MSS),
+    )
+
+    def cost_bytes(bits: float) -> int:
+        return round(packets.sent_bytes(Sizes(plan.layout, bits, pieces).contribution_bytes) / ROOM_SHARE)
+
+    affordable = bisect.bisect(BITS, False, key=lambda b: not meter.affords(cost_bytes(b), Purpose.OBSERVER, bulk=True))
+    if not affordable:
+        raise Refusal(f"less is left of the observer's allowance than the {format_bytes(cost_bytes(BITS[0]))} it takes")
+    return await asyncio.to_thread(_encode, plan, folder, BITS[affordable - 1], pieces)
+
+
+def _encode(plan: Plan, folder: StateFolder, bits: float, pieces: int) -> bytes:
+    checkpoint = Checkpoints(folder.checkpoints, lambda *_, **__: None).last(weights_only=True)
+    initial = folder.initial_weights(plan)
+    if checkpoint is None or initial is None or checkpoint.label.behind or not checkpoint.label.steps:
+        raise Refusal("it has no checkpoint of the fleet's model yet")
+    encoded = Codec(plan.layout, bits, pieces).encode(checkpoint.weights, initial, 1, 1, plan.seed)
+    return msgspec.msgpack.encode(RoundedModel(checkpoint.label.steps, bits, encoded))

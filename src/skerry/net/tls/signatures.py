@@ -1,0 +1,38 @@
+"""Signing the observer's orders with the key of its TLS certificate, so that sites can pass them on."""
+
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
+
+from skerry.formats.messages import Order
+from skerry.net.tls.identity import FIRST_GENERATION, KEY_FILE, OBSERVER_NAME, Identity, named_in
+
+
+def sign_order(identity_dir: Path, plan_digest: str, cutoff_s: float) -> Order:
+    pem = (identity_dir / KEY_FILE).read_bytes()
+    key = load_pem_private_key(pem, None)
+    assert isinstance(key, Ed25519PrivateKey)
+    certificate = x509.load_pem_x509_certificate(pem).public_bytes(Encoding.DER)
+    return Order(cutoff_s, certificate, key.sign(_signed_text(plan_digest, cutoff_s)))
+
+
+def is_genuine(identity: Identity, plan_digest: str, order: Order) -> bool:
+    """Whether the fleet's observer signed it for this plan, with a key that has not been retired."""
+    try:
+        certificate = x509.load_der_x509_certificate(order.certificate)
+        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(identity.authority_pem.encode()))
+        if not isinstance(key := certificate.public_key(), Ed25519PublicKey):
+            return False
+        key.verify(order.signature, _signed_text(plan_digest, order.cutoff_s))
+        name, generation = named_in(certificate)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return name == OBSERVER_NAME and generation >= identity.generations.get(name, FIRST_GENERATION)
+
+
+def _signed_text(plan_digest: str, cutoff_s: float) -> bytes:
+    return msgspec.msgpack.encode(("skerry finish", plan_digest, float(cutoff_s)))

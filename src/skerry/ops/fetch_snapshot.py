@@ -1,0 +1,54 @@
+"""Bringing one site's present model ashore, while the run goes on."""
+
+import asyncio
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from skerry.daemon.rounded_model import RoundedModel
+from skerry.errors import BadInput, RunFailed
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.schema import suggest
+from skerry.formats.messages import MODEL
+from skerry.net.transport import Unreachable
+from skerry.ops.fetch import planned_weights
+from skerry.ops.observer import observing
+from skerry.storage.files import make_folder
+from skerry.tensors.files import write_state
+from skerry.tensors.scales import fold
+
+SNAPSHOT_FILE = "snapshot.safetensors"
+MOST_TRIES = 8
+
+
+@dataclass(frozen=True)
+class FetchedSnapshot:
+    snapshot: Path
+    site: str
+    steps: int
+    bits: float
+
+
+async def fetch_snapshot(bundle: Bundle, out: Path, name: str | None) -> FetchedSnapshot:
+    """Without a name, sites are tried at random, so that repeated snapshots draw on different allowances."""
+    plan, names = bundle.plan, [site.name for site in bundle.plan.sites]
+    if name is not None and name not in names:
+        raise BadInput(f'--site: there is no site "{name}"; {suggest(name, names)}')
+    reasons = []
+    async with observing(bundle) as observer:
+        make_folder(out)
+        initial = await asyncio.to_thread(planned_weights, bundle)  # first, so that a failure here wastes no bytes
+        for site in [name] if name else random.sample(names, min(MOST_TRIES, len(names))):
+            try:
+                answer = await observer.ask(names.index(site), MODEL, bytes, hold_s=plan.merge.grace_s)
+            except Unreachable as error:
+                reasons.append(f"{site}: {error}")
+                continue
+            model = msgspec.msgpack.decode(answer, type=RoundedModel)
+            write_state(
+                out / SNAPSHOT_FILE, plan.layout.plain, fold(plan.layout, model.decode(plan.layout, initial))[0]
+            )
+            return FetchedSnapshot(out / SNAPSHOT_FILE, site, model.steps, model.bits)
+    raise RunFailed(f"no site sent its model ({'; '.join(reasons[:3])})")

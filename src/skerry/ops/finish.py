@@ -1,0 +1,83 @@
+"""Ordering a run to end its training now. A few sites are told, and they tell the rest."""
+
+import asyncio
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import msgspec
+
+from skerry.errors import BadInput, RunFailed
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.units import format_duration
+from skerry.formats.documents import read_json
+from skerry.formats.messages import Finish, FinishReply, Order
+from skerry.net.tls.signatures import sign_order
+from skerry.net.transport import Unreachable
+from skerry.ops.observer import observing
+from skerry.storage.files import write_atomically
+
+ENOUGH_SITES = 3
+FIRST_BATCH = 4  # each later batch of sites is twice as large
+_CUTOFFS_FILE = "cutoffs.json"  # in the observer's bundle: the ordered cutoff of each plan, by its digest
+
+
+@dataclass(frozen=True)
+class Ordered:
+    cutoff_s: float
+    elapsed_s: float
+    is_new: bool  # if not, training had already been told to end, or had ended
+    told: list[str]
+
+
+async def order_finish(bundle: Bundle) -> Ordered:
+    """The new cutoff is set by a site's clock, since the fleet follows its own. It leaves the order time to spread."""
+    plan, reasons = bundle.plan, list[str]()
+    async with observing(bundle, ordering=True) as observer:
+
+        async def ask(sites: list[int], order: Order | None) -> dict[int, FinishReply]:
+            async def ask_one(site: int) -> FinishReply | None:
+                try:
+                    return await observer.ask(site, Finish(order), FinishReply)
+                except Unreachable as error:
+                    reasons.append(f"{plan.sites[site].name}: {error}")
+                    return None
+
+            replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
+            return {site: reply for site, reply in replies if reply}
+
+        ordered, order = None, None
+        for batch in _batches(len(plan.sites)):
+            if ordered is None:
+                replies = await ask(batch, None)
+                if not (clocks := [reply.elapsed_s for reply in replies.values() if reply.elapsed_s is not None]):
+                    reasons += [f"{plan.sites[site].name}: it has not yet met its cell" for site in replies]
+                    continue
+                if (elapsed_s := max(clocks)) < 0:
+                    raise BadInput(f"the run starts in {format_duration(-elapsed_s)}; to call it off, stop the nodes")
+                known_s, soon_s = min(reply.cutoff_s for reply in replies.values()), elapsed_s + plan.link.patience_s
+                ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [])
+                if ordered.cutoff_s == plan.cutoff_s:
+                    return ordered
+                order, batch = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s), list(replies)
+            ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
+            if len(ordered.told) >= ENOUGH_SITES:
+                break
+    if not ordered or not ordered.told:
+        raise RunFailed(f"no site took the order ({reasons[-1]}); try again")
+    write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({plan.digest: ordered.cutoff_s}))
+    return ordered
+
+
+def ordered_cutoff_s(bundle: Bundle) -> float:
+    """The plan's cutoff, or the earlier one that was ordered with this bundle."""
+    path = bundle.path / _CUTOFFS_FILE
+    cutoffs = read_json(path, dict[str, float], "delete it") if path.exists() else {}
+    return cutoffs.get(bundle.settings.plan, bundle.plan.cutoff_s)
+
+
+def _batches(count: int) -> Iterator[list[int]]:
+    sites, size = random.sample(range(count), count), FIRST_BATCH
+    while sites:
+        yield sites[:size]
+        sites, size = sites[size:], 2 * size
