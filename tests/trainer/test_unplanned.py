@@ -14,6 +14,7 @@ from skerry.trainer.unplanned import check_buffers
 def planned(model, budget_bytes):
     sites = tuple(SitePlan(f"s{index}", "", budget_bytes, 1e6, 1e6) for index in range(4))
     fields = {"duration_s": 7200, "round_trip_s": 0.1, "steps": 2048, "precision": 8.0, "align": False}
+    fields["gossip_bytes"] = 10**5  # or gossip would take all that is left
     return plan_for(PlanRequest(name="run", sites=sites, layout=layout_of(model), initial_digest="", **fields))
 
 

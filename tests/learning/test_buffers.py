@@ -1,0 +1,61 @@
+"""The average of buffers that training changes suits the average of the weights."""
+
+import copy
+import warnings
+
+import torch
+from torch import nn
+from torch.nn.utils.parametrizations import spectral_norm
+
+from skerry.tasks.model import layout_of, state_of
+from skerry.tasks.observers import start_observers
+from skerry.tasks.tracing.layout import traced
+from tests.learning.fleet import Site, plan_for, play_round
+
+
+def averaged(sites):
+    model = copy.deepcopy(sites[0].model).eval()
+    states = [site.model.state_dict() for site in sites]
+    model.load_state_dict({name: sum(state[name] for state in states) / len(states) for name in states[0]})
+    return model
+
+
+def test_spectral_norm_still_normalises_although_sites_found_vectors_of_opposite_signs():
+    torch.manual_seed(0)
+    start = spectral_norm(nn.Linear(32, 32))
+    sites = [Site(start, plan_for(start)) for _ in range(4)]
+    for site in sites[:2]:
+        for vector in site.model.buffers():
+            vector.neg_()
+    for round in range(30):
+        for seed, site in enumerate(sites):
+            site.wander(0.002, 4 * round + seed)
+            site.model(torch.ones(1, 32))
+        play_round([site.mixer for site in sites], round)
+    assert abs(torch.linalg.matrix_norm(averaged(sites).weight, 2).item() - 1) < 0.05
+
+
+def test_a_buffer_too_large_for_one_round_is_mixed_in_parts_and_a_constant_one_costs_nothing():
+    start = nn.Linear(20, 20)
+    start.register_buffer("book", torch.zeros(1000))
+    start.register_buffer("constant", torch.ones(10_000))
+    sites = [Site(start, plan_for(start)) for _ in range(2)]
+    for value, site in enumerate(sites, 1):
+        site.model.book += value
+    for round in range(100):
+        for site in sites:
+            site.wander(0.01, round)
+        play_round([site.mixer for site in sites], round)
+    assert all((site.model.book == 1.5).all() and (site.model.constant == 1).all() for site in sites)
+
+
+def test_quantization_observers_start_finite_and_keep_their_shapes():
+    with warnings.catch_warnings(action="ignore"):
+        from torch.ao import quantization
+
+        model = nn.Sequential(quantization.QuantStub(), nn.Linear(8, 4))
+        model.qconfig = quantization.get_default_qat_qconfig("x86")
+        start_observers(quantization.prepare_qat(model, inplace=True))
+    layout = traced(layout_of(model), model)
+    assert all(torch.as_tensor(values).isfinite().all() for values in state_of(model).values())
+    assert any(spec.changes and spec.name.endswith("max_val") for spec in layout.tensors)
