@@ -1,0 +1,101 @@
+"""Users' loops, as they run while the fleet aligns."""
+
+import copy
+import itertools
+
+import pytest
+import torch
+from torch import nn
+
+from skerry.trainer.aligning.loop_gradients import LoopGradients
+
+FEATURES, TARGETS = torch.randn(4, 8, 3, generator=torch.Generator().manual_seed(0)).split(2, dim=2)
+BATCHES = list(zip(FEATURES, TARGETS, strict=True))
+
+
+class Recorder:
+    """In place of an aligner."""
+
+    def __init__(self, model, wanted_rows):
+        self.model, self.wanted_rows, self.added = model, wanted_rows, []
+
+    def add_gradient(self, rows):
+        self.added.append((rows, torch.cat([p.grad.flatten() for p in self.model.parameters()])))
+        self.model.zero_grad()
+
+
+def new_model():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(2, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+    model[1].eval()
+    return model
+
+
+def loss_of(model, batch):
+    return nn.functional.mse_loss(model(batch[0]), batch[1])
+
+
+def plain(model, optimizer, batch, _):
+    optimizer.zero_grad()
+    loss_of(model, batch).backward()
+    optimizer.step()
+
+
+def scaled(model, optimizer, batch, _):
+    scaler = torch.amp.GradScaler("cpu")
+    scaler.scale(loss_of(model, batch)).backward()
+    scaler.step(optimizer)
+    scaler.update()
+    optimizer.zero_grad()
+
+
+def with_closure(model, optimizer, batch, _):
+    def closure():
+        optimizer.zero_grad()
+        (loss := loss_of(model, batch)).backward()
+        return loss
+
+    assert optimizer.step(closure) > 0
+
+
+def back_in_training_mode(model, optimizer, batch, number):
+    plain(model.train(), optimizer, batch, number)
+
+
+def accumulating(model, optimizer, batch, number):
+    (loss_of(model, batch) / 2).backward()
+    if number % 2:
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("fused", [False, True])
+@pytest.mark.parametrize("body", [plain, scaled, with_closure, back_in_training_mode, accumulating])
+def test_a_pass_gets_the_true_gradient_and_moves_nothing(body, fused):
+    model, twin = new_model(), new_model()
+    optimizer = torch.optim.AdamW(model.parameters(), weight_decay=0.5, fused=fused)
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.1, total_steps=2)  # raises if stepped much further
+    before = copy.deepcopy((model.state_dict(), optimizer.state_dict(), scheduler.state_dict()))
+    aligner = Recorder(model, wanted_rows=32)
+    for number, batch in enumerate(
+        LoopGradients(model, itertools.cycle(BATCHES), [scheduler]).add_to(aligner, lambda: True)
+    ):
+        body(model, optimizer, batch, number)
+        scheduler.step()
+
+    (sum(loss_of(twin, batch) for batch in BATCHES) / 4).backward()
+    wanted = torch.cat([p.grad.flatten() for p in twin.parameters()])
+    torch.testing.assert_close(sum(rows * gradient for rows, gradient in aligner.added) / 32, wanted)
+    torch.testing.assert_close(model.state_dict(), before[0], rtol=0, atol=0)
+    assert (optimizer.state_dict(), scheduler.state_dict()) == before[1:]
+    plain(model, optimizer, BATCHES[0], 0)
+    scheduler.step()
+    assert optimizer.state and scheduler.last_epoch == 1
+
+
+def test_a_slow_loop_gives_one_batch_when_time_is_up():
+    model = new_model()
+    optimizer, aligner = torch.optim.SGD(model.parameters()), Recorder(model, wanted_rows=1000)
+    for batch in LoopGradients(model, itertools.cycle(BATCHES), []).add_to(aligner, lambda: False):
+        plain(model, optimizer, batch, 0)
+    assert [rows for rows, _ in aligner.added] == [8]
