@@ -10,7 +10,6 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from functools import cached_property
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -97,9 +96,9 @@ class Bundle:
             raise BadInput(f"{path / PLAN_FILE} was edited, or belongs to another run; copy the whole bundle again")
         return cls(path, settings, plan)
 
-    @cached_property
+    @property
     def init_from(self) -> Path | None:
-        """This machine's copy of the model that the run starts from."""
+        """This machine's copy of the model that the run starts from. It moves when the run's daemon first starts."""
         parent = self.settings.parent
         if parent is None:
             return None
