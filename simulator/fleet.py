@@ -24,11 +24,12 @@ from skerry.daemon.site import Site
 from skerry.errors import RunFailed
 from skerry.fleet.cells import Topology
 from skerry.formats.manifest import Manifest
-from skerry.formats.messages import Gossip
+from skerry.formats.messages import Gossip, Order
 from skerry.formats.plan import Plan
 from skerry.tensors.state import State
 
 T = TypeVar("T")
+GENUINE = bytes(64)  # stands for the observer's signature
 SYNC_S = 0.001, 0.02  # the range of an fsync
 FREEZE_S = 0.05, 0.5
 MOST_CALLS_A_PAIR = 20_000  # callbacks for each site and neighbour; about twenty times the usual
@@ -83,7 +84,15 @@ class Life:
         steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
         learner = StandInLearner(fleet.codec.layout, machine.site, steps, random.uniform(*FREEZE_S), self._publish)
         host = Host(
-            self.transport, self.control_db, self.shelf, learner, self._wall_clock, random, _offload, self._emit
+            self.transport,
+            self.control_db,
+            self.shelf,
+            learner,
+            self._wall_clock,
+            random,
+            _offload,
+            self._emit,
+            _is_genuine,
         )
         self.site = site = Site(fleet.plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
@@ -116,7 +125,7 @@ class Life:
         await self.site.caught_up.wait()
         await self._courier.run()
         if self.site.align and (schedule := self._fleet.plan.align) and self.learner.may_align:
-            await self.site.clock.until(self._fleet.plan.cutoff_s)
+            await self.site.clock.until_cutoff()
             await aligner.follow(self.site.align.trainer, schedule, self._machine.site, self.learner, self._emit)
 
     def _wall_clock(self) -> float:
@@ -135,6 +144,10 @@ class Life:
             self._machine.at_crash_point(kind)
 
 
+def _is_genuine(order: Order) -> bool:
+    return order.signature == GENUINE
+
+
 async def _offload(work: Callable[[], T]) -> T:
     await asyncio.sleep(0)
     return work()
@@ -144,6 +157,7 @@ class Fleet:
     def __init__(self, plan: Plan, seed: int, codec: SizeOnlyCodec) -> None:
         self.plan, self.codec = plan, codec
         self.topology = Topology(plan.cells)
+        self.cutoff_s = plan.cutoff_s  # the earliest that the observer has ordered
         self.random = Random(seed)
         self.timeline = Timeline()
         self.timeline.calls_left = MOST_CALLS_A_PAIR * len(plan.sites) * (len(plan.cells[0]) + len(plan.cells))

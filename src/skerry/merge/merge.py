@@ -88,7 +88,7 @@ class Merge:
         if not self._voter.decided(record.site):
             self.copies.of(record).set_keepers(notice.keepers)
             self.sum.prefetch(record, self.sum.own_pieces())
-        if context.plan.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
+        if self._clock.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
             context.tasks.spawn(self._check_clock())
 
     def has_disk_failed(self) -> bool:
@@ -160,7 +160,8 @@ class Merge:
         await self._member.caught_up.wait()
         if self.align:
             await self.align.open()
-        await self._clock.until(context.plan.cutoff_s)
+        await self._clock.until_cutoff()
+        self._commit_s = self._clock.cutoff_s
         if self.align:
             await self._align(self.align)
         self.committing.set()

@@ -46,7 +46,6 @@ class Align:
         offload: Offload,
     ) -> None:
         self._context, self._schedule, self._clock, self._offload = context, schedule, clock, offload
-        self._deadline_s = context.plan.cutoff_s + schedule.duration_s
         self.log = log = Log(store, len(context.plan.sites))
         self.trainer = TrainerPort(log, trainer, lambda: not self._catch_up.is_due and self._can_work())
         self._pacing = Pacing(schedule, context.patience_s)
@@ -63,6 +62,10 @@ class Align:
         await self.log.open()
         self._context.tasks.spawn(self.log.keep_saving())
         self._opened = True
+
+    @property
+    def _deadline_s(self) -> float:
+        return self._clock.cutoff_s + self._schedule.duration_s
 
     @property
     def ended_s(self) -> float:
