@@ -21,8 +21,8 @@ def _parse_seeds(text: str) -> range:
     return range(int(first), int(end))
 
 
-def _outcome(seed: int, small: bool) -> Outcome:
-    return run_seed(seed, small=small)[0]
+def _outcome(seed: int, small: bool, finish: bool) -> Outcome:
+    return run_seed(seed, small=small, finish=finish)[0]
 
 
 @click.group(invoke_without_command=True, context_settings={"show_default": True})
@@ -31,13 +31,16 @@ def _outcome(seed: int, small: bool) -> Outcome:
 @click.option("--seed", type=int, help="Run this one seed instead.")
 @click.option("--trace", is_flag=True, help="With --seed: print every fault and event.")
 @click.option("--small", is_flag=True, help="Give nine models in ten 200,000 parameters, and not a million.")
+@click.option("--finish", is_flag=True, help="Order each run to finish early, and strike around that moment.")
 @click.pass_context
-def main(context: click.Context, seeds: range, jobs: int, seed: int | None, trace: bool, small: bool) -> None:
+def main(
+    context: click.Context, seeds: range, jobs: int, seed: int | None, trace: bool, small: bool, finish: bool
+) -> None:
     """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
     if context.invoked_subcommand:
         return
     if seed is not None:
-        outcome, history = run_seed(seed, small=small)
+        outcome, history = run_seed(seed, small=small, finish=finish)
         click.echo(
             "\n".join(map(str, [*(history if trace else ()), outcome.setting, outcome.broken or outcome.ending]))
         )
@@ -45,7 +48,7 @@ def main(context: click.Context, seeds: range, jobs: int, seed: int | None, trac
     endings: Counter[str] = Counter()
     faults: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs) as pool:
-        for outcome in pool.map(partial(_outcome, small=small), seeds):
+        for outcome in pool.map(partial(_outcome, small=small, finish=finish), seeds):
             endings[outcome.ending] += 1
             faults += outcome.faults
             if outcome.broken or outcome.ending == OUT_OF_BUDGET:

@@ -150,7 +150,7 @@ class Checks:
         fleet = self._fleet
         times_s = [event.time_s for event in fleet.events("manifest")]
         struck = sum(event.name.removeprefix("FAULT ") in HIDING_FAULTS for event in fleet.history)
-        before = (event for event in fleet.history if event.time_s < fleet.plan.cutoff_s)
+        before = (event for event in fleet.history if event.time_s < fleet.cutoff_s)
         healed = sum(event.name.removeprefix("END OF ") in HIDING_FAULTS for event in before)
         return (
             any(not machine.life and not machine.failure for machine in fleet.machines)
@@ -178,7 +178,7 @@ class Checks:
             self._faults.append(f"{fault} (at {event.time_s:.2f} s)")
 
     def _note_frozen(self, machine: Machine, digest: bytes) -> None:
-        early_s = self._plan.cutoff_s - self._fleet.now_s
+        early_s = self._fleet.cutoff_s - self._fleet.now_s
         require(
             early_s < self._plan.link.patience_s, f"the run's clock: site-{machine.site} froze {early_s:.0f} s early"
         )

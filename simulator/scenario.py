@@ -14,6 +14,7 @@ from simulator.faults import DiskFate, Heal, Trouble
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.loop import Livelock
 from simulator.network import Noise
+from simulator.orders import draw_orders
 from simulator.plans import HOUR_S, Setting
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.planning.forecast import forecast
@@ -113,7 +114,7 @@ class Storm:
 
     def run(self) -> None:
         """Let the faults strike and pass."""
-        self._fleet.run_for(self._fleet.plan.cutoff_s + self._align_s + 4 * self._window_s)
+        self._fleet.run_for(self._fleet.cutoff_s + self._align_s + 4 * self._window_s)
         if (align := self._fleet.plan.align) and not self._fleet.events("manifest"):
             self._fleet.run_until(lambda: self._fleet.events("aligned"), align.duration_s)
             self._fleet.run_for(4 * self._window_s)
@@ -127,9 +128,9 @@ class Storm:
         strike = partial(self._strike, partial(kind, site))
         choice = random.random()
         if choice < 0.15:
-            fleet.timeline.at(random.choice([random.uniform(0, 5), random.uniform(0, fleet.plan.cutoff_s)]), strike)
+            fleet.timeline.at(random.choice([random.uniform(0, 5), random.uniform(0, fleet.cutoff_s)]), strike)
         elif choice < 0.3 and self._align_s:
-            fleet.timeline.at(fleet.plan.cutoff_s + random.uniform(0, self._align_s), strike)
+            fleet.timeline.at(fleet.cutoff_s + random.uniform(0, self._align_s), strike)
         elif choice < 0.6:
             self._at_commit(random.uniform(-0.3, 1.5) * self._window_s, strike)
         else:
@@ -154,7 +155,7 @@ class Storm:
         if self._align_s and delay_s > 0:
             fleet.watchers.append(watch)
         else:
-            fleet.timeline.at(fleet.plan.cutoff_s + self._align_s + delay_s, strike)
+            fleet.timeline.at(fleet.cutoff_s + self._align_s + delay_s, strike)
 
     def _strike(self, fault: Callable[[], Heal], lasts_s: float | None = None) -> None:
         if self._over:
@@ -274,11 +275,11 @@ class Storm:
         return self.trouble.crash(site)
 
 
-def run_seed(seed: int, *, small: bool = False) -> tuple[Outcome, list[Event]]:
+def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
     """A run that may fairly end out of budget is run again with bytes to spare, and must then end well."""
-    outcome, history = run_once(seed, small)
+    outcome, history = run_once(seed, small, finish=finish)
     if outcome.ending == OUT_OF_BUDGET:
-        ample, ample_history = run_once(seed, small, SPARE_MODELS)
+        ample, ample_history = run_once(seed, small, SPARE_MODELS, finish=finish)
         if ample.ending == OUT_OF_BUDGET:
             return replace(ample, ending="broken", broken=Broken("progress: no budget is enough")), ample_history
         if ample.broken:
@@ -286,11 +287,13 @@ def run_seed(seed: int, *, small: bool = False) -> tuple[Outcome, list[Event]]:
     return outcome, history
 
 
-def run_once(seed: int, small: bool, spare_models: float = 0) -> tuple[Outcome, list[Event]]:
+def run_once(seed: int, small: bool, spare_models: float = 0, *, finish: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(seed)
     setting = replace(draw_setting(random, small=small), spare_models=spare_models)
     with simulate(setting.plan(), seed) as fleet:
         fleet.timeline.burst_s = Random(f"bursts {seed}").choice(BURSTS_S)
+        if finish:
+            draw_orders(fleet, Random(f"orders {seed}"))
         checks, storm = Checks(fleet), Storm(fleet, random)
         broken, ending = None, "broken"
         try:

@@ -85,7 +85,7 @@ class SimulatedTransport:
         self._flows = 0  # of bulk, under way
 
     async def start(self, meter: Meter, handler: Handler) -> None:
-        self._meter, self._handler = meter, handler
+        self._meter, self.handler = meter, handler
         if self.process.alive:
             self._network.listeners[self.site].append(self)
 
@@ -224,7 +224,7 @@ class SimulatedTransport:
     def _repeat(self, peer: int, payload: bytes) -> None:
         async def handle() -> None:
             with contextlib.suppress(Refusal):
-                await self._handler(peer, payload)
+                await self.handler(peer, payload)
 
         if self in self._network.listeners[self.site]:
             self.process.create_task(handle())
@@ -232,7 +232,7 @@ class SimulatedTransport:
     async def _serve(self, end: End, payload: bytes, answer: asyncio.Future[bytes]) -> None:
         try:
             try:
-                parcel = await self._handler(end.peer, payload)
+                parcel = await self.handler(end.peer, payload)
                 await self._send(end, parcel, partial(settle, answer, parcel.payload), end.other.calls.get(answer))
             except (Refusal, OverBudget) as refusal:
                 await self._send(end, Parcel(b"", Purpose.UPKEEP), partial(settle, answer, Unreachable(str(refusal))))
