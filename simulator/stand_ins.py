@@ -62,7 +62,7 @@ class SizeOnlyCodec:
     def __init__(self, plan: Plan) -> None:
         self.pieces = plan.merge.pieces
         self.layout = Layout((TensorSpec("weight", (VALUES_A_PIECE * self.pieces,), "float32"),))
-        self.sizes = Sizes(plan.layout, plan.merge.bits, self.pieces)
+        self.sizes = Sizes.of(plan)
         self._part_bytes = plan.merge.contribution_bytes / self.pieces
         self._sum_bytes = self.sizes.cell_sum_bytes(len(plan.cells[0])) / self.pieces
         self._total_bytes = plan.merge.total_bytes / self.pieces

@@ -7,6 +7,8 @@ import numpy as np
 import zstandard
 from blake3 import blake3
 
+from audit.checks.grid import read_grid
+
 
 def contribution_digest(pieces):
     return blake3(b"".join(blake3(piece).digest() for piece in pieces)).hexdigest()
@@ -32,28 +34,24 @@ def bands(plan):
     return [("changes", buffers), ("grid", weights)]
 
 
-def read_segment(segment, kind, count):
-    """Floats as float64, and grid numbers as Python integers in units of 2 ** -256."""
-    level, width, body = segment
+def read_floats(segment, count):
+    _, width, body = segment
     if width == 0:
-        return np.zeros(count, object if kind == "grid" else float)
+        return np.zeros(count)
     planes = body if len(body) == width * count else zstandard.decompress(body, width * count)
-    digits = np.frombuffer(planes, np.uint8).reshape(width, count).T.copy()
-    if kind != "grid":
-        return digits.view(f"<f{width}").ravel().astype(float)
-    codes = (int.from_bytes(row, "little") for row in digits)
-    signed = (-(z + 1) // 2 if z % 2 else z // 2 for z in codes)
-    return np.array([q << 256 + (level + i % 16) // 16 for i, q in enumerate(signed)], object)
+    return np.frombuffer(planes, np.uint8).reshape(width, count).T.copy().view(f"<f{width}").ravel().astype(float)
 
 
-def read_band(pieces, position, kind, size):
-    total = len(pieces)
-    i = np.arange(math.ceil(size / total))
-    band = np.zeros(len(i) * total, object if kind == "grid" else float)
-    for p, piece in enumerate(pieces):
-        segment = msgspec.msgpack.decode(piece)[position]
-        band[i * total + (p + i * (i + 1) // 2) % total] = read_segment(segment, kind, len(i))
-    return band[:size]
+def read_band(pieces, position, kind, sizes):
+    """Floats as float64. For the grid, two rows of Python integers in units of 2 ** -256: multiples, and fades."""
+    segments, total = [msgspec.msgpack.decode(piece)[position] for piece in pieces], len(pieces)
+    if kind == "grid":
+        return read_grid(segments, sizes)
+    i = np.arange(math.ceil(sum(sizes) / total))
+    band = np.zeros(len(i) * total)
+    for p, segment in enumerate(segments):
+        band[i * total + (p + i * (i + 1) // 2) % total] = read_floats(segment, len(i))
+    return band[: sum(sizes)]
 
 
 def move(initial, change):
@@ -69,18 +67,18 @@ def average(plan, initial, cells):
     for position, (kind, tensors) in enumerate(bands(plan)):
         sizes = [math.prod(tensor["shape"]) for tensor in tensors]
         total = sum(
-            sum(read_band(pieces, position, kind, sum(sizes)) * (1 if kind == "grid" else w) for w, pieces in cell)
+            sum(read_band(pieces, position, kind, sizes) * (1 if kind == "grid" else w) for w, pieces in cell)
             for cell in cells
         )
-        for tensor, part in zip(tensors, np.split(total, np.cumsum(sizes)[:-1]), strict=True):
+        for tensor, part in zip(tensors, np.split(total, np.cumsum(sizes)[:-1], axis=-1), strict=True):
             start = initial[tensor["name"]]
-            part = part.reshape(start.shape)
             if kind == "grid":
-                magnification = 2 ** min(8, ((max(sizes) // part.size).bit_length() - 1) // 2)
-                result = move(start, part.astype(float) / 2.0**256 / (total_weight * magnification))
+                multiples, fades = (row.astype(float).reshape(start.shape) / 2.0**256 for row in part)
+                unit = 2.0 ** (-10 - math.frexp(np.abs(start).max())[1])
+                result = move(start, (multiples + fades * unit * start.astype(float)) / total_weight)
             elif kind == "changes":
-                result = move(start, part / total_weight)
+                result = move(start, part.reshape(start.shape) / total_weight)
             else:
-                result = (part / total_weight).astype(start.dtype)
+                result = (part.reshape(start.shape) / total_weight).astype(start.dtype)
             model[tensor["name"]] = result
     return model

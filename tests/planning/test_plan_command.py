@@ -27,7 +27,9 @@ def test_the_text_gives_the_quorum_and_the_bill_and_keeps_names_as_text(plan):
     assert all(words in text for words in ("[red]gearbox: 96 sites in 3 cells", "17 of 32", "EUR"))
 
 
-@pytest.mark.parametrize(("budget", "words"), [("1 model", "Make it at least"), ("800 Mb", "could be bits or bytes")])
+@pytest.mark.parametrize(
+    ("budget", "words"), [("0.2 models", "Make it at least"), ("800 Mb", "could be bits or bytes")]
+)
 def test_a_bad_budget_is_refused_with_the_fix(plan, budget, words):
     result = plan("--budget", budget)
     assert result.exit_code == 2

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import SitePlan
@@ -35,21 +36,25 @@ def random_state(rng, around, scale):
     return {tensor.name: np.asarray(draw(tensor)).astype(tensor.dtype) for tensor in LAYOUT.tensors}
 
 
-@pytest.mark.parametrize("precision", ["lossless", 3.0, 8.0, 24.0])
+@pytest.mark.parametrize(
+    ("precision", "version"), [("lossless", 2), (1.0, 2), (3.0, 2), (24.0, 2), (3.0, 1), (24.0, 1)]
+)
 @pytest.mark.parametrize(
     "weights", [[5, 900, 31, 64, 1, 77], [1, 10**15, 3, 10**9, 1, 2]], ids=["even", "over 64 bits"]
 )
-def test_the_plain_average_equals_the_codecs(precision, weights):
+def test_the_plain_average_equals_the_codecs(precision, version, weights):
     sites = tuple(SitePlan(f"s{index}", "", 10**9, 1e7, 1e7) for index in range(8))
     request = {"name": "test", "initial_digest": "", "duration_s": 1000, "round_trip_s": 0.1, "cell_size": 4}
     plan = plan_for(PlanRequest(sites=sites, layout=LAYOUT, precision=precision, **request))
+    plan = replace(plan, version=version)
     pieces, codec, rng = (
         range(plan.merge.pieces),
-        Codec(LAYOUT, plan.merge.bits, plan.merge.pieces),
+        Codec.of(plan),
         np.random.default_rng(1),
     )
     initial = random_state(rng, None, 1.0)
     states = [random_state(rng, initial, 10.0**-site) for site in range(5)] + [initial]
+    states[1]["weight"][:70] = 0.3 * initial["weight"][:70]  # faded
     encoded = [
         (w, codec.encode(state, initial, w, 1, seed))
         for seed, (w, state) in enumerate(zip(weights, states, strict=True))

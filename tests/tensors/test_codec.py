@@ -1,6 +1,3 @@
-import math
-from fractions import Fraction
-
 import msgspec
 import numpy as np
 import pytest
@@ -8,9 +5,12 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from audit.checks.grid import read_grid
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.tensors import rice
 from skerry.tensors.codec import Codec
 from skerry.tensors.planes import MalformedPiece
+from skerry.tensors.sizes import Sizes
 
 MLP = Layout(
     (
@@ -68,15 +68,9 @@ def merge(codec, states, initial, weights, cells=None, seed=0):
     return codec.assemble(totals, sum(weights), initial)
 
 
-def grid_values(piece, count):
-    """The last segment of a piece, read value by value as docs/formats.md describes it."""
-    level, width, body = msgspec.msgpack.decode(piece)[-1]
-    planes = body if len(body) == width * count else zstandard.decompress(body)
-    values = []
-    for i in range(count):
-        z = int.from_bytes(planes[i::count], "little")
-        values.append((-(z + 1) // 2 if z % 2 else z // 2) * Fraction(2) ** ((level + i % 16) // 16))
-    return values
+def grid_values(pieces, sizes):
+    """Multiples and fades, read bit by bit as docs/formats.md describes them, in units of 2 ** -256."""
+    return read_grid([msgspec.msgpack.decode(piece)[-1] for piece in pieces], sizes)
 
 
 @seeded
@@ -113,23 +107,35 @@ def test_rounded_sums_are_exact_whatever_the_weights_and_scales(sites, bits, pie
     assert all(sum(map(len, contribution)) <= codec.sizes.contribution_bytes for contribution in contributions)
     totals = add(codec, contributions, weights, [range(0, len(sites), 2), [], range(1, len(sites), 2)])
     final = codec.assemble(totals, sum(weights), initial)["w"]
-    count = math.ceil(size / pieces)
-    for piece, total in enumerate(totals):
-        exact = [sum(column) for column in zip(*(grid_values(c[piece], count) for c in contributions), strict=True)]
-        assert grid_values(total, count) == exact
-        for i, value in enumerate(exact):
-            if (place := i * pieces + (piece + i * (i + 1) // 2) % pieces) < size:
-                assert final[place] == float(value) / sum(weights)
+    exact = sum(grid_values(contribution, [size]) for contribution in contributions)
+    assert grid_values(totals, [size]).tolist() == exact.tolist()
+    assert final.tolist() == [float(value) / 2**256 / sum(weights) for value in exact[0]]
 
 
-@pytest.mark.parametrize("bits", [2, 3.3, 4, 7.5, 8.1, 10.6, 16, 24])
-def test_a_contribution_fills_its_planned_size_with_even_pieces(bits):
+@seeded
+@given(st.lists(st.integers(-3, 3) | st.integers(-(2**80), 2**80), max_size=90), st.integers(0, 100))
+def test_any_integers_survive_their_code(numbers, zeros):
+    values = np.array([*numbers, *[0] * zeros, *numbers], object)
+    assert rice.decode(rice.encode(values), len(values))[0].tolist() == values.tolist()
+
+
+@pytest.mark.parametrize("spread", [0.05, 0.15, 0.3, 0.6, 1, 3, 100])
+def test_a_small_piece_is_coded_near_its_entropy(spread):
+    random = np.random.default_rng(0)
+    pieces = np.floor(spread * random.laplace(size=(50, 1700)) + random.random((50, 1700))).astype(np.int64)
+    shares = np.unique(pieces, return_counts=True)[1] / pieces.size
+    assert 8 * sum(len(rice.encode(piece)) for piece in pieces) / pieces.size < -1.06 * shares @ np.log2(shares)
+
+
+@pytest.mark.parametrize("bits", [0.5, 1, 2, 3.3, 4, 7.5, 8.1, 10.6, 16, 24])
+def test_a_contribution_fills_its_planned_size_with_even_slices(bits):
     codec, initial = Codec(MLP, bits, 64), random_state(MLP, 0)
     state = trained(MLP, initial, 1)
     state["second"][:, ::8] = initial["second"][:, ::8]  # dead columns, in step with the number of pieces
     sizes = [len(piece) for piece in codec.encode(state, initial, 700, 700, 5)]
-    assert 0.97 * codec.sizes.contribution_bytes <= sum(sizes) <= codec.sizes.contribution_bytes
-    assert max(sizes) <= 1.15 * np.mean(sizes)
+    assert 0.95 * codec.sizes.contribution_bytes <= sum(sizes) <= codec.sizes.contribution_bytes
+    slices = [sum(sizes[seat::8]) for seat in range(8)]
+    assert max(slices) <= 1.15 * np.mean(slices)
 
 
 def test_each_bit_halves_the_error_and_small_tensors_get_more():
@@ -144,11 +150,53 @@ def test_each_bit_halves_the_error_and_small_tensors_get_more():
     assert error(4, "bias") < error(4, "second") / 8
 
 
-def test_rounding_errors_average_out_over_sites():
+@pytest.mark.parametrize(("apart", "most"), [(0, 0.07), (0.1, 0.18)])
+def test_rounding_errors_average_out_over_sites_and_cancel_among_similar_ones(apart, most):
     initial = random_state(MLP, 0)
-    state, codec = trained(MLP, initial, 1), Codec(MLP, 3, 4)
-    one, many = (np.std(merge(codec, [state] * n, initial, [5] * n)["second"] - state["second"]) for n in (1, 36))
-    assert many == pytest.approx(one / 6, rel=0.1)
+    shared, codec = trained(MLP, initial, 99, 0.1 - apart), Codec(MLP, 3, 4)
+    states = [trained(MLP, shared, site, apart) for site in range(36)]
+
+    def error(states):
+        exact = np.mean([state["second"] for state in states], axis=0)
+        return np.std(merge(codec, states, initial, [5] * len(states))["second"] - exact)
+
+    assert error(states) < most * error(states[:1])  # independent errors would give a sixth
+
+
+def test_each_sites_own_rounding_is_unbiased():
+    layout = Layout((TensorSpec("w", (200_000,), "float32"),))
+    initial, state = {"w": np.zeros(200_000, np.float32)}, {"w": np.full(200_000, 0.3, np.float32)}
+    for seed in range(3):
+        assert merge(Codec(layout, 0.7, 8), [state], initial, [7], seed=seed)["w"].mean() == pytest.approx(0.3, 0.03)
+
+
+@pytest.mark.parametrize("fade", [1.0, 0.37, 0.0])
+def test_weights_outside_the_core_cost_nearly_nothing_in_the_plan_and_in_fact(fade):
+    whole = Layout((TensorSpec("w", (1024, 1024), "float32", core=(256, 256)),))
+    core = Layout((TensorSpec("w", (256, 256), "float32"),))
+    initial = random_state(whole, 0)
+    state, corner = {"w": np.float32(fade) * initial["w"]}, np.s_[:256, :256]
+    state["w"][corner] = trained(core, {"w": state["w"][corner]}, 1)["w"]
+    assert Sizes(whole, 3, 16).contribution_bytes == Sizes(core, 3, 16).contribution_bytes
+    error = merge(Codec(whole, 3, 16), [state], initial, [9])["w"] - state["w"]
+    assert np.sqrt(np.square(error).sum()) / 256 < 0.1 / 2**1.7  # an ideal coder reaches the bits less 0.75
+    if fade == 1:
+        assert not error[256:].any()
+
+
+def test_tensors_of_very_different_scales_are_each_rounded_finely():
+    scales = {"tiny": 1e-6, "unit": 1.0, "huge": 1e5}
+    layout = Layout(tuple(TensorSpec(name, (100, 100), "float32") for name in scales))
+    initial, state = ({n: v * np.float32(scales[n]) for n, v in random_state(layout, s).items()} for s in (0, 1))
+    final = merge(Codec(layout, 6, 8), [state], initial, [40])
+    assert all(np.std(final[name] - state[name]) < 0.05 * scale for name, scale in scales.items())
+
+
+def test_version_1_still_averages():
+    initial = random_state(MLP, 0)
+    states = [trained(MLP, initial, site) for site in range(2)]
+    final = merge(Codec(MLP, 12, 8, version=1), states, initial, [3, 3])
+    np.testing.assert_allclose(final["second"], (states[0]["second"] + states[1]["second"]) / 2, atol=3e-4)
 
 
 def test_the_same_seed_gives_the_same_bytes():
@@ -210,7 +258,7 @@ def test_a_large_buffer_that_changes_costs_the_weights_no_precision(dtype):
     changed = still | {"queue": (100 * random_state(layout, 2)["w"]).astype(dtype)}
     planned, final = (merge(codec, [state], initial, [1]) for state in (still, changed))
     assert np.std(final["w"] - still["w"]) < 1.3 * np.std(planned["w"] - still["w"])
-    np.testing.assert_allclose(final["queue"], changed["queue"], atol=0.1)
+    assert np.std(final["queue"] - changed["queue"]) < 0.02 * np.std(changed["queue"])
 
 
 def test_an_untrained_site_leaves_the_model_as_it_was():

@@ -135,7 +135,7 @@ async def _fetch_model(
     cells = await whole("the manifest", DECISIONS, len(plan.cells), DECISION_BYTES * len(plan.sites))
     decisions = [decision for cell in cells for decision in decode_decisions(cell)]
     totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
-    average = Codec(plan.layout, plan.merge.bits, plan.merge.pieces).assemble(totals, total_weight(decisions), initial)
+    average = Codec.of(plan).assemble(totals, total_weight(decisions), initial)
     state, scales = fold(plan.layout, average)
     if (digest := state_digest(plan.layout.plain, state)) != finished[sources[0]].model_digest:
         raise RunFailed("the pieces do not add up to the model that the sites hold; fetch again, into a new folder")

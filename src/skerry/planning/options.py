@@ -5,7 +5,7 @@ aligning, gossip. All sites follow one plan, so it is made for the smallest budg
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -15,6 +15,7 @@ from skerry.formats.gossip import GossipPlan
 from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
 from skerry.planning.align import gossip_share
 from skerry.planning.align_schedule import schedule_align, stage_bytes
+from skerry.planning.core import with_core
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes, plan_gossip
 from skerry.planning.request import PlanRequest
@@ -56,8 +57,24 @@ class Options:
         self._grace_s = request.grace_s or max(2.5 * patience_s, 0.2 * request.layout.model_bytes / costs.rate_bytes_s)
 
     def at(self, bits: float | None) -> Option:
+        """The commit's size depends on the core, and the core on what the commit leaves for gossip."""
+        option = self._with_core(bits, aligning=bool(self._request.align))
+        return self._with_core(bits, aligning=False) if self._request.align and not option.plan.align else option
+
+    def _with_core(self, bits: float | None, *, aligning: bool) -> Option:
+        """Twice round that circle, from the smallest core, gives one that is only a little smaller than it could be."""
+        largest = self._at(bits, 1, aligning).plan.gossip.core_values or 0
+        core_values = self._at(bits, largest, aligning).plan.gossip.core_values or 0
+        option = self._at(bits, core_values, aligning)
+        if not option.plan.gossip.rounds:
+            return self._at(bits, 0, aligning)
+        gossip = msgspec.structs.replace(option.plan.gossip, core_values=core_values)
+        return replace(option, plan=msgspec.structs.replace(option.plan, gossip=gossip))
+
+    def _at(self, bits: float | None, core_values: int, aligning: bool) -> Option:
         request, costs = self._request, self._costs
-        sizes = Sizes(request.layout, bits, self._pieces, gossiping=request.gossip_method != "none")
+        layout, gossiping = with_core(request.layout, core_values or None), request.gossip_method != "none"
+        sizes = Sizes(layout, bits, self._pieces, gossiping=gossiping, aligning=aligning)
         budget = self._budget(sizes)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
@@ -67,7 +84,7 @@ class Options:
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
         commit_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
-        gossip, align = self._share(left_bytes, commit_bytes - upkeep_bytes, commit_s)
+        gossip, align = self._share(left_bytes, commit_bytes - upkeep_bytes, commit_s, aligning)
         align_bytes, cutoff_s = (align.allowance_bytes, commit_s - align.duration_s) if align else (0, commit_s)
         spare_bytes = left_bytes - align_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
         watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
@@ -89,7 +106,9 @@ class Options:
         closing_s = max(2 * window_s + self._grace_s + self._link.patience_s, ample_s)
         return msgspec.structs.replace(merge, own_fault_deadline_s=closing_s - after_exclusion_s), closing_s
 
-    def _share(self, left_bytes: int, lead_bytes: int, commit_s: float) -> tuple[GossipPlan, AlignSchedule | None]:
+    def _share(
+        self, left_bytes: int, lead_bytes: int, commit_s: float, aligning: bool
+    ) -> tuple[GossipPlan, AlignSchedule | None]:
         """Divide what is left between gossip and aligning. What either has no use for goes to the other.
 
         `lead_bytes` is how far the commit alone outweighs upkeep. Gossip stays below that plus aligning, so the merge
@@ -110,7 +129,7 @@ class Options:
             return schedule_align(request, costs, allowance_bytes, commit_s, gossip.core_values or None)
 
         share_bytes = gossip_share(costs.sites) * left_bytes
-        align = align_beside(gossip_within(share_bytes, None)) if request.align else None
+        align = align_beside(gossip_within(share_bytes, None)) if aligning else None
         align = align and align_beside(gossip_within(share_bytes, align))
         return gossip_within(left_bytes - (align.allowance_bytes if align else 0), align), align
 

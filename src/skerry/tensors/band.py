@@ -23,11 +23,13 @@ _CHUNK = 1 << 18  # values worked on at once, so that temporaries stay small bes
 
 
 class Band(ABC):
-    def __init__(self, tensors: Sequence[TensorSpec], pieces: int) -> None:
+    def __init__(self, tensors: Sequence[TensorSpec], pieces: int, run: int = 1) -> None:
+        """Each round of the deal gives every piece a `run` of neighbouring values."""
         self.tensors = tensors
         self.pieces = pieces
-        self.count = -(-sum(tensor.size for tensor in tensors) // pieces)  # values in each piece, padded with zeros
-        rounds = np.arange(self.count)
+        rounds = np.arange(-(-sum(tensor.size for tensor in tensors) // (pieces * run)))
+        self.count = len(rounds) * run  # values in each piece, padded with zeros
+        self._run = np.arange(run)
         self._starts: NDArray[np.int64] = rounds * pieces
         self._turns: NDArray[np.int64] = rounds * (rounds + 1) // 2 % pieces
         self._wrapped: NDArray[np.int64] = np.arange(2 * pieces) % pieces  # looking up is faster than dividing
@@ -37,7 +39,9 @@ class Band(ABC):
 
     def places(self, piece: int) -> NDArray[Any]:
         """Where in the band this piece's values lie."""
-        return self._starts + self._wrapped[piece:].take(self._turns)
+        runs = self._starts + self._wrapped[piece:].take(self._turns)
+        places: NDArray[np.int64] = np.add.outer(runs * len(self._run), self._run).reshape(-1)
+        return places
 
     def views(self, flat: NDArray[Any]) -> Iterator[tuple[TensorSpec, NDArray[Any]]]:
         start = 0
@@ -49,7 +53,7 @@ class Band(ABC):
         """Unchanged values give exactly zero, even the infinities of an attention mask."""
         flat = self.blank(dtype)
         for tensor, view in self.views(flat):
-            for change, now, before in _chunks(view, state[tensor.name], initial[tensor.name]):
+            for change, now, before in chunks(view, state[tensor.name], initial[tensor.name]):
                 changed = (now != before) & ~(np.isnan(now) & np.isnan(before))
                 change[:] = np.subtract(now, before, out=np.zeros(len(now)), where=changed, dtype=np.float64)
         return flat
@@ -59,21 +63,21 @@ class Band(ABC):
         state = {tensor.name: np.empty(tensor.shape, tensor.dtype) for tensor in self.tensors}
         for tensor, view in self.views(changes):
             move = _move_floats if tensor.is_float else _move_integers
-            for after, before, change in _chunks(state[tensor.name], initial[tensor.name], view):
+            for after, before, change in chunks(state[tensor.name], initial[tensor.name], view):
                 after[:] = move(before, change)
         return state
 
     @abstractmethod
-    def add_parts(self, parts: Sequence[Segment], weights: Sequence[int]) -> Segment: ...
+    def add_parts(self, piece: int, parts: Sequence[Segment], weights: Sequence[int]) -> Segment: ...
 
     @abstractmethod
-    def add_sums(self, sums: Sequence[Segment], total_weight: int) -> Segment: ...
+    def add_sums(self, piece: int, sums: Sequence[Segment], total_weight: int) -> Segment: ...
 
     @abstractmethod
     def assemble(self, totals: Iterable[Segment], total_weight: int, initial: State) -> Arrays: ...
 
 
-def _chunks(*arrays: NDArray[Any]) -> Iterator[list[NDArray[Any]]]:
+def chunks(*arrays: NDArray[Any]) -> Iterator[list[NDArray[Any]]]:
     flats = [array.reshape(-1) for array in arrays]
     for start in range(0, len(flats[0]), _CHUNK):
         yield [flat[start : start + _CHUNK] for flat in flats]

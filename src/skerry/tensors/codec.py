@@ -9,12 +9,14 @@ from collections.abc import Sequence
 import msgspec
 
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Plan
+from skerry.formats.plan import PLAN_VERSION, Plan
 from skerry.tensors.band import Band
 from skerry.tensors.floats import ChangeBand, ValueBand
 from skerry.tensors.grid import GridBand
+from skerry.tensors.grid_v1 import GridBandV1
 from skerry.tensors.planes import MalformedPiece, Segment
-from skerry.tensors.sizes import LIGHT_SITE, Sizes, split
+from skerry.tensors.rounding import Rounding
+from skerry.tensors.sizes import Sizes, split
 from skerry.tensors.state import State
 
 _ENCODER = msgspec.msgpack.Encoder()
@@ -24,12 +26,21 @@ _DECODER = msgspec.msgpack.Decoder(list[Segment])
 class Codec:
     """Safe to share between threads. Whatever reads a piece raises `MalformedPiece` if it is not one."""
 
-    def __init__(self, layout: Layout, bits: float | None, pieces: int) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        bits: float | None,
+        pieces: int,
+        *,
+        limit_bytes: int | None = None,
+        version: int = PLAN_VERSION,
+    ) -> None:
         self.layout = layout
         self.pieces = pieces
         self.sizes = Sizes(layout, bits, pieces)
         bands = split(layout, bits)
-        self._grid = GridBand(bands.grid, pieces) if bands.grid else None
+        self._limit_bytes = limit_bytes or self.sizes.contribution_bytes
+        self._grid = (GridBandV1 if version == 1 else GridBand)(bands.grid, pieces) if bands.grid else None
         self._exact = [ValueBand(tensors, pieces, dtype) for dtype, tensors in sorted(bands.values.items())]
         if bands.changes:
             self._exact.append(ChangeBand(bands.changes, pieces))
@@ -37,27 +48,30 @@ class Codec:
 
     @staticmethod
     def of(plan: Plan) -> "Codec":
-        return Codec(plan.layout, plan.merge.bits, plan.merge.pieces)
+        merge = plan.merge
+        return Codec(plan.layout, merge.bits, merge.pieces, limit_bytes=merge.contribution_bytes, version=plan.version)
 
     def encode(self, state: State, initial: State, weight: int, typical_weight: float, seed: int) -> list[bytes]:
-        """Freeze a contribution. Rounding errors average out only if every site passes a different `seed`."""
+        """Freeze a contribution. Rounding errors cancel best if the sites pass consecutive numbers as `seed`."""
         bands = [band.encode(state, initial) for band in self._exact]
         if self._grid:
             exact_bytes = sum(len(segment.body) for segments in bands for segment in segments)
-            room_bytes = self.sizes.contribution_bytes - self.sizes.framing_bytes - exact_bytes
             # Large integer buffers are planned as unchanged. If they have changed, the weights must not starve.
-            room_bytes = max(room_bytes, self.sizes.grid_bytes * 15 // 16)
-            grid_weight = max(weight, LIGHT_SITE * typical_weight)
-            bands.append(self._grid.encode(state, initial, weight, grid_weight, room_bytes, seed))
+            room_bytes = self._limit_bytes - self.sizes.framing_bytes - min(exact_bytes, self.sizes.exact_bytes)
+            grid_weight = max(weight, typical_weight)  # or the lightest site would set the grid of the sum
+            if isinstance(self._grid, GridBand):
+                bands.append(Rounding(self._grid, state, initial, seed).segments(weight, grid_weight, room_bytes))
+            else:
+                bands.append(self._grid.encode(state, initial, weight, grid_weight, room_bytes, seed))
         return [_ENCODER.encode([segments[piece] for segments in bands]) for piece in range(self.pieces)]
 
     def add_parts(self, piece: int, parts: Sequence[bytes], weights: Sequence[int]) -> bytes:
         """A cell's sum of one piece of its contributions, given in the manifest's order. There may be none."""
-        return _ENCODER.encode([band.add_parts(segments, weights) for band, segments in self._by_band(parts)])
+        return _ENCODER.encode([band.add_parts(piece, segments, weights) for band, segments in self._by_band(parts)])
 
     def add_sums(self, piece: int, sums: Sequence[bytes], total_weight: int) -> bytes:
         """The finished piece, from every cell's sum of it in the cells' order."""
-        return _ENCODER.encode([band.add_sums(segments, total_weight) for band, segments in self._by_band(sums)])
+        return _ENCODER.encode([band.add_sums(piece, segments, total_weight) for band, segments in self._by_band(sums)])
 
     def assemble(self, totals: Sequence[bytes], total_weight: int, initial: State) -> State:
         if len(totals) != self.pieces:

@@ -27,13 +27,13 @@ class ValueBand(Band):
             raise ValueError("a contribution must be finite")
         return [_pack(flat[self.places(piece)]) for piece in range(self.pieces)]
 
-    def add_parts(self, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
+    def add_parts(self, piece: int, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
         total = np.zeros(self.count)
         for values, weight in zip(self._unpack(parts, self.dtype), weights, strict=True):
             total += values.astype(np.float64) * float(weight)
         return _pack(total)
 
-    def add_sums(self, sums: Sequence[Segment], total_weight: int) -> Segment:
+    def add_sums(self, piece: int, sums: Sequence[Segment], total_weight: int) -> Segment:
         total = np.zeros(self.count)
         for values in self._unpack(sums, _FLOAT64):
             total += values

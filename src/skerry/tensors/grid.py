@@ -1,160 +1,130 @@
-"""The rounded band: weighted changes as whole multiples of a power of two, so that they add exactly.
+"""The rounded band: weighted changes as whole multiples of powers of two, so that they add exactly.
 
-A site rounds weight x (state - initial) at random, without bias, onto the finest grid whose code fits its planned
-size. Because the weight is folded in first and all grids are powers of two, the sum of any contributions is a whole
-multiple of the finest grid among them, and needs only about log2(sites) more bits than one of them.
+A contribution gives weight x (state - initial) as
 
-A power of two alone would move the size in steps of a whole bit a value. So a grid is named by its *level*, in
-sixteenths: value i of a piece has the spacing 2 ** ((level + i % 16) // 16). A lower level still divides a higher one.
+    2 ** exponent x (multiple + fade x initial x fade unit)
+
+with a multiple for each value, and an exponent and a fade for each tensor in each piece. The fade carries what weight
+decay has done to values that learned nothing, whose multiples are then zero and cost next to nothing. Because the
+weight is folded in first and all grids are powers of two, any sum of contributions has the same form. `rounding` makes
+contributions, and this module only adds them, without loss.
 """
 
-import bisect
 import math
-from collections.abc import Callable, Iterable, Sequence
-from functools import lru_cache, partial
-from typing import Any
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
-from skerry.tensors.band import Arrays, Band
-from skerry.tensors.planes import Segment, pack, unpack
+from skerry.tensors import rice
+from skerry.tensors.band import Arrays, Band, chunks
+from skerry.tensors.planes import MalformedPiece, Segment
 from skerry.tensors.state import State
 
-LEVELS_PER_BIT = 16
-_MOST_BITS = 31  # of the largest change; a finer grid would only spell out float32's own rounding
-_MOST_EXTRA_BITS = 8
-_SAMPLED_PIECES = 8
-_USUAL_LEVELS = 4  # nearly all pieces of one contribution, or of one total, are on so few grids
+_FADE_BITS = 10  # so that rounding a fade moves no value by more than a thousandth of its grid
+_USUAL_ROUNDS, _SHORTEST_RUN, _LONGEST_RUN = 8, 128, 1024
+_WIDEST_EXPONENTS = 400  # beyond any float32 times any weight
+
+
+class Share(NamedTuple):
+    """The values of one piece."""
+
+    places: NDArray[np.int64]  # in the band, rising
+    tensors: NDArray[np.int64]  # those that it has values of
+    lengths: NDArray[np.int64]  # how many of each
+
+
+class Multiples(NamedTuple):
+    """A piece of a contribution or of a sum."""
+
+    exponents: NDArray[np.int64]  # for each of the share's tensors
+    fades: rice.Integers  # likewise
+    values: rice.Integers
+
+    def in_use(self, share: Share) -> NDArray[np.bool_]:
+        """The tensors whose exponents matter."""
+        starts = share.lengths.cumsum() - share.lengths
+        used: NDArray[np.bool_] = np.logical_or.reduceat(self.values != 0, starts) | (self.fades != 0)
+        return used
+
+    def pack(self, share: Share) -> Segment:
+        if not len(self.values) or not (used := self.in_use(share)).any():
+            return Segment()
+        lowest = int(self.exponents[used].min())
+        return Segment(lowest, 1, rice.encode((self.exponents - lowest) * used, self.fades, self.values))
 
 
 class GridBand(Band):
+    """Deals runs of neighbouring values, not single ones, so that a piece has few tensors and keeps their structure."""
+
     def __init__(self, tensors: Sequence[TensorSpec], pieces: int) -> None:
-        super().__init__(tensors, pieces)
-        self._phases = np.arange(self.count) % LEVELS_PER_BIT
-        self._spacings = lru_cache(_USUAL_LEVELS)(self._compute_spacings)
-        self._largest = max((tensor.size for tensor in tensors if tensor.trainable), default=1)
-        self._trainable = sum(tensor.size for tensor in tensors if tensor.trainable)  # these values come first
+        self._bounds = np.cumsum([0, *(tensor.size for tensor in tensors)])
+        count = math.ceil(self._bounds[-1] / pieces)
+        rounds = max(1, min(_USUAL_ROUNDS, count // _SHORTEST_RUN), math.ceil(count / _LONGEST_RUN))
+        super().__init__(tensors, pieces, run=math.ceil(count / rounds))
 
-    def encode(
-        self, state: State, initial: State, weight: int, grid_weight: float, room_bytes: int, seed: int
-    ) -> list[Segment]:
-        """Round onto the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`.
+    def share(self, piece: int) -> Share:
+        places = self.places(piece)
+        ends = places.searchsorted(self._bounds)
+        lengths = ends[1:] - ends[:-1]
+        (tensors,) = lengths.nonzero()
+        return Share(places[: ends[-1]], tensors, lengths[tensors])
 
-        The room is for the trainable values. Large buffers that have changed come on top, or they could take it all.
-        """
-        flat = self.changes(state, initial, np.dtype(np.float32))
-        for tensor, view in self.views(flat):
-            view *= self._magnification(tensor)
-        peak = weight * float(max(flat.max(), -flat.min()))
-        if not math.isfinite(peak):
-            raise ValueError("a contribution must be finite")
-        random = np.random.default_rng(seed)
+    def add_parts(self, piece: int, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
+        share = self.share(piece)
+        return _added([_unpacked(part, share) for part in parts if part.width or part.body], share).pack(share)
 
-        def rounded(piece: int, level: int, values: NDArray[Any] = flat) -> Segment:
-            scaled = values.take(self.places(piece)) * (weight / self._spacings(level))
-            return _pack(np.floor(scaled + random.random(self.count)).astype(np.int64), level)
-
-        finest = (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT
-        lightness = round(LEVELS_PER_BIT * math.log2(grid_weight / weight))
-        if not flat[self._trainable :].any():
-            return self._fit(rounded, self._estimate_level(rounded, finest, room_bytes) + lightness, room_bytes)
-        trainable = np.pad(flat[: self._trainable], (0, len(flat) - self._trainable))
-        level = self._estimate_level(partial(rounded, values=trainable), finest, room_bytes) + lightness
-        return [rounded(piece, level) for piece in range(self.pieces)]
-
-    def add_parts(self, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
-        return _pack(*self._add(parts))
-
-    def add_sums(self, sums: Sequence[Segment], total_weight: int) -> Segment:
-        return _pack(*self._add(sums))
+    def add_sums(self, piece: int, sums: Sequence[Segment], total_weight: int) -> Segment:
+        return self.add_parts(piece, sums, ())
 
     def assemble(self, totals: Iterable[Segment], total_weight: int, initial: State) -> Arrays:
         flat = self.blank(np.dtype(np.float64))
+        starts = [initial[tensor.name].reshape(-1) for tensor in self.tensors]
+        units = [fade_unit(values) for values in starts]
         for piece, total in enumerate(totals):
-            multiples, level = self._add([total])
-            flat[self.places(piece)] = multiples.astype(np.float64) * self._spacings(level)
-        for tensor, view in self.views(flat):
-            view /= total_weight * self._magnification(tensor)
+            if not (total.width or total.body):
+                continue
+            share = self.share(piece)
+            exponents, fades, values = _unpacked(total, share)
+            spacings, ends = np.ldexp(1.0, exponents), share.lengths.cumsum()
+            changes = values.astype(np.float64) * spacings.repeat(share.lengths)
+            for index in fades.nonzero()[0]:
+                tensor, part = share.tensors[index], slice(ends[index] - share.lengths[index], ends[index])
+                before = starts[tensor].take(share.places[part] - self._bounds[tensor]).astype(np.float64)
+                changes[part] += float(fades[index]) * spacings[index] * units[tensor] * before
+            flat[share.places] = changes
+        flat /= total_weight
         return self.moved(initial, flat)
 
-    def _magnification(self, tensor: TensorSpec) -> float:
-        """One more bit for each factor of four by which a tensor is smaller than the largest.
 
-        That is the best split of bits if every tensor matters equally, however few values it has.
-        """
-        return 2.0 ** min(_MOST_EXTRA_BITS, max(0, (self._largest // tensor.size).bit_length() - 1) // 2)
-
-    def _compute_spacings(self, level: int) -> NDArray[np.float64]:
-        return np.ldexp(1.0, _exponents(level)).take(self._phases)
-
-    def _estimate_level(self, rounded: Callable[[int, int], Segment], finest: int, room_bytes: int) -> int:
-        """A level that is just too fine for the room, judging by a few pieces."""
-        sample = range(0, self.pieces, -(-self.pieces // _SAMPLED_PIECES))
-
-        def fits(level: int) -> bool:
-            return sum(len(rounded(piece, level).body) for piece in sample) * self.pieces <= room_bytes * len(sample)
-
-        levels = range(finest, finest + (_MOST_BITS + 1) * LEVELS_PER_BIT)
-        return levels[max(0, bisect.bisect_left(levels, True, key=fits) - 1)]
-
-    def _fit(self, rounded: Callable[[int, int], Segment], level: int, room_bytes: int) -> list[Segment]:
-        """Encode every piece, then coarsen one after another until the whole fits.
-
-        To spare most of that second pass, a piece starts one level coarser if the whole is on course not to fit.
-        """
-        segments: list[Segment] = []
-        levels: list[int] = []
-        level_bytes, excess_bytes, fine_bytes = self.count / 8 / LEVELS_PER_BIT, -room_bytes, 0.0
-        for piece in range(self.pieces):
-            is_over = excess_bytes + (self.pieces - piece) * fine_bytes / max(1, piece) > 0
-            levels.append(level + is_over)
-            segments.append(rounded(piece, levels[piece]))
-            excess_bytes += len(segments[piece].body)
-            fine_bytes += len(segments[piece].body) + is_over * level_bytes
-        while excess_bytes > 0:
-            level += math.ceil(LEVELS_PER_BIT * min(1, 8 * excess_bytes / (self.count * self.pieces)))
-            for piece in (piece for piece in range(self.pieces) if levels[piece] < level):
-                coarser = rounded(piece, level)
-                excess_bytes += len(coarser.body) - len(segments[piece].body)
-                segments[piece] = coarser
-                if excess_bytes <= 0:
-                    break
-        return segments
-
-    def _add(self, segments: Sequence[Segment]) -> tuple[NDArray[Any], int]:
-        """The exact sum, and the level of the grid that it counts in."""
-        bodies = [unpack(segment, self.count) for segment in segments]
-        levels = [segment.level for segment in segments if segment.width]
-        if not levels:
-            return np.zeros(self.count, np.int64), 0
-        finest, width = min(levels), max(segment.width for segment in segments)
-        bits = max(8 * s.width + (s.level - finest) // LEVELS_PER_BIT for s in segments if s.width)
-        # Sites whose weights or changes differ by many orders of magnitude need Python's unbounded integers.
-        dtype = np.int64 if bits + len(levels).bit_length() < 62 else object
-        joined = b"".join(body.ljust(width * self.count, b"\0") for body in bodies if body)
-        planes = np.frombuffer(joined, np.uint8).reshape(len(levels), width, self.count)
-        zigzag = planes[:, 0].astype(dtype)
-        for byte in range(1, width):
-            zigzag |= planes[:, byte].astype(dtype) << 8 * byte
-        multiples = (zigzag >> 1) ^ -(zigzag & 1)
-        if len(levels) == 1:
-            return multiples[0], finest
-        shifts = (_exponents(np.array(levels)[:, None]) - _exponents(finest)).take(self._phases, axis=1)
-        return (multiples << shifts.astype(dtype, copy=False)).sum(axis=0), finest
+def fade_unit(initial: NDArray[Any]) -> float:
+    """A power of two. It is 0 for a tensor that cannot fade, because it is all zeros or not all finite."""
+    peak = float(np.max([np.abs(chunk).max() for (chunk,) in chunks(initial)]))
+    return math.ldexp(1, -math.frexp(peak)[1] - _FADE_BITS) if 0 < peak < math.inf else 0.0
 
 
-def _exponents(level: int | NDArray[np.int64]) -> NDArray[np.int64]:
-    return (level + np.arange(LEVELS_PER_BIT)) // LEVELS_PER_BIT
+def _unpacked(segment: Segment, share: Share) -> Multiples:
+    try:
+        offsets, fades, values = rice.decode(segment.body, len(share.tensors), len(share.tensors), len(share.places))
+    except ValueError as error:
+        raise MalformedPiece(str(error)) from error
+    if not len(values) or np.abs(offsets).max() + abs(segment.level) > _WIDEST_EXPONENTS:
+        raise MalformedPiece("its exponents are out of range")
+    return Multiples(offsets + segment.level, fades, values)
 
 
-def _pack(multiples: NDArray[Any], level: int) -> Segment:
-    zigzag = (multiples << 1) ^ -(multiples < 0).astype(multiples.dtype)
-    width = (int(zigzag.max()).bit_length() + 7) // 8
-    if not width:
-        return Segment()
-    if zigzag.dtype == np.int64:
-        return pack(zigzag.astype("<i8", copy=False).view(np.uint8).reshape(-1, 8).T[:width].copy(), level)
-    shifts = np.arange(0, 8 * width, 8).astype(multiples.dtype)
-    return pack((zigzag >> shifts[:, None] & 0xFF).astype(np.uint8), level)
+def _added(terms: Sequence[Multiples], share: Share) -> Multiples:
+    """The exact sum. Each tensor takes the finest grid among the terms in which it is not all zero."""
+    if not terms:
+        return Multiples(*(np.zeros(0, np.int64),) * 3)
+    exponents, fades, values = (np.array(column) for column in zip(*terms, strict=True))
+    used = np.array([term.in_use(share) for term in terms])
+    finest = np.where(used, exponents, _WIDEST_EXPONENTS).min(axis=0)
+    shifts = (exponents - finest) * used
+    largest = max(int(np.abs(values).max()), int(np.abs(fades).max()))
+    # Sites whose weights or changes differ by many orders of magnitude need Python's unbounded integers.
+    if largest.bit_length() + shifts.max() + len(terms).bit_length() > rice.WORD_BITS:
+        shifts = shifts.astype(object)
+    return Multiples(finest, (fades << shifts).sum(axis=0), (values << shifts.repeat(share.lengths, 1)).sum(axis=0))

@@ -11,12 +11,13 @@ from skerry.formats.plan import Plan
 
 LARGEST_EXACT_BUFFER = 16384  # values; a larger float buffer is most likely frozen, and is rounded if it is not
 SEGMENT_OVERHEAD_BYTES = 10  # at most
-LIGHT_SITE = 0.5  # a site below this share of the typical weight uses the grid of one at that share
 
-# Measured by experiments/merge/encodings_of_a_run.py on trained sites of uneven weight.
-_LIGHT_SITES_SAVE_BITS = 0.45
-_SUM_EXTRA_BITS = 0.6
-_NO_GOSSIP_EXTRA_BITS = 2.4  # no site knows the typical weight, so the lightest sets the grid
+# Measured by experiments/merge/commit_codes.py on trained sites of uneven weight.
+_OUTSIDE_CORE_SHARE = 0.6  # of a trained weight's bits, for one that only aligning moves
+_LIGHT_SITES_SAVE_SHARE, _LIGHT_SITES_SAVE_BITS = 0.17, 0.5  # whichever is less
+_SUM_SPREAD = 1.15
+_UNKNOWN_WEIGHT_SPREAD = 5.0  # if no site knows the typical weight, the lightest sets the grid
+_PIECE_HEADER_BYTES = 4  # of the exponents and fades
 _CODED_SHARE = {"float16": 0.88, "bfloat16": 0.7, "float32": 0.84, "float64": 0.92}
 _CODED_SUM_SHARE = 0.7
 _EXACT_CHANGE_BYTES = 7
@@ -44,25 +45,34 @@ def split(layout: Layout, bits: float | None) -> Bands:
 
 
 class Sizes:
-    """Encoded sizes, over all pieces. Only `contribution_bytes` is a limit; the others are what to expect."""
+    """Encoded sizes, over all pieces. Only `contribution_bytes` is a limit; the others are what to expect.
 
-    def __init__(self, layout: Layout, bits: float | None, pieces: int, *, gossiping: bool = True) -> None:
+    `bits` is for each value that training moves. Aligning also moves the weights outside the core, but less.
+    """
+
+    def __init__(
+        self, layout: Layout, bits: float | None, pieces: int, *, gossiping: bool = True, aligning: bool = False
+    ) -> None:
         bands = split(layout, bits)
-        self._bits = bits or 0.0
-        self._sum_extra_bits = _SUM_EXTRA_BITS + (0 if gossiping else _NO_GOSSIP_EXTRA_BITS)
-        self._rounded = sum(tensor.size for tensor in bands.grid if tensor.trainable)
+        self._sum_spread = _SUM_SPREAD * (1 if gossiping or aligning else _UNKNOWN_WEIGHT_SPREAD)
+        moving = sum(tensor.moving for tensor in bands.grid)
+        outside = aligning * sum(tensor.size - tensor.moving for tensor in bands.grid if tensor.trainable)
+        self._rounded = moving + outside
+        self._bits = (bits or 0.0) * (moving + _OUTSIDE_CORE_SHARE * outside) / max(1, self._rounded)
         self._values = {dtype: sum(tensor.size for tensor in tensors) for dtype, tensors in bands.values.items()}
-        self._changes = sum(tensor.size for tensor in bands.changes if tensor.size <= LARGEST_EXACT_BUFFER)
+        self._changes = sum(t.size for t in bands.changes if t.size <= LARGEST_EXACT_BUFFER or t.changes)
         segments = bool(bands.grid) + len(bands.values) + bool(bands.changes)
         self.framing_bytes = pieces * (1 + segments * SEGMENT_OVERHEAD_BYTES)
-        self.grid_bytes = math.ceil(self._rounded * self._bits / 8) + (pieces if bands.grid else 0)
+        self.grid_bytes = math.ceil(self._rounded * self._bits / 8) + bool(bands.grid) * pieces * _PIECE_HEADER_BYTES
         padded = sum(math.ceil(size / pieces) * np.dtype(dtype).itemsize for dtype, size in self._values.items())
         padded += math.ceil(self._changes / pieces) * 8
-        self.contribution_bytes = self.framing_bytes + self.grid_bytes + padded * pieces
+        self.exact_bytes = padded * pieces
+        self.contribution_bytes = self.framing_bytes + self.grid_bytes + self.exact_bytes
 
     @staticmethod
     def of(plan: Plan) -> "Sizes":
-        return Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
+        merge, aligning = plan.merge, plan.align is not None
+        return Sizes(plan.layout, merge.bits, merge.pieces, gossiping=plan.gossip.rounds > 0, aligning=aligning)
 
     def largest_contribution_bytes(self) -> int:
         """A rounded contribution fills its limit. A lossless one compresses to less."""
@@ -70,7 +80,8 @@ class Sizes:
 
     def mean_contribution_bytes(self) -> int:
         """Over a fleet, in which light sites need fewer bits."""
-        return self.largest_contribution_bytes() - round(self._rounded * _LIGHT_SITES_SAVE_BITS / 8)
+        saved_bits = min(_LIGHT_SITES_SAVE_SHARE * self._bits, _LIGHT_SITES_SAVE_BITS)
+        return self.largest_contribution_bytes() - round(self._rounded * saved_bits / 8)
 
     def cell_sum_bytes(self, members: int) -> int:
         return self._expected_bytes(self._sum_bits(members), 8 * _CODED_SUM_SHARE * sum(self._values.values()))
@@ -80,7 +91,7 @@ class Sizes:
 
     def _sum_bits(self, sites: int) -> float:
         """Sites that gossip have nearly the same changes, so a sum grows with their number and not with its root."""
-        return self._bits + math.log2(sites) + self._sum_extra_bits
+        return math.log2(1 + sites * self._sum_spread * (2**self._bits - 1))
 
     def _coded_values_bytes(self) -> float:
         return sum(size * np.dtype(dtype).itemsize * _CODED_SHARE.get(dtype, 1) for dtype, size in self._values.items())

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from skerry.formats.layout import TensorSpec
 from skerry.formats.plan import Plan
 from skerry.tensors.state import State
+from skerry.verify.grid import Grid, fade_unit
 
 LARGEST_EXACT_BUFFER = 16_384
 
@@ -29,7 +30,8 @@ Segment = tuple[int, int, bytes]  # level, width, body
 class Band:
     kind: Literal["values", "changes", "grid"]
     tensors: list[TensorSpec]
-    width: int  # the values in each piece
+    width: int  # the numbers in each piece
+    grid: Grid | None = None  # for the grid band, from version 2 on
 
 
 @dataclass(frozen=True)
@@ -50,7 +52,7 @@ class Average:
 
     def __init__(self, plan: Plan, pieces: Sequence[int]) -> None:
         self._plan, self._pieces = plan, np.array(pieces)
-        self._bands = _bands(plan)
+        self._bands = [self._with_grid(band) for band in _bands(plan)]
 
     def cell_sum(self, contributions: Iterable[tuple[int, Sequence[bytes]]]) -> list[Amount]:
         """Takes each contributor's weight and pieces, in the manifest's order."""
@@ -62,15 +64,18 @@ class Average:
         """The tensors of `final` that are not the average: bit for bit, or within their `slack` if they have any."""
         wrong = []
         for band, total in zip(self._bands, self._add(cell_sums), strict=True):
-            places = self._places(band)
-            sums, known = np.zeros(band.width * self._plan.merge.pieces), np.zeros(places.max() + 1, bool)
-            sums[places] = np.ldexp(total.numbers.astype(np.float64), total.exponent)
-            known[places] = True
+            places = band.grid.places if band.grid else self._places(band)
+            count = places.shape[1]
+            sums, rows = np.zeros(count * self._plan.merge.pieces), np.full(places.max() + 1, -1, np.int32)
+            table = np.ldexp(total.numbers.astype(np.float64), total.exponent)
+            sums[places], rows[places] = table[:, :count], np.arange(len(places))[:, None]
             start = 0
-            for tensor in band.tensors:
-                (here,) = np.nonzero(known[start : start + tensor.size])
-                mean = sums[start + here] / float(weight * _magnification(band, tensor))
-                before = initial[tensor.name].reshape(-1)[here]
+            for index, tensor in enumerate(band.tensors):
+                (here,) = np.nonzero(rows[start : start + tensor.size] >= 0)
+                before, weighted = initial[tensor.name].reshape(-1)[here], sums[start + here]
+                if band.grid and (fades := table[:, count + index]).any():
+                    weighted += fades[rows[start + here]] * fade_unit(initial[tensor.name]) * before.astype(np.float64)
+                mean = weighted / float(weight * _magnification(band, tensor))
                 expected = mean.astype(before.dtype) if band.kind == "values" else _moved(before, mean)
                 names = (tensor.name, *tensor.aliases)
                 if slack and tensor.name in slack:
@@ -80,6 +85,12 @@ class Average:
                     wrong += [name for name in names if final[name].reshape(-1)[here].tobytes() != expected.tobytes()]
                 start += tensor.size
         return wrong
+
+    def _with_grid(self, band: Band) -> Band:
+        if band.kind != "grid" or self._plan.version == 1:
+            return band
+        grid = Grid([tensor.size for tensor in band.tensors], self._pieces, self._plan.merge.pieces)
+        return Band("grid", band.tensors, grid.columns, grid)
 
     def _add(self, terms: Iterable[list[Amount]]) -> list[Amount]:
         sums = [
@@ -94,7 +105,7 @@ class Average:
         try:
             by_band = zip(*(msgspec.msgpack.decode(piece, type=list[Segment]) for piece in pieces), strict=True)
             return [_amount(band, segments, weight) for band, segments in zip(self._bands, by_band, strict=True)]
-        except zstandard.ZstdError as error:
+        except (zstandard.ZstdError, IndexError) as error:
             raise ValueError(str(error)) from error
 
     def _places(self, band: Band) -> Table:
@@ -123,6 +134,9 @@ def _bands(plan: Plan) -> list[Band]:
 
 
 def _amount(band: Band, segments: Sequence[Segment], weight: int) -> Amount:
+    if band.grid:
+        multiples, powers = band.grid.read(segments)
+        return Amount(_shifted(multiples, powers - powers.min()), int(powers.min()))
     dtype = np.dtype({"values": band.tensors[0].dtype, "changes": "float64", "grid": "uint64"}[band.kind])
     table = np.zeros((len(segments), band.width, dtype.itemsize), np.uint8)
     unpacker = zstandard.ZstdDecompressor()
@@ -152,7 +166,7 @@ def _shifted(numbers: Table, bits: int | Table) -> Table:
 
 def _magnification(band: Band, tensor: TensorSpec) -> int:
     largest = max((other.size for other in band.tensors if other.trainable), default=1)
-    if band.kind != "grid" or tensor.size > largest:
+    if band.kind != "grid" or band.grid or tensor.size > largest:
         return 1
     return 1 << min(8, ((largest // tensor.size).bit_length() - 1) // 2)
 
