@@ -16,8 +16,7 @@ def allowed(room_bytes, debts, cell_is_short=False):
 @pytest.mark.parametrize(
     ("room_bytes", "refused"),
     [
-        (7000, set()),
-        (6000, {Claim.RESTORE}),
+        (6000, set()),
         (5000, {Claim.RESTORE, Claim.RELAY}),
         (3000, {Claim.RESTORE, Claim.RELAY, Claim.STAND_IN}),
         (1500, {Claim.RESTORE, Claim.RELAY, Claim.STAND_IN, Claim.SHARE, Claim.RESCUE}),

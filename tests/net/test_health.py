@@ -32,8 +32,9 @@ def test_many_restarts_count_as_full_pace_but_hide_no_slow_link():
     assert [health.pace(site) for site in (0, 1, 2)] == [Pace.SLOW, Pace.FULL, Pace.FULL]
 
 
-def test_many_slow_links_count_as_full_pace():
-    assert all(map(cell_of_nine(slow=[0, 1, 2]).is_working, range(9)))
+def test_slow_links_count_as_full_pace_only_once_they_are_half_of_the_cell():
+    assert not cell_of_nine(slow=[0, 1, 2, 3, 20, 21]).is_working(0)
+    assert all(map(cell_of_nine(slow=[0, 1, 2, 3, 4]).is_working, range(9)))
 
 
 def test_a_cell_is_degraded_while_more_than_a_quarter_are_down_or_late():

@@ -174,6 +174,26 @@ def test_a_latecomer_that_loses_only_its_meter_is_charged_for_its_earlier_lives(
         heal()
 
 
+@pytest.mark.parametrize("company", [[], [1]])
+def test_a_site_that_is_cut_off_for_a_day_in_mid_transfer_and_then_wiped_forgets_no_more_than_the_margin(company):
+    with story(5, rate_bytes_s=125_000, packet_overhead_bytes=60) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        fleet.run_for(5)
+        heal = trouble.isolate([0, *company])
+        fleet.run_for(DAY_S)
+        restart = trouble.crash(0, disk="empty")
+        heal()
+        restart()
+
+
+def test_a_site_that_loses_its_disk_again_and_again_in_the_spread_drains_nobody():
+    with story(4, rate_bytes_s=125_000, round_trip_s=0.6) as (fleet, trouble):
+        run_to(fleet, "manifest", site=0)
+        for _ in range(14):
+            trouble.crash(0, disk="empty")()
+            fleet.run_for(15)
+
+
 def flicker(fleet, trouble):
     for pair in ([4, 5], [8, 9]):
         heal = trouble.isolate(pair)
@@ -192,7 +212,7 @@ def test_a_flickering_cell_does_not_wait_again_for_a_member_that_it_has_excluded
 
 
 def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went():
-    with story(12, rate_bytes_s=250_000, round_trip_s=1.2) as (fleet, trouble):
+    with story(12, rate_bytes_s=250_000, round_trip_s=1.2, precision=12.1) as (fleet, trouble):
         run_to(fleet, "holding", site=fleet.topology.keepers(0)[0])
         fleet.run_for(5)
         trouble.crash(0, power_loss=True)

@@ -44,7 +44,7 @@ def test_a_site_that_dies_once_its_thirds_are_out_is_still_counted():
 
 
 def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates():
-    with story(12) as (fleet, trouble):
+    with story(12, precision=12.1) as (fleet, trouble):
         run_to(fleet, "frozen", site=0)
         fleet.run_for(0.8 * fleet.plan.merge.store_s)
         trouble.crash(0)

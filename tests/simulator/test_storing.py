@@ -48,6 +48,18 @@ def test_a_sound_site_whose_keepers_fail_one_after_another_is_waited_for_in_a_sh
         assert 0 in contributors(fleet)
 
 
+def test_slow_links_in_other_cells_do_not_hide_a_crawling_keeper():
+    with story(12, cell_size=4, round_trip_s=1.2) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        members = fleet.topology.members(5)
+        others = [peer for member in members for peer in fleet.topology.neighbours(member) if peer not in members]
+        heals = [trouble.slow_down(site, 0.25) for site in others[::2]] + [trouble.slow_down(members[0], 0.03)]
+        run_to(fleet, "manifest")
+        for heal in heals:
+            heal()
+        assert contributors(fleet) >= set(members[1:])
+
+
 def test_a_site_with_bytes_for_little_more_than_two_copies_contributes_without_delay():
     with story(8) as (fleet, _):
         merge = fleet.plan.merge

@@ -51,6 +51,9 @@ class Account:
         is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s
         return is_overdue and not self.ledger.prepaid and not self.ledger.covers(amount, bulk=True)
 
+    async def until_reserved(self, mark: int) -> None:
+        await until(lambda: self.ledger.reserved > mark, self._moved)
+
     async def until_room(self) -> None:
         """Work that is not essential waits here, so that it leaves the last reserve alone."""
         await until(lambda: self.ledger.bulk_room > 0, self._moved)

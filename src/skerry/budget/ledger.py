@@ -26,6 +26,7 @@ class Ledger:
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
         self._control_limit = budget_bytes - plan.margin_bytes
         self._bulk_limit = self._control_limit - plan.last_reserve_bytes
+        self._overshoot_bytes = max(plan.margin_bytes, min(plan.last_reserve_bytes, plan.tranche_bytes // 2))
         self._inherited = 0  # the part of `spent` that earlier incarnations account for
         self._earlier: Counter[Purpose] = Counter()
         self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
@@ -42,14 +43,14 @@ class Ledger:
     def catch_up(self, witnessed: int, forgotten_incarnations: int = 0) -> bool:
         """Take in the cell's mark, and return whether the disk had forgotten it.
 
-        Another incarnation then put it there, and may have sent everything below it. If that one lost its quorum, it
-        also sent control bytes above the mark, for which one more margin is charged.
+        Another incarnation then put it there, and may have sent everything below it. If that one was then cut off, its
+        calls and retransmissions went above the mark, so an allowance for them is charged too.
         An incarnation that the cell remembers and the disk does not may have died before any mark covered its start.
         """
-        known = max(self._inherited, self.witnessed)
+        known = self.recorded
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
-            self.spent += max(0, min(self._plan.margin_bytes, self._bulk_limit - self.spent))
+            self.spent += max(0, min(self._overshoot_bytes, self._bulk_limit - self.spent))
             self._inherited = witnessed
         self.spent += forgotten_incarnations * self._plan.margin_bytes // 2
         return witnessed > known
@@ -66,6 +67,11 @@ class Ledger:
     def is_inherited(self) -> bool:
         """Whether the ledger knows of any earlier incarnation. A damaged disk may have lost it, and kept the rest."""
         return bool(self._inherited)
+
+    @property
+    def recorded(self) -> int:
+        """The highest mark that the cell has recorded for this incarnation, or that the incarnation started from."""
+        return max(self._inherited, self.witnessed)
 
     @property
     def used(self) -> int:
@@ -106,7 +112,7 @@ class Ledger:
 
     def next_draw(self, waiting_bytes: int, *, is_alone: bool) -> int:
         """How many prepaid bytes to draw now. A site that is not alone draws only when it has nothing else."""
-        mark = max(self.witnessed, self._inherited) if is_alone and waiting_bytes else self._bulk_limit
+        mark = self.recorded if is_alone and waiting_bytes else self._bulk_limit
         lacking_bytes = self.spent + waiting_bytes - min(mark, self._bulk_limit)
         is_stalled = is_alone and waiting_bytes and not self.covers(waiting_bytes, bulk=True)
         return min(self.prepaid, max(0, lacking_bytes) + self._step) if lacking_bytes > 0 or is_stalled else 0
@@ -115,7 +121,7 @@ class Ledger:
         """An earlier mark has covered these bytes, so they can be sent below it."""
         self.spent -= amount
         self.prepaid -= amount
-        self.witnessed = max(self.witnessed, self._inherited)
+        self.witnessed = self.recorded
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
         """The mark to write to disk now, if one is due. It follows the cell's, in case a restart reaches nobody."""

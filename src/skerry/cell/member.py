@@ -41,6 +41,7 @@ class Member:
         self._correct_meter(incarnation)
         self._context.peers.may_call_members.set()
         self._context.peers.may_call_others.set()
+        self._context.tasks.spawn(self._keep_members_informed())
         for _ in range(INCARNATIONS_BEFORE_YIELDING):
             await self._catch_up(incarnation)
             await until(lambda: not self._voter.incarnation, self._voter.changed)
@@ -56,6 +57,15 @@ class Member:
             if self._voter.incarnation == incarnation:
                 self._set_clock(poll)
                 return request.ceiling_bytes
+
+    async def _keep_members_informed(self) -> None:
+        """Without a quorum, control bytes run ahead of the cell's mark. Whoever answers is told of them."""
+        context, ledger, told_bytes = self._context, self._context.account.ledger, 0
+        while True:
+            await context.account.until_reserved(told_bytes + context.plan.budget.margin_bytes // 2)
+            told_bytes = ledger.reserved
+            if ledger.spent > ledger.recorded + context.plan.budget.margin_bytes // 2:
+                context.peers.tell(context.members, Witness(told_bytes), Purpose.UPKEEP)
 
     async def propose(self, value: Decision) -> None:
         """Single-decree Paxos on the slot of `value.site`. Returns once it is decided, perhaps as something else."""

@@ -11,8 +11,8 @@ Invariants:
 - Every site starts up, and only a failed call takes it down. There are no heartbeats.
 - A site is *working* exactly if it is up and at full pace. The merge gives work to working sites first.
 - No site returns to full pace by its own word, because its work has been handed to others by then.
-- At most a quarter of the neighbours count as below full pace for each cause. The rest could not carry the work of
-  more, so all then count as at full pace. Slow links are counted by themselves, so that restarts cannot hide one.
+- Sites count as below full pace only while the rest can carry their work: while at most a quarter of the neighbours are
+  late or slow. Beyond that, slow links alone still count, while they are fewer than half of the cell.
 """
 
 import math
@@ -94,5 +94,8 @@ class Health:
         return True
 
     def _limit_paces(self) -> None:
-        slow = {site: pace for site, pace in self._reported.items() if pace is Pace.SLOW}
-        self._paces = next(dict(paces) for paces in (self._reported, slow, {}) if len(paces) <= self._most_behind)
+        slow: dict[int, Pace] = {site: pace for site, pace in self._reported.items() if pace is Pace.SLOW}
+        if len(self._reported) <= self._most_behind:
+            self._paces = dict(self._reported)
+        else:
+            self._paces = slow if 2 * len(slow.keys() & self._members) < len(self._members) else {}

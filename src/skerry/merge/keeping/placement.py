@@ -122,9 +122,9 @@ class Placement:
             return True
         if not (context.cell_state() is CellState.STEADY or now() < self._free_until):
             return False
-        if self._record.site != context.me:
+        if self._record.site != context.me or self._decided:  # the whole cell pays for a decided one
             return True
-        if not self._decided and len(self._able(self._asked)) < KEEPERS - 1:
+        if len(self._able(self._asked)) < KEEPERS - 1:
             return True
         return self._sender.affords(Claim.RESTORE, context.plan.merge.contribution_bytes)
 

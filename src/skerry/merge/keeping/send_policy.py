@@ -22,8 +22,7 @@ from enum import Enum, auto
 
 # What must be left for whatever goes wrong next, in contributions:
 ORPHAN_RESERVE = 0.5  # once the orphans have been sent
-RELAYING_RESERVE = 1.25  # once pieces have been passed on that their own site could have sent
-RESTORING_RESERVE = 2.0  # once one more copy has been made
+SPARE_WORK_RESERVE = 1.25  # once pieces have been sent that the merge could do without
 
 
 class Claim(Enum):
@@ -62,10 +61,8 @@ def held_back_bytes(claim: Claim, debts: Debts, contribution_bytes: int, *, cell
             return debts.last_copies + debts.own + debts.rescues + reserve_bytes
         case Claim.STAND_IN:
             return debts.total
-        case Claim.RELAY:
-            return debts.total + RELAYING_RESERVE * contribution_bytes
-        case Claim.RESTORE:
-            return debts.total + RESTORING_RESERVE * contribution_bytes
+        case Claim.RELAY | Claim.RESTORE:
+            return debts.total + SPARE_WORK_RESERVE * contribution_bytes
 
 
 def should_collect(room_bytes: float, sending_bytes: float, collecting_bytes: float, reserve_bytes: float) -> bool:
