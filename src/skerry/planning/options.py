@@ -26,7 +26,7 @@ MOST_VALUES_A_PIECE = 65536
 GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes may end early
 MOST_WAITING_SHARE = 0.05  # of the duration: what may be set aside for a site that is slow to store
 RESTARTS = 4  # of a site inside the commit, that its slack pays for
-MOST_RESTARTS_SHARE = 0.04  # of the budget
+MOST_RESTARTS_SHARE = 0.06  # of the bytes that would otherwise go to learning
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 
 
@@ -83,6 +83,9 @@ class Options:
         held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
+        restarts_bytes = self._restarts_bytes(budget, left_bytes - (request.gossip_bytes or 0))
+        budget = msgspec.structs.replace(budget, merge_bytes=budget.merge_bytes + restarts_bytes)
+        left_bytes -= restarts_bytes
         commit_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
         gossip, align = self._share(left_bytes, commit_bytes - upkeep_bytes, commit_s, aligning)
         align_bytes, cutoff_s = (align.allowance_bytes, commit_s - align.duration_s) if align else (0, commit_s)
@@ -94,6 +97,11 @@ class Options:
             spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
+
+    def _restarts_bytes(self, budget: BudgetPlan, left_bytes: int) -> int:
+        """More slack, for restarts: their cost does not shrink with the contribution, as that of repairs does."""
+        restart_bytes = self._costs.catch_up_bytes + budget.tranche_bytes // 2
+        return max(0, min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * left_bytes)))
 
     def _closing(self, merge: MergePlan, window_s: float) -> tuple[MergePlan, float]:
         """How long before the run's deadline the commit begins, and the storing deadline that fits into that time.
@@ -147,14 +155,11 @@ class Options:
         # Only control packets go out of the last reserve. But bulk sent just before it may all be sent again.
         margin_bytes = costs.resent_bytes(bulk=False) + 2 * costs.catch_up_bytes
         queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
-        finishing_bytes = 3 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
-        # What a restart costs does not shrink with the contribution, as repairs do.
-        restart_bytes = costs.catch_up_bytes + tranche_bytes // 2
-        restarts_bytes = min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * self._budget_bytes))
+        finishing_bytes = 2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
         return BudgetPlan(
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
-            merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes) + restarts_bytes,
+            merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
             observer_bytes=max(20_000, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
         )
