@@ -9,6 +9,7 @@ from skerry.formats.align import AlignPlan
 from skerry.formats.canonical import canonical_json
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
+from skerry.formats.learning import VERSION_1_LEARNING, LearningSettings
 from skerry.formats.score import Metric
 
 PLAN_VERSION = 2
@@ -121,6 +122,7 @@ class Plan(Struct, frozen=True):
     budget: BudgetPlan
     align: AlignSchedule | None = None  # None commits the sites' own models at the cutoff
     version: int = PLAN_VERSION
+    learning: LearningSettings = VERSION_1_LEARNING
 
     @property
     def digest(self) -> str:

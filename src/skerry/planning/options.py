@@ -12,6 +12,7 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.gossip import GossipPlan
+from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
 from skerry.planning.align import gossip_share
 from skerry.planning.align_schedule import schedule_align, stage_bytes
@@ -219,4 +220,5 @@ class Options:
             align=align,
             merge=merge,
             budget=budget,
+            learning=DEFAULT_LEARNING,
         )

@@ -128,7 +128,7 @@ class Trainee:
         self.steps = 0
         self.soundness = Soundness(self.model, self._plan.layout)
         plan, others = self._plan, self._extra.values()
-        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self.rows, others)
+        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self.rows, others, plan.learning)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         load_state(self.model, checkpoint.weights)
