@@ -18,8 +18,9 @@ from skerry.fleet.bundle import Bundle
 def command(context: click.Context, bundle_path: Path, as_json: bool) -> None:
     """Run one site, and resume if it ran before.
 
-    The site trains, merges, and then stays for a while to serve latecomers. SIGTERM or Ctrl-C writes a checkpoint and
-    stops it. The exit status is 3 if it holds the final model but was excluded from it.
+    The site trains, merges, and then stays to serve latecomers: by default, until its neighbours have the result too.
+    SIGTERM or Ctrl-C writes a checkpoint and stops it.
+    The exit status is 3 if it holds the final model but was excluded from it.
     """
     bundle = Bundle.open(bundle_path)
     if not as_json:

@@ -152,7 +152,7 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
         name, reason = next(iter(unreachable.items()))
         raise RunFailed(
             f"no site answered ({name}: {reason}). If they have finished and stopped lingering, "
-            "start `skerry node` again on most sites of one cell, and they serve the result again"
+            "start `skerry node` again on some of them, and they serve the result again"
         )
     if not digests:
         raise RunFailed(
