@@ -1,7 +1,7 @@
 """The reference runs on one machine. Each verifies its answer, and prints its figures on the last line.
 
 python -m benchmarks.fleet accuracy --sites 96 --seed 1
-python -m benchmarks.fleet window --sites 600 --faults kill
+python -m benchmarks.fleet window --sites 600 --faults kill-in-commit --passes 16
 python -m benchmarks.fleet real-size
 """
 
@@ -13,7 +13,7 @@ from pathlib import Path
 import click
 
 from benchmarks.accuracy import accuracy
-from benchmarks.figures import budget_option, conclude, out_option
+from benchmarks.figures import COMMIT, budget_option, commit_figures, conclude, out_option
 from benchmarks.memory import watch_daemons
 from benchmarks.rehearsals import (
     FLEET,
@@ -30,7 +30,6 @@ from skerry.cli.output import console
 from skerry.fleet import units
 from skerry.fleet.config import MergeTable, load_fleet
 from skerry.fleet.units import Budget
-from skerry.planning.align import commit_bits
 from skerry.planning.forecast import forecast
 from skerry.rehearsal.forks import Job
 from skerry.rehearsal.rehearsal import Options, run_plan, with_budget
@@ -51,8 +50,9 @@ main.add_command(accuracy)
 @seed_option
 @budget_option
 @out_option
-@click.option("--faults", "scenario", type=click.Choice(["none", "kill", "slow"]), default="none", show_default=True)
-@click.option("--precision", help='Such as "4 bits"; or "lean", the fewest that the planner would ever choose.')
+@click.option("--faults", "scenario", type=click.Choice(["none", "kill", "kill-in-commit", "slow"]), default="none")
+@click.option("--passes", type=int, help="Cuts aligning short, where only the commit is to be timed.")
+@click.option("--precision", help='Such as "4 bits".')
 @click.option("--round-trip", "round_trip_s", type=units.parse_duration, help="In place of the reference fleet's.")
 @click.option("--cell-size", type=int)
 @click.option("--loss", type=units.parse_share, default="0%")
@@ -62,6 +62,7 @@ def window(
     budget: Budget,
     out: Path | None,
     scenario: str,
+    passes: int | None,
     precision: str | None,
     round_trip_s: float | None,
     cell_size: int | None,
@@ -70,27 +71,35 @@ def window(
     """The merge alone, on links that the kernel shapes to 500 kbit/s.
 
     kill: 5% of sites die at random moments of the merge. Half go silently and for good, and half restart after 10 s.
+    kill-in-commit: the same, with all of the deaths after aligning.
     slow: 5% of sites drop to a quarter of their speed at the cutoff; others_window_T leaves them out.
     """
     fleet = with_budget(load_fleet(FLEET, sites, seed), budget)
-    precision = f"{commit_bits(len(fleet.sites)):.1f} bits" if precision == "lean" else precision
     merge = {key: value for key, value in {"precision": precision, "cell_size": cell_size}.items() if value}
     link = fleet.link if round_trip_s is None else fleet.link.model_copy(update={"round_trip_s": round_trip_s})
     fleet = replace(fleet, link=link, merge=MergeTable.model_validate(merge))
     plan, surveyed = surveyed_plan(fleet)
+    expected, plan = forecast(plan), merge_only(plan, surveyed, passes=passes)
     kill = {"kind": "kill", "sites": "2.5%", "at": "cutoff", "spread": f"{forecast(plan).floor_s} s"}
+    late = kill | {"at": "aligned" if plan.align else "cutoff", "spread": f"{expected.commit_floor_s} s"}
     faults = {
         "none": faults_of(),
         "kill": faults_of(kill | {"silent": True}, kill | {"lasts": "10s"}),
+        "kill-in-commit": faults_of(late | {"silent": True}, late | {"lasts": "10s"}),
         "slow": faults_of({"kind": "slow", "sites": "5%", "at": "cutoff", "speed": "25%"}),
     }[scenario]
     options = Options(faults, kernel_links=True, loss=loss)
     with run_folder(out) as folder:
-        summary = run_plan(fleet, merge_only(plan, surveyed), surveyed, folder, options, console(stderr=True))
+        summary = run_plan(fleet, plan, surveyed, folder, options, console(stderr=True))
         run = RunRecord(folder)
         struck = {fault.site for fault in run.faults}
         others_s = merge_window_s(run, [site for site in run.sites if site.name not in struck])
-        figures = {"round_trip_s": plan.link.round_trip_s, "others_window_T": others_s and others_s / summary.T_s}
+        figures = {
+            "round_trip_s": plan.link.round_trip_s,
+            "others_window_T": others_s and others_s / summary.T_s,
+            **commit_figures(run, summary),
+            "planned_commit_models": sum(expected.bytes_by_purpose[p] for p in COMMIT) / summary.model_bytes,
+        }
         conclude(folder, summary, figures, milestones(partial(_first_times_t, run, summary.T_s)))
 
 
@@ -113,7 +122,7 @@ def real_size(seed: int | None, out: Path | None) -> None:
         with Job(partial(watch_daemons, folder, until=folder / SUMMARY_FILE)) as watcher:
             summary = run_plan(fleet, plan, surveyed, folder, options, console(stderr=True))
             daemon_bytes = watcher.result()
-        conclude(folder, summary, {"daemon_peak_GB": daemon_bytes / 1e9})
+        conclude(folder, summary, {"daemon_peak_GB": daemon_bytes / 1e9, **commit_figures(RunRecord(folder), summary)})
 
 
 def _first_times_t(run: RunRecord, model_time_s: float, name: str) -> Iterator[tuple[float, str]]:

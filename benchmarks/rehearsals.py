@@ -18,7 +18,7 @@ from skerry.verify.verdict import Verdict
 
 FLEET = Path(__file__).with_name("fleet.toml")
 REAL_SIZE_FLEET = Path(__file__).with_name("real-size.toml")
-SHORT_STEPS, REAL_SIZE_STEPS, LEAST_TRAINING_S = 32, 4, 15.0
+SHORT_STEPS, REAL_SIZE_STEPS, LEAST_TRAINING_S = 2, 4, 15.0
 
 
 def surveyed_plan(fleet: Fleet) -> tuple[Plan, Survey]:
@@ -26,10 +26,20 @@ def surveyed_plan(fleet: Fleet) -> tuple[Plan, Survey]:
     return make_plan(fleet, surveyed.layout, surveyed.initial_digest, surveyed.parent), surveyed
 
 
-def merge_only(plan: Plan, surveyed: Survey, steps: int = SHORT_STEPS) -> Plan:
-    """The same merge after a few steps. What gossip would have spent leaves the budget, so repairs get no extra."""
+def merge_only(plan: Plan, surveyed: Survey, steps: int = SHORT_STEPS, passes: int | None = None) -> Plan:
+    """The same merge after a few steps. What gossip would have spent leaves the budget, so repairs get no extra.
+
+    With few steps, the correction is most of every contribution. So they are as alike as after gossip, and their sum is
+    as large.
+    """
     cutoff_s = max(LEAST_TRAINING_S, 2 * surveyed.training_s(steps))
     unspent_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
+    if (align := plan.align) and passes:
+        cut_bytes = max(0, align.sums.passes - passes) * align.pass_bytes
+        sums = replace(align.sums, passes=min(passes, align.sums.passes))
+        align = replace(align, sums=sums, allowance_bytes=align.allowance_bytes - cut_bytes)
+        plan = replace(plan, align=align, budget=replace(plan.budget, align_bytes=plan.budget.align_bytes - cut_bytes))
+        unspent_bytes += cut_bytes
     return replace(
         plan,
         cutoff_s=cutoff_s,

@@ -50,7 +50,8 @@ def measure(sites: int, precision: str, killed: int, rate_bytes_s: float, seed: 
         if killed:
             time.sleep(model_s * dtype.itemsize / 4)
         for site in range(killed):
-            network.set_cut_off(site, True)
+            network.set_dropping(site, "up", True)
+            network.set_dropping(site, "down", True)
             processes[site].kill()
         ends = []
         try:

@@ -49,7 +49,7 @@ def _fleet(sites: int, precision: str | None, rate_bytes_s: float, seed: int) ->
         fleet,
         run=fleet.run.model_copy(update={"task": "benchmarks.noise_task"}),
         link=fleet.link.model_copy(update={"round_trip_s": ROUND_TRIP_S}),
-        merge=MergeTable.model_validate({"precision": precision} if precision else {}),
+        merge=MergeTable.model_validate({"align": False} | ({"precision": precision} if precision else {})),
         sites=tuple(replace(site, up_bytes_s=rate_bytes_s, down_bytes_s=rate_bytes_s) for site in fleet.sites),
     )
     return with_budget(fleet, AMPLE_BUDGET) if precision else fleet
