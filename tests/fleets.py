@@ -12,6 +12,6 @@ def write_fleet(folder, sites=5, duration="30s", **tables):
         "sites": {"count": sites},
     }
     for name, table in tables.items():
-        fleet.setdefault(name, {}).update(table)
+        fleet[name] = {key: value for key, value in (fleet.get(name, {}) | table).items() if value is not None}
     (folder / "fleet.toml").write_text(tomli_w.dumps(fleet))
     return folder / "fleet.toml"

@@ -16,7 +16,7 @@ site = types.SimpleNamespace(index=int(sys.argv[1]), count=4, seed=int(os.enviro
 data = torch.utils.data.TensorDataset(*map(torch.as_tensor, tiny.site_data(site)))
 model = tiny.build_model()
 optimizer = torch.optim.Adam(model.parameters(), 0.01)
-with skerry.join(sys.argv[2], model, optimizer, rows=len(data)) as run:
+with skerry.join("bundle/", model, optimizer, rows=len(data)) as run:
     for features, labels in run.batches(torch.utils.data.DataLoader(data, 32, shuffle=True)):
         optimizer.zero_grad()
         torch.nn.functional.cross_entropy(model(features), labels).backward()

@@ -13,6 +13,7 @@ from skerry.fleet.config import Fleet, load_fleet, with_budget
 from skerry.fleet.units import Budget, Price, format_bytes, format_duration
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
+from skerry.planning.compute import PASSES
 from skerry.planning.forecast import Forecast, forecast
 from skerry.planning.planner import make_plan
 
@@ -115,12 +116,19 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     def span(duration_s: float) -> str:
         return f"{format_duration(duration_s)} ({duration_s / expected.model_time_s:.2f} T)"
 
-    steps = f"{plan.training.steps:,} steps" if plan.training.steps else "flat out"
+    training = plan.training
+    if training.steps:
+        steps, rows = f"{training.steps:,} steps", f"{training.steps * training.batch_size:,} a site"
+        rows += "; a site that has more trains on only some. Without `steps`, it sees them all"
+    else:
+        steps = f"{training.updates:,} updates" if training.updates else "flat out"
+        rows = f"all of each site's, {PASSES} times or more if its machine has the time; `skerry doctor` says if it has"
     gossip = f"{plan.gossip.rounds:,} exchanges of {format_bytes(plan.gossip.round_bytes)} ({plan.gossip.method})"
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
     deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
     facts = [
         ("Training", f"{steps}, until the cutoff at {format_duration(plan.cutoff_s)}"),
+        ("Rows", rows),
         ("Gossip", gossip if plan.gossip.rounds else "none"),
         ("Core", _core(plan.layout)),
         ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),

@@ -90,6 +90,11 @@ def skipped_rows(data: Data) -> SkippedRows:
     return whole.skipped if isinstance(whole, Guarded) else SkippedRows(row_count(whole))
 
 
+def whole_index(data: Data, index: int) -> int:
+    """A row's number in the Dataset that `skipped_rows` counts in."""
+    return whole_index(data.dataset, int(data.indices[index])) if type(data) is Subset else index
+
+
 def _whole(data: Data) -> Data:
     return _whole(data.dataset) if type(data) is Subset else data
 

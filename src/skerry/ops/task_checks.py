@@ -2,21 +2,28 @@
 
 from collections import deque
 
+import torch
+
 from skerry.data import agreement
-from skerry.data.batches import in_order, row_count
+from skerry.data.batches import Data, in_order, row_count
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.planning.compute import rows_drawn
 from skerry.tasks.fit import check_fit
-from skerry.tasks.scoring import BATCH_ROWS, score
+from skerry.tasks.loading import Task
+from skerry.tasks.objective import Objective
+from skerry.tasks.scoring import BATCH_ROWS, checked_headline, score
 from skerry.trainer.initial import planned_model, site_task
 from skerry.trainer.scoring import site_info
+from skerry.trainer.trial_run import time_batch_s
 
 
 def check_model(bundle: Bundle) -> str:
     planned_model(bundle, site_task(bundle))
+    layout = bundle.plan.layout
     source = f"from {bundle.init_from}" if bundle.init_from else "from the seed"
-    return f"{bundle.plan.layout.size:,} values, with the planned initial weights, {source}"
+    return f"{layout.size:,} values, of which {layout.trained:,} will train, with the planned initial weights, {source}"
 
 
 def check_data(bundle: Bundle) -> str:
@@ -24,7 +31,7 @@ def check_data(bundle: Bundle) -> str:
     model, data, heldout = task.build_model(), task.site_data(site), task.site_heldout(site)
     agreement.check_reads(bundle.name, bundle.settings.columns)
     place = f"the data of {bundle.name}"
-    check_fit(task, model, data, place)
+    objective = check_fit(task, model, data, place)
     if isinstance(data, Guarded):  # a Table has checked itself
         with task.blamed(f"reading {place}"):
             deque(in_order(data, BATCH_ROWS), maxlen=0)
@@ -34,8 +41,21 @@ def check_data(bundle: Bundle) -> str:
     if heldout is not None:
         if task.loss is None:
             check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
-        score(task, model, heldout)
+        checked_headline(score(task, model, heldout), bundle.plan.training.metric, task.name)
     counts = f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
     if not bundle.plan.training.hides(row_count(data)):
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
+    else:
+        counts += f"; {_compute(bundle, task, data, objective)}"
     return "; ".join([counts, *agreement.notes()])
+
+
+def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> str:
+    plan, rows = bundle.plan, row_count(data)
+    model = planned_model(bundle, task).to("cuda" if torch.cuda.is_available() else "cpu").train()
+    batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
+    if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:
+        return f"this machine will train on all of them, {drawn / rows:,.1f} times"
+    has_time = rows_drawn(plan, rows, 0.0) == drawn
+    remedy = "remove `steps` from the fleet file" if has_time else "it needs more time, or a larger batch_size"
+    return f"this machine will train on only {drawn:,} of them ({drawn / rows:.1%}): {remedy}"

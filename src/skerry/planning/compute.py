@@ -1,20 +1,21 @@
 """How much a site computes when the fleet file gives no `steps`.
 
-The plan fixes the number of updates of the weights, from the gossip that the budget affords: more updates between two
-exchanges would only let sites drift apart. Each site then puts as many rows into an update as it needs to see all of
+The plan fixes the number of updates of the weights, from the time and from the gossip that the budget affords: too many
+between two exchanges let sites drift apart. Each site then puts as many rows into an update as it needs to see all of
 its rows several times, or as many as its machine has time for. So more compute only ever buys a less noisy gradient.
 """
 
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.plan import Plan
 
-UPDATES_A_ROUND = 8
-FEWEST_UPDATES = 2048
-PASSES = 8  # over a site's rows; more gain nothing
+FEWEST_UPDATES, MOST_UPDATES = 2048, 8192
+MOST_UPDATES_A_ROUND = 128
+LEAST_UPDATE_S = 0.01
+PASSES = 8  # over a site's rows
 
 
-def plan_updates(gossip: GossipPlan) -> int:
-    return max(FEWEST_UPDATES, UPDATES_A_ROUND * gossip.rounds)
+def plan_updates(gossip: GossipPlan, cutoff_s: float) -> int:
+    return max(FEWEST_UPDATES, min(MOST_UPDATES, MOST_UPDATES_A_ROUND * gossip.rounds, int(cutoff_s / LEAST_UPDATE_S)))
 
 
 def rows_an_update(plan: Plan, rows: int) -> float:

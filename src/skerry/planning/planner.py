@@ -11,6 +11,7 @@ from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.align import commit_bits
 from skerry.planning.billing import sendable_bytes, with_billing
+from skerry.planning.compute import plan_updates
 from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
@@ -32,8 +33,9 @@ def plan_for(request: PlanRequest) -> Plan:
     plan = msgspec.structs.replace(
         with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
     )
+    updates = None if request.steps else plan_updates(plan.gossip, plan.cutoff_s)
     training = msgspec.structs.replace(
-        plan.training, metric=request.metric, least_rows=request.least_rows or LEAST_ROWS
+        plan.training, updates=updates, metric=request.metric, least_rows=request.least_rows or LEAST_ROWS
     )
     plan = msgspec.structs.replace(plan, training=training)
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.

@@ -1,13 +1,14 @@
 """The centralized baseline that a fleet's accuracy is held against: the one that a sceptic would train.
 
-The user's model, unconverted, learns from all rows pooled. Several optimizer settings race, with and without the sites'
-logit adjustment, and the slower ones drop out. The best of each kind trains until a run half as long again gains
-nothing, and is then annealed. Every choice is made on the held-out rows themselves, and each figure is the best that
-any model reached, so whatever bias there is favours the baseline.
+The user's model learns from all rows pooled, standardised if they are in raw units.
+Several optimizer settings race, with and without the sites' logit adjustment, and the slower ones drop out. The best
+of each kind trains until a run half as long again gains nothing, and is then annealed. Every choice is made on the
+held-out rows themselves, and each figure is the best that any model reached, so any bias favours the baseline.
 
 Trainers run in threads: torch releases the interpreter's lock while it computes, and they share one copy of the rows.
 """
 
+import copy
 import math
 import os
 import threading
@@ -28,13 +29,14 @@ from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
-from skerry.tasks.model import unconverted_model
+from skerry.tasks.model import initial_model
 from skerry.tasks.scoring import checked_headline, score
 
 LARGEST_BATCH = 256
 LEAST_HEAT_STEPS = 256
 SURVIVORS = {1: 2, 4: 1}  # after this many times the first heat's steps, this many settings of each kind go on
 LEAST_GAIN, LEAST_RELATIVE_GAIN = 0.1, 0.01  # in points, and of a score that is not in points
+MOST_STEPS_WITHOUT_POINTS = 16_384
 
 
 class Attempt(Struct):
@@ -70,9 +72,12 @@ class _Judge:
         value = self.headline.of(attempt.score)
         return -math.inf if value is None else self.headline.merit(value)
 
-    def has_gained(self, attempt: Attempt, before: float) -> bool:
-        merit = self.merit(attempt)
-        return merit > before + (LEAST_GAIN if self.headline.name in IN_POINTS else LEAST_RELATIVE_GAIN * abs(merit))
+    def has_gained(self, now: Attempt, before: Attempt) -> bool:
+        """In points if there are any, since an error can go on falling by a share of itself for ever."""
+        if names := [name for name in IN_POINTS if name in now.score and name in before.score]:
+            return sum(now.score[name] - before.score[name] for name in names) / len(names) >= LEAST_GAIN
+        gain = self.merit(now) - self.merit(before)
+        return gain > LEAST_RELATIVE_GAIN * abs(self.merit(now)) and now.steps < MOST_STEPS_WITHOUT_POINTS
 
     def best_of(self, scores: Sequence[Scores]) -> dict[str, float]:
         best: dict[str, float] = {}
@@ -91,7 +96,7 @@ def train_baseline(
     task, count, seed = load_task(fleet.run.task), len(fleet.sites), fleet.run.seed
     if (heldout := task.heldout(FleetInfo(count, seed))) is None:
         raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")
-    model = unconverted_model(task, seed, fleet.training.init_from)
+    model = initial_model(task, seed, fleet.training.init_from)
     chosen = fleet.training.headline
     if (metric := checked_headline(score(task, model, heldout), chosen, task.name)) is None:
         raise BadInput(f"{task.name} gives no score to train a baseline for. Give it a function metrics(model, data).")
@@ -106,6 +111,8 @@ def train_baseline(
     rows = len(pool.places)
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
     model.to("cuda" if torch.cuda.is_available() else "cpu")
+    with task.blamed("measuring the pooled rows"):
+        pool.measure_scales(model, batch_size)
     entrants = [
         _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
         for setting in _settings(task, pool)
@@ -170,10 +177,11 @@ class _Race:
                 raise
 
     def _finish(self, entrant: _Entrant) -> None:
-        trainer, before = entrant.trainer, -math.inf
-        while self.judge.has_gained(entrant.best, before) or trainer.steps < self.steps_a_pass:
-            before = self.judge.merit(entrant.best)
+        trainer, has_gained = entrant.trainer, True
+        while has_gained or trainer.steps < self.steps_a_pass:
+            before = copy.copy(entrant.best)
             self._train_until(entrant, trainer.steps * 3 // 2)
+            has_gained = self.judge.has_gained(entrant.best, before)
         self._train_until(entrant, trainer.steps * 5 // 4, anneal=True)
         self._score(entrant, trainer.model)
 

@@ -12,7 +12,6 @@ from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.plan import AlignSchedule, Plan
 from skerry.planning.align_schedule import MOST_TIME_SHARE, SHORT_RUN_SHARE
 from skerry.planning.forecast import forecast
-from skerry.planning.gossip import DEFAULT_STEPS
 from skerry.planning.planner import make_plan
 from skerry.rehearsal.survey import Survey, survey
 
@@ -59,7 +58,7 @@ def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSched
 
 
 def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
-    sites, steps, model_bytes = len(plan.sites), plan.training.steps, plan.layout.model_bytes
+    sites, steps, model_bytes = len(plan.sites), task.least_steps(plan.training), plan.layout.model_bytes
     budget = format_bytes(min(site.budget_bytes for site in plan.sites))
     yield (
         f"{sites:,} sites train a model of {format_bytes(model_bytes)} for {format_duration(plan.cutoff_s)}, "
@@ -93,7 +92,7 @@ def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
 def _fitting_duration_s(plan: Plan, task: Survey) -> float:
     align_s = plan.align.duration_s if plan.align else 0.0
     training_share = min(1.0, (plan.cutoff_s + align_s + TIMEOUTS_S) / plan.duration_s)
-    needed_s = HEADROOM * task.training_s(plan.training.steps or DEFAULT_STEPS)
+    needed_s = HEADROOM * task.training_s(task.least_steps(plan.training))
     if plan.align:
         aligning_s = HEADROOM * plan.align.sums.passes * task.pass_s(plan.training.batch_size)
         needed_s = max(needed_s / (1 - SHORT_RUN_SHARE), aligning_s / MOST_TIME_SHARE)

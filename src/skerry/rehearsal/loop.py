@@ -10,9 +10,9 @@ from skerry.daemon.workers import in_thread
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.trainer.jobs import run_job
+from skerry.trainer.joining import REHEARSED_BUNDLE
 
 ENDED = "loop_ended"  # the event after which the site has nothing left to run
-START_S = 4.0  # what a program takes to import torch for itself
 FIRST_RETRY_S, LONGEST_RETRY_SHARE = 1.0, 1 / 8  # of the training time
 _PLACEHOLDER = re.compile(r"\{(bundle|index|count|name|data|seed)\}")
 
@@ -55,5 +55,6 @@ class Loop:
             "SEED": bundle.plan.seed,
         }
         variables = {f"SKERRY_{name}": str(value) for name, value in values.items()}
+        variables[REHEARSED_BUNDLE] = str(bundle.path)
         child = await asyncio.create_subprocess_shell(self.script, env={**os.environ, **variables})
         return await child.wait()

@@ -13,6 +13,7 @@ from torch.utils.data import ConcatDataset
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
 from skerry.data.skipping import Guarded, GuardedStream
+from skerry.learning.statistics.scales import LEAST_BATCHES, FleetScales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis
 
@@ -49,6 +50,17 @@ class Pool:
         rows = torch.tensor([len(tree_leaves(part)[0]) for part in parts.values()])
         batch = tree_map(lambda *columns: torch.cat(columns), *parts.values())
         return batch, torch.tensor(list(parts)).repeat_interleave(rows)
+
+    def measure_scales(self, model: nn.Module, batch_size: int) -> None:
+        """Whoever pools the rows can standardise them, so a baseline on raw units would be too easy to match."""
+        scales, places = FleetScales(model, len(self.places)), shuffled(self.places, batch_size, [0])
+        scales.before_step(0.0)
+        for _ in range(LEAST_BATCHES):
+            if (batch := self.take(*next(places))[0]) is not None:
+                torch.autograd.backward(self.objective.loss(model, for_model(batch, model)))
+            scales.after_step(0.0)
+        scales.stop()
+        model.zero_grad()
 
 
 def _label_counts(sites: Sequence[Data]) -> Tensor | None:

@@ -26,7 +26,7 @@ from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.forks import Job, in_fork
 from skerry.rehearsal.launcher import LateStart, Launcher, Setup
 from skerry.rehearsal.links import KernelLinks, Links
-from skerry.rehearsal.loop import START_S, Loop
+from skerry.rehearsal.loop import Loop
 from skerry.rehearsal.progress import Display
 from skerry.rehearsal.survey import Survey, score_model, survey
 from skerry.tasks.loading import FleetInfo
@@ -57,9 +57,7 @@ class Options:
 def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summary:
     speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
     fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
-    task = survey(fleet)
-    if options.loop is not None:
-        task = replace(task, load_s=task.load_s + START_S)
+    task = survey(fleet, own_loop=options.loop is not None)
     plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
     return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
 

@@ -1,27 +1,27 @@
 """What the launcher learns by running the user's task itself, and whether this machine can carry the fleet."""
 
-import itertools
-import statistics
 import time
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from skerry.data.batches import label_counts, shuffled_with_indexes
+from skerry.data.batches import row_count
+from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
-from skerry.learning.recipe import Recipe
+from skerry.formats.plan import TrainingPlan
 from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.forks import free_cores, in_fork
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.model import describe_run, initial_model, load_state, state_of
-from skerry.tasks.scoring import score
+from skerry.tasks.scoring import checked_headline, score
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State
-from skerry.trainer.stepper import Stepper
+from skerry.trainer.trial_run import time_batch_s
 
-TIMED_STEPS, MOST_TIMING_S = 20, 2.0
+LOOP_START_S, LOOP_STEP_S = 4.0, 0.002  # a user's own program imports torch for itself, and its step is a guess
 PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
 PASS_S, PASS_STEPS = 0.012, 3.0  # and for one pass: its messages, and its arithmetic in steps
@@ -40,6 +40,11 @@ class Survey:
     step_s: float  # and to take one step, without gossip
     sites: int
     cores: float  # that the sites can have together
+    rows: int = 0  # of the first site
+
+    def least_steps(self, training: TrainingPlan) -> int:
+        """The batches that a site should have time for: its `steps`, or else its updates and one pass."""
+        return training.steps or max(training.updates or 0, self.rows // training.batch_size)
 
     def training_s(self, steps: int) -> float:
         """The least time in which this machine takes that many steps at every site."""
@@ -66,10 +71,10 @@ class Survey:
         return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
 
 
-def survey(fleet: Fleet) -> Survey:
+def survey(fleet: Fleet, *, own_loop: bool = False) -> Survey:
     """Raises `BadInput` for a task that would fail at the first site."""
     cores = free_cores(len(fleet.sites))
-    return in_fork(lambda: _survey(fleet, cores))
+    return in_fork(lambda: _survey(fleet, cores, own_loop))
 
 
 def score_model(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
@@ -77,32 +82,23 @@ def score_model(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
     return in_fork(lambda: _score(task_ref, fleet, path))
 
 
-def _survey(fleet: Fleet, cores: float) -> Survey:
+def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     seed, site = fleet.run.seed, fleet.sites[0]
     require_same_columns(fleet)
     began_s = time.process_time()
     task = load_task(fleet.run.task)
     model = initial_model(task, seed, fleet.training.init_from)
-    data = task.site_data(SiteInfo(0, len(fleet.sites), site.name, site.data, seed))
-    objective = check_fit(task, model, data, f"the data of {site.name}")
-    load_s = time.process_time() - began_s
-    initial = state_of(model)
-    steps_s: list[float] = []
-    with task.blamed("a training step"):
-        counts = label_counts(data) if objective.kind == "classes" else None
-        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, len(fleet.sites))
-        stepper = Stepper(model, recipe, data)
-        for drawn in itertools.islice(shuffled_with_indexes(data, fleet.training.batch_size, (seed, 0)), TIMED_STEPS):
-            began_s = time.process_time()
-            stepper.add(*drawn)
-            stepper.update(0.0)
-            steps_s.append(time.process_time() - began_s)
-            if sum(steps_s) > MOST_TIMING_S:
-                break
+    initial, info = state_of(model), SiteInfo(0, len(fleet.sites), site.name, site.data, seed)
+    load_s, step_s, rows = LOOP_START_S, LOOP_STEP_S, 0
+    with suppress(BadInput) if own_loop else nullcontext():  # a loop needs no task that could train by itself
+        data = task.site_data(info)
+        objective = check_fit(task, model, data, f"the data of {site.name}")
+        load_s, rows = time.process_time() - began_s + own_loop * LOOP_START_S, row_count(data)
+        step_s = time_batch_s(task, model, data, objective, fleet.training.batch_size)
+    if fleet.training.headline and (heldout := task.site_heldout(info)) is not None:
+        checked_headline(score(task, model, heldout), fleet.training.headline, task.name)
     layout, initial_digest, parent = describe_run(fleet)
-    return Survey(
-        layout, initial, initial_digest, parent, load_s, statistics.median_low(steps_s), len(fleet.sites), cores
-    )
+    return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows)
 
 
 def _score(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:

@@ -12,6 +12,7 @@ from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import in_order, label_counts, row_count, shuffled_with_indexes
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
+from skerry.formats.score import headline
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
@@ -45,7 +46,7 @@ def train(bundle: Bundle, device: str) -> None:
     """An ordinary client of `join`."""
     plan, task = bundle.plan, site_task(bundle)
     model = build_model(bundle, task).to(device).train()
-    spotcheck = Spotcheck(task, site_info(bundle))
+    spotcheck = Spotcheck(task, site_info(bundle), plan.training.metric)
     seed = (plan.seed, bundle.index)
     seed_random_state(seed)
     torch.set_flush_denormal(True)  # a confident model's gradients underflow, which halves a CPU's speed
@@ -67,6 +68,8 @@ def train(bundle: Bundle, device: str) -> None:
         for indexes, batch in run.batches(partial(shuffled_with_indexes, data, plan.training.batch_size, seed)):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
+                if metric := headline(scores, plan.training.metric):
+                    run.record_score(metric.of(scores), metric)
             run.record_problem(spotcheck.problem)
             loss = stepper.add(indexes, batch)
             run.record_skipped_rows(stepper.skipped)

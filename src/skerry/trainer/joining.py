@@ -1,5 +1,6 @@
 """`skerry.join`: fits a site's part in a run around the user's own training loop."""
 
+import os
 import signal
 import threading
 from collections.abc import Callable, Iterator, Mapping
@@ -25,6 +26,8 @@ from skerry.trainer.initial import adopt, initial_weights
 from skerry.trainer.run import Run
 from skerry.trainer.trainee import Stateful, Trainee
 
+REHEARSED_BUNDLE = "SKERRY_REHEARSED_BUNDLE"  # set by `skerry local --loop`, so that a program runs there unchanged
+
 
 @contextmanager
 def join(
@@ -41,7 +44,7 @@ def join(
     and whatever else with a `state_dict` is named in `extra`. The site's daemon is started if need be, and outlives
     this program. SIGTERM writes a checkpoint and exits with status 0.
     """
-    bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(bundle)
+    bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
     model = _named_as_planned(model, bundle.plan.layout)
     _check_arguments(model, optimizer, rows)
     agreement.check_reads(bundle.name, bundle.settings.columns)

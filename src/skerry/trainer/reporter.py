@@ -12,6 +12,7 @@ from skerry.daemon.snapshot import TrainerState, TrainerStatus
 from skerry.daemon.trainer_messages import Report
 from skerry.data import agreement
 from skerry.formats.plan import Plan
+from skerry.formats.score import Metric
 from skerry.tasks.failures import describe_error
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
@@ -28,6 +29,8 @@ class Reporter:
         self.problem: str | None = None
         self.losses: deque[Tensor | float] = deque(maxlen=LOSSES_AVERAGED)
         self.accuracy: float | None = None
+        self.score: float | None = None
+        self.metric: Metric | None = None
         self.step_s = 0.0
         self.rollbacks = 0
         self._skipped_rows = 0
@@ -70,6 +73,8 @@ class Reporter:
             step_s=self.step_s,
             loss=sum(losses) / len(losses) if losses else None,
             accuracy=self.accuracy,
+            score=self.score,
+            metric=self.metric,
             drift=gossip.drift if gossip.exchanges else None,
             exchanges=gossip.exchanges,
             rollbacks=self.rollbacks,

@@ -26,6 +26,7 @@ from skerry.data.skipping import SkippedRows
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
+from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.conversion import release
@@ -36,6 +37,7 @@ from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
+from skerry.trainer.effort import Effort
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
 from skerry.trainer.graphs import GraphWatch
@@ -46,6 +48,7 @@ from skerry.trainer.reporter import Reporter
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 
+ACCURACY = Metric.named("accuracy")
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
 
 
@@ -60,6 +63,7 @@ class Run:
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index), Exchanges(link.emit)
+        self._effort = Effort(bundle.plan, trainee.rows)
         self._reporter = Reporter(bundle.plan, trainee, self._checkpointer, link)
         self._optimizers, self._graphs = OptimizerWatch(trainee.model), GraphWatch(trainee.model)
         self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
@@ -100,6 +104,14 @@ class Run:
     def record_accuracy(self, percent: float | None) -> None:
         """Show how the site's own model does on held-out rows."""
         self._reporter.accuracy = percent
+        if (self._plan.training.metric or ACCURACY) == ACCURACY:
+            self.record_score(percent, ACCURACY)
+
+    def record_score(self, value: float | None, metric: Metric | str | None = None) -> None:
+        """Likewise, by any metric. By default that is the one which the fleet file names."""
+        named = Metric.named(metric) if isinstance(metric, str) else metric or self._plan.training.metric
+        self._reporter.metric = named or Metric.named("score")
+        self._reporter.score = None if value is None else float(value)
 
     def record_problem(self, problem: str | None) -> None:
         """Show something that went wrong in the site's status. It must quote no row."""
@@ -132,7 +144,9 @@ class Run:
             except StopIteration:
                 break
             self._step_began_s = began_s
-            self._optimizers.begin_batch(self._trainee.feed.updates, self.ends_update)
+            updates, last_s = self._trainee.feed.updates, self._reporter.step_s
+            self.ends_update = self._effort.ends_update(batch, updates, self._elapsed_s(), last_s)
+            self._optimizers.begin_batch(updates, self.ends_update)
             if isinstance(batch, Exception):
                 self.skip(batch)
             else:

@@ -12,11 +12,12 @@ from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.formats.score import Metric
 from skerry.storage.files import write_atomically
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import load_state
-from skerry.tasks.scoring import Scores, score
+from skerry.tasks.scoring import Scores, checked_headline, score
 from skerry.tensors.files import read_state
 from skerry.trainer.feed import random_state_kept
 from skerry.trainer.initial import site_task
@@ -46,7 +47,8 @@ def score_final_model(bundle: Bundle) -> None:
 class Spotcheck:
     """The scores of a site's own model on a few of its held-out rows, a few times in a run."""
 
-    def __init__(self, task: Task, site: SiteInfo) -> None:
+    def __init__(self, task: Task, site: SiteInfo, metric: Metric | None = None) -> None:
+        self._metric = metric
         self.problem: str | None = None  # training does not need these rows, and goes on
         self._task, self._next_progress, self._not_before_s = task, 0.0, 0.0
         self._candidates: list[Data] = []  # a task's own metrics may need its Dataset whole
@@ -67,6 +69,7 @@ class Spotcheck:
             try:
                 with random_state_kept():
                     scores = score(self._task, model, self._candidates[0])
+                checked_headline(scores, self._metric, self._task.name)
             except BadInput as error:
                 self._candidates.pop(0)
                 self.problem = None if self._candidates else describe_error(error)

@@ -5,7 +5,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, for_model, skipped_rows, take
+from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
 from skerry.data.skipping import without_locals
 from skerry.learning.recipe import Recipe
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
@@ -55,7 +55,7 @@ class Stepper:
         if not (causes and scratch.count):
             return None
         for index, cause in causes.items():
-            self.skipped.add(index, cause)
+            self.skipped.add(whole_index(self._data, index), cause)
         kept = indexes[~torch.isin(indexes, torch.tensor(list(causes)))]
         return kept if len(kept) > 1 else kept.repeat(2)
 

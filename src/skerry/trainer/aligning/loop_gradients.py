@@ -14,9 +14,9 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_pre_hook
-from torch.utils._pytree import tree_leaves
 
 from skerry.learning.align.aligner import Aligner
+from skerry.trainer.effort import rows_in
 
 MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then never will
 
@@ -37,7 +37,7 @@ class LoopGradients:
         with self._diverted():
             for batch in self._batches:
                 yield batch
-                rows, batches = rows + _rows_in(batch), batches + 1
+                rows, batches = rows + rows_in(batch), batches + 1
                 self._accumulates &= batches < MOST_ACCUMULATED
                 if self._accumulates and not self._has_stepped:
                     continue
@@ -82,7 +82,3 @@ class LoopGradients:
 
 def _stay_in_eval_mode(module: nn.Module, _: object) -> None:
     module.training = False
-
-
-def _rows_in(batch: Any) -> int:
-    return next((len(leaf) for leaf in tree_leaves(batch) if getattr(leaf, "ndim", 0)), 1)

@@ -1,0 +1,31 @@
+"""A few batches of a task's training, before any run: to see that it works, and how long a batch takes."""
+
+import statistics
+import time
+
+from torch import nn
+
+from skerry.data.batches import Data, label_counts, shuffled_with_indexes
+from skerry.learning.recipe import Recipe
+from skerry.tasks.loading import Task
+from skerry.tasks.objective import Objective
+from skerry.trainer.stepper import Stepper
+
+TIMED_BATCHES, MOST_TIMING_S = 20, 2.0
+
+
+def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective, batch_size: int) -> float:
+    """To read one batch, and to update the weights by it. The model is changed."""
+    times_s: list[float] = []
+    with task.blamed("a training step"):
+        counts = label_counts(data) if objective.kind == "classes" else None
+        stepper = Stepper(model, Recipe(model, counts, task.build_optimizer, objective.recipe_loss), data)
+        batches = shuffled_with_indexes(data, batch_size, [0])
+        for _ in range(TIMED_BATCHES):
+            began_s, began_cpu_s = time.monotonic(), time.process_time()
+            stepper.add(*next(batches))
+            stepper.update(0.0)
+            times_s.append(min(time.monotonic() - began_s, time.process_time() - began_cpu_s))  # a busy machine waits
+            if sum(times_s[1:]) > MOST_TIMING_S:
+                break
+    return statistics.median_low(times_s)
