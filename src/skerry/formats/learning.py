@@ -7,20 +7,22 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Zero switches a rule off, as does a boost of 1. Each rule is explained in its module of `skerry.learning`."""
 
     # The default optimizer
-    rate: float = 0.52  # the length of a typical step over all matrices, each against its initial spectral norm
-    damped_directions: int = 12  # of each matrix's inputs
-    damping: float = 0.02  # a direction that holds this share of the gradients is halved
+    rate: float = 0.6  # the length of a typical step over all matrices, each against its initial spectral norm
+    damped_directions: int = 24  # of each matrix's inputs
+    damping: float = 0.01  # a direction that holds this share of the gradients is halved
     longest_step: float = 3.0  # in typical steps
     calm: float = 1.5  # past this mean square of the steps' lengths, the rate falls in proportion
+    step_momentum: float = 0.8
     vector_scale: float = 0.004  # stands in for the spectral norm in each bias or gain
     table_boost: float = 0.25  # of an embedding table's steps
-    table_decay: float = 0.003
+    table_decay: float = 0.006
     normalised_boost: float = 2.0  # of the steps of a layer whose output is normalised
-    normalised_decay: float = 0.006
+    normalised_decay: float = 0.012
+    decay_until: float = 0.6  # of the run, by when both decays have fallen to nothing; 0 keeps them up
 
     # The recipe
     warm_up_steps: int = 50
-    tail: float = 0.15  # the last share of the run, over which the rate falls to nothing
+    tail: float = 0.3  # the last share of the run, over which the rate falls to nothing
     long_run_steps: int = 8192  # past this many, the default rate falls with the square root of their number
     largest_gradient: float = 4.0  # for a task's own optimizer, in recent typical ones
     class_prior: bool = True
@@ -35,4 +37,13 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 DEFAULT_LEARNING = LearningSettings()
-VERSION_1_LEARNING = LearningSettings()  # what a plan without settings means
+VERSION_1_LEARNING = LearningSettings(  # what a plan without settings means
+    rate=0.52,
+    damped_directions=12,
+    damping=0.02,
+    step_momentum=0.0,
+    table_decay=0.003,
+    normalised_decay=0.006,
+    decay_until=0.0,
+    tail=0.15,
+)

@@ -18,6 +18,7 @@ from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.structure import followed_by, tables_of
 from skerry.learning.transforms.decay import Decay
 from skerry.learning.transforms.limits import Clip, SlowWhenUneven
+from skerry.learning.transforms.momentum import Momentum
 from skerry.learning.transforms.normalise import Normalise
 from skerry.learning.transforms.preconditioner import Preconditioner
 from skerry.learning.transforms.scale import Scale, initial_scales
@@ -52,7 +53,7 @@ class FleetSGD(torch.optim.Optimizer):
         self.step_if_finite()
 
     @torch.no_grad()
-    def step_if_finite(self) -> bool:
+    def step_if_finite(self, progress: float = 0.0) -> bool:
         gradients = {
             p: self._core.of(p, p.grad.to_dense()).float().contiguous() for p in self._weights if p.grad is not None
         }
@@ -64,7 +65,7 @@ class FleetSGD(torch.optim.Optimizer):
         updates = [Update(*each) for each in zip(gradients, gradients.values(), squares, strict=True)]
         for update in updates:
             self._state_of(update.weight)["steps"] += 1
-        step = Step(updates, self.param_groups[0]["lr"])
+        step = Step(updates, self.param_groups[0]["lr"], progress)
         for transform in self._chain:
             transform.apply(step)
         for update in updates:
@@ -93,9 +94,10 @@ class FleetSGD(torch.optim.Optimizer):
             (True, Normalise(self._weights, state_of)),
             (settings.calm, SlowWhenUneven(lambda: state_of(self._weights[0]), settings.calm)),
             (settings.longest_step, Clip(settings.longest_step)),
+            (settings.step_momentum, Momentum(state_of, settings.step_momentum)),
             (True, Scale(self._scales)),
             (True, Scale(boosts)),
-            (True, Decay(decays, core.of if self._pretrained else Tensor.detach)),
+            (True, Decay(decays, settings.decay_until, core.of if self._pretrained else Tensor.detach)),
         ]
         return [transform for is_on, transform in switched if is_on]
 

@@ -72,7 +72,7 @@ class Recipe:
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share
         if isinstance(self.optimizer, FleetSGD):
-            is_finite = self.optimizer.step_if_finite()
+            is_finite = self.optimizer.step_if_finite(progress)
         elif is_finite := self._clip():
             self.optimizer.step()
         self.optimizer.zero_grad()

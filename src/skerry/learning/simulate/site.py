@@ -14,6 +14,7 @@ from skerry.learning.align.withheld import split_rows
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
 from skerry.learning.simulate.trial import Setup
+from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.objective import Loss, Objective
 
@@ -25,7 +26,9 @@ class Site:
         self.setup, self.index, trial = setup, index, setup.trial
         self.info = SiteInfo(index, trial.sites, f"site-{index}", "", trial.seed)
         data = setup.task.site_data(self.info)
-        self.rows, self.sent_bytes, self.away = row_count(data), 0, False
+        self.rows, self.sent_bytes = row_count(data), 0
+        self.takes_part = self.rows >= LEAST_ROWS
+        self.away = not self.takes_part
         self.all_rows = data
         self.data = data if trial.own_loop else split_rows(data, site=index, sites=trial.sites, seed=trial.seed)[0]
         self.objective = Objective.of(setup.task.loss, setup.initial, data)
@@ -38,6 +41,8 @@ class Site:
 
     def train_until(self, progress: float) -> None:
         torch.manual_seed(self.random.getrandbits(63))  # so that dropout does not depend on the other sites of a worker
+        if not self.takes_part:
+            return
         self.away = (self._goes_down or self._is_cut_off) and AWAY_FROM < progress < AWAY_UNTIL
         if self._gets_wiped and progress > WIPED_AT:
             self._gets_wiped = False

@@ -61,7 +61,7 @@ def average(fleet: Fleet) -> dict[str, Tensor]:
 
 
 def _weighted_sum(shard: Shard) -> tuple[int, dict[str, Tensor]]:
-    sites = [site for site in shard.sites.values() if site.mixer.may_contribute]
+    sites = [site for site in shard.sites.values() if site.takes_part and site.mixer.may_contribute]
     sums = {name: values.double() * 0 for name, values in tensors_of(shard.setup.initial).items()}
     for site in sites:
         for name, values in tensors_of(site.model).items():

@@ -14,7 +14,7 @@ class Update:
     """The weight's core will move against `direction`, by the step's rate times `size`."""
 
     weight: Tensor
-    direction: Tensor  # begins as the core's gradient, which is finite; a transform may change it in place
+    direction: Tensor  # begins as the core's gradient, which is finite; see `Transform`
     square: float  # the product of the gradient and the direction
     size: float = 1.0
 
@@ -23,10 +23,14 @@ class Update:
 class Step:
     updates: list[Update]
     rate: float
+    progress: float  # of the run
     length: float = 1.0  # against a typical step of the fleet
 
 
 class Transform(Protocol):
-    """A transform that is also a `SharedStatistic` takes part in gossip's exchanges."""
+    """A transform that is also a `SharedStatistic` takes part in gossip's exchanges.
+
+    A transform before `Momentum` may change a direction in place. After it, the direction is the momentum's own state.
+    """
 
     def apply(self, step: Step) -> None: ...
