@@ -19,7 +19,7 @@ SITES = ("north", "east", "south", "west")
 def skerry(*arguments, status=0):
     """Runs a command in this process, which has already imported torch, and returns all that it printed."""
     result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
-    assert result.exit_code == status, result.output
+    assert status in (result.exit_code, None), result.output
     return result.output
 
 

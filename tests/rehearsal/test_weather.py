@@ -45,3 +45,13 @@ def test_a_fault_after_the_deadline_is_applied(tmp_path):
     assert [fault.action for fault in run.record.faults] == ["begin", "end"]
     assert len(run.record.sites[2].named("started")) == 2
     assert not failed(run.out)
+
+
+@needs_kernel
+def test_billed_both_ways_a_fleet_keeps_what_it_sends_and_receives_within_the_budget(tmp_path):
+    wipe = {"kind": "kill", "sites": [1], "at": "saved", "lasts": "1s", "disk": "empty"}
+    run = Rehearsal(tmp_path, [wipe], ["--links", "kernel", "--budget", "24 models"], sites=6, link={"billing": "both"})
+    assert run.process.returncode == 0, run.process.stderr
+    assert run.summary["budget_bytes"] == 24 * run.summary["model_bytes"]
+    assert run.summary["max_kernel_bytes"] < run.summary["max_kernel_bytes_both_ways"] <= run.summary["budget_bytes"]
+    assert not failed(run.out)

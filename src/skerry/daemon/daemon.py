@@ -42,7 +42,7 @@ from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Identity
 from skerry.net.tls.signatures import is_genuine
 from skerry.storage.sqlite import SqliteDisk
-from skerry.waiting import Background, race
+from skerry.waiting import Background, change, race
 
 WORKER_THREADS = 3
 MOST_TIMER_SLACK_S = 0.02
@@ -167,8 +167,12 @@ class Daemon:
 
     async def _train_and_gossip(self) -> None:
         await self.site.caught_up.wait()
-        self.trainer.set_clock(self.site.clock.elapsed_s())
-        await self._gossip_relay.run()
+        await asyncio.gather(self._gossip_relay.run(), self._keep_trainer_in_time())
+
+    async def _keep_trainer_in_time(self) -> None:
+        while True:
+            self.trainer.set_clock(self.site.clock.elapsed_s(), self.site.clock.cutoff_s)
+            await change(self.site.clock.moved)
 
     async def _announce_end(self) -> None:
         await self.site.finished.wait()
@@ -176,7 +180,7 @@ class Daemon:
 
     def _on_report(self) -> None:
         if self.site.caught_up.is_set():
-            self.trainer.set_clock(self.site.clock.elapsed_s())
+            self.trainer.set_clock(self.site.clock.elapsed_s(), self.site.clock.cutoff_s)
             self._status_writer.note_progress(self.trainer.status)
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:

@@ -69,7 +69,7 @@ class Supervisor:
                 retry_s = FIRST_RETRY_S
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, longest_s)
-            past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= plan.cutoff_s
+            past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= site.clock.cutoff_s
             is_over = (past_cutoff and site.status().phase != "aligning") or trainer.status.state == "done"
             has_initial = is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan) is not None
             if trainer.dismissed or has_initial:

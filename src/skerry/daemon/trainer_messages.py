@@ -46,6 +46,7 @@ class Clock(Struct, tag=True):
     """The run's clock, as the reading of this machine's monotonic clock when the run started."""
 
     start_monotonic_s: float
+    cutoff_s: float  # the plan's, or an earlier one that was ordered
 
 
 class Turn(Struct, tag=True):

@@ -35,7 +35,7 @@ class TrainerServer:
         self.align_port: TrainerPort | None = None
         self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
         self._plan, self._emit, self._on_report = plan, emit, on_report
-        self._start_monotonic_s = math.inf
+        self._clock = messages.Clock(math.inf, plan.cutoff_s)
         self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
         self._trainer: asyncio.StreamWriter | None = None
         self._heard_at_s = 0.0
@@ -72,11 +72,12 @@ class TrainerServer:
         self._standing[type(message)] = message
         self._send(message)
 
-    def set_clock(self, elapsed_s: float) -> None:
-        start_monotonic_s = time.monotonic() - elapsed_s
-        if abs(start_monotonic_s - self._start_monotonic_s) > CLOCK_TOLERANCE_S:
-            self._start_monotonic_s = start_monotonic_s
-            self.announce(messages.Clock(start_monotonic_s))
+    def set_clock(self, elapsed_s: float, cutoff_s: float) -> None:
+        clock = messages.Clock(time.monotonic() - elapsed_s, cutoff_s)
+        moved_s = abs(clock.start_monotonic_s - self._clock.start_monotonic_s)
+        if moved_s > CLOCK_TOLERANCE_S or cutoff_s != self._clock.cutoff_s:
+            self._clock = clock
+            self.announce(clock)
 
     async def dismiss(self) -> None:
         """Have the trainer checkpoint and leave, and wait for that while it shows signs of life."""

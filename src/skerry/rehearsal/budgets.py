@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -55,6 +56,8 @@ def compare_budgets(
 ) -> Comparison:
     """Without a duration, each rehearsal is as short as this machine allows."""
     task, price = survey(sample), sample.link.price
+    if price and sample.link.billing == "both":
+        price = replace(price, per_byte=2 * price.per_byte)  # for each byte sent, one is received
     trials: list[Trial] = []
     baseline: bytes | None = None
     with own_folder(out, (RESULT_FILE, PLOT_FILE, RUNS_FOLDER)):

@@ -77,8 +77,8 @@ class Links:
             apart[np.ix_(one, other)] = True
         self._apart[:] = apart
 
-    def billed_bytes(self) -> list[int] | None:
-        """What each site has sent by the kernel's count, if it keeps one."""
+    def billed_bytes(self) -> list[tuple[int, int]] | None:
+        """What each site has sent and received by the kernel's count, if it keeps one."""
         return None
 
 
@@ -110,9 +110,10 @@ class KernelLinks(Links):
     def set_partitions(self, partitions: Collection[Sides]) -> None:
         self._network.set_apart(_opposite_sides(partitions))
 
-    def billed_bytes(self) -> list[int]:
-        counts = zip(self._network.sent_bytes(), self._network.sent_packets(), strict=True)
-        return [size + packets * self._plan.link.packet_overhead_bytes for size, packets in counts]
+    def billed_bytes(self) -> list[tuple[int, int]]:
+        overhead_bytes = self._plan.link.packet_overhead_bytes
+        sent, received = self._network.sent_bytes(overhead_bytes), self._network.received_bytes(overhead_bytes)
+        return list(zip(sent, received, strict=True))
 
 
 def _opposite_sides(partitions: Collection[Sides]) -> Iterator[tuple[list[int], list[int]]]:

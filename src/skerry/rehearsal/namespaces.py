@@ -25,6 +25,7 @@ _NEW_USERS, _NEW_NETWORK = 0x10000000, 0x40000000  # CLONE_NEWUSER and CLONE_NEW
 _ROUTER = ipaddress.IPv4Address("10.200.0.1")
 _ROUTER_MAC, _HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 _ETHERNET_HEADER_BYTES = 14
+_TRANSMITTED_COLUMN = 9  # of /proc/net/dev
 _MTU_BYTES = 1500
 QUEUE_MS = 500
 
@@ -81,17 +82,22 @@ class Network:
         lists = ([", ".join(map(address, hosts)) for hosts in pair] for pair in pairs)
         _filter("apart", [f"ip saddr {{ {senders} }} ip daddr {{ {receivers} }} drop" for senders, receivers in lists])
 
-    def sent_bytes(self) -> list[int]:
+    def sent_bytes(self, packet_overhead_bytes: int = 0) -> list[int]:
         """The IP bytes that each host has sent, counting packets that were then dropped."""
-        return [size - _ETHERNET_HEADER_BYTES * packets for size, packets in self._counters()]
+        return [size + (packet_overhead_bytes - _ETHERNET_HEADER_BYTES) * count for size, count in self._counters()]
+
+    def received_bytes(self, packet_overhead_bytes: int = 0) -> list[int]:
+        counters = self._counters(_TRANSMITTED_COLUMN)
+        return [size + (packet_overhead_bytes - _ETHERNET_HEADER_BYTES) * count for size, count in counters]
 
     def sent_packets(self) -> list[int]:
         return [packets for _, packets in self._counters()]
 
-    def _counters(self) -> list[tuple[int, int]]:
+    def _counters(self, column: int = 1) -> list[tuple[int, int]]:
+        """The bytes and packets at the router's end of each link. By default, those that it has received."""
         rows = (line.replace(":", " ").split() for line in Path("/proc/self/net/dev").read_text().splitlines()[2:])
-        received = {row[0]: (int(row[1]), int(row[2])) for row in rows}
-        return [received[f"p{host}"] for host in range(len(self._hosts))]
+        counts = {row[0]: (int(row[column]), int(row[column + 1])) for row in rows}
+        return [counts[f"p{host}"] for host in range(len(self._hosts))]
 
     @contextmanager
     def _visiting(self) -> Iterator[None]:

@@ -151,9 +151,9 @@ class RehearsedSite:
         self._reap()
         self.launch.lost = self.lost
 
-    def record(self, kernel_bytes: int | None) -> None:
+    def record(self, kernel_bytes: tuple[int, int] | None) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
-        self.launch.kernel_bytes = kernel_bytes
+        self.launch.kernel_bytes, self.launch.kernel_received_bytes = kernel_bytes or (None, None)
         write_json(self.folder / LAUNCH_FILE, self.launch)
 
     def last_output(self, lines: int = 1) -> str:

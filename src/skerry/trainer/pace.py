@@ -18,6 +18,7 @@ FIRST_REST_SHARE = 1 / 1024  # of the training time
 class Pace:
     def __init__(self, plan: Plan, index: int) -> None:
         self._steps, self._cutoff_s = plan.training.planned_updates, plan.cutoff_s
+        self.end_s = plan.cutoff_s  # an order can move it, which cuts the planned course short
         self._gossips = plan.gossip.rounds > 0
         self._is_exact = plan.training.steps is not None and not self._gossips
         self._burst_steps = min(MOST_BURST_STEPS, max(1, int(MOST_BURST_SHARE * (self._steps or 0))))
@@ -37,7 +38,7 @@ class Pace:
         """When to begin the next step."""
         early_steps = (done + self._offset_steps) % self._burst_steps
         planned_s = (done - early_steps) / self._steps * self._cutoff_s if self._steps else 0.0
-        return min(self._cutoff_s, max(planned_s, self._not_before_s))
+        return min(self.end_s, max(planned_s, self._not_before_s))
 
     def note_step(self, elapsed_s: float) -> None:
         if self._steps is not None and self._gossips:
@@ -53,6 +54,6 @@ class Pace:
     def is_over(self, done: int, elapsed_s: float) -> bool:
         """A site that is all but done gets a moment more, so that a hiccup does not decide how many steps it took."""
         if self._steps is None:
-            return elapsed_s >= self._cutoff_s
+            return elapsed_s >= self.end_s
         overtime_s = self._overtime_s if done >= NEARLY_DONE * self._steps - 1 else 0.0
-        return done >= self._steps or elapsed_s >= self._cutoff_s + overtime_s
+        return done >= self._steps or elapsed_s >= self.end_s + overtime_s

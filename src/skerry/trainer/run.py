@@ -229,7 +229,7 @@ class Run:
             if self._stepped and self._checkpointer.is_due():
                 self._checkpoint()
             behind = self._trainee.mixer.behind
-            wait_s = (self._plan.cutoff_s if behind else self._pace.due_s(feed.updates)) - self._elapsed_s()
+            wait_s = (self._pace.end_s if behind else self._pace.due_s(feed.updates)) - self._elapsed_s()
             if wait_s <= 0:
                 return not behind
             self._listen(wait_s)
@@ -271,10 +271,10 @@ class Run:
             return
         if self._stepped:
             self._link.emit("trained", steps=self.steps)
-        if self._stepped and self._plan.cutoff_s - self._elapsed_s() > self._plan.training.checkpoint_every_s:
+        if self._stepped and self._pace.end_s - self._elapsed_s() > self._plan.training.checkpoint_every_s:
             self._checkpoint()
-        changed = self._stepped or self._elapsed_s() < self._plan.cutoff_s
-        while (wait_s := self._plan.cutoff_s - self._elapsed_s()) > 0:
+        changed = self._stepped or self._elapsed_s() < self._pace.end_s
+        while (wait_s := self._pace.end_s - self._elapsed_s()) > 0:
             self._listen(wait_s)
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
@@ -335,8 +335,8 @@ class Run:
         message = self._next_message(min(timeout_s, self._reporter.every_s), hold_turns)
         while message is not None:
             match message:
-                case messages.Clock(start_monotonic_s):
-                    self._start_monotonic_s = start_monotonic_s
+                case messages.Clock(start_monotonic_s, cutoff_s):
+                    self._start_monotonic_s, self._pace.end_s = start_monotonic_s, cutoff_s
                 case messages.Turn() | messages.Drop() if hold_turns:
                     self._held_turns.append(message)
                 case messages.Turn():

@@ -15,7 +15,7 @@ from skerry.formats.score import IN_POINTS, shown
 from skerry.formats.status import SiteStatus
 from skerry.verify import record
 from skerry.verify.record import RunRecord, SiteRecord
-from skerry.verify.summary import traffic_of
+from skerry.verify.summary import spending
 from skerry.verify.verdict import Check, except_for, judged, listed, unchecked
 
 MOST_GAP = 2.0  # in points; or in percent of the baseline's headline, for a task that has no score in points
@@ -116,13 +116,9 @@ def excluded_are_told(run: RunRecord, manifest: Manifest) -> Check:
 
 
 def within_budget(run: RunRecord) -> Check:
-    traffic = [traffic_of(site) for site in run.sites]
-    counter = "the kernel's counters and the meter" if traffic[0].kernel_bytes is not None else "the sites' meters"
-    spending = [
-        (site.name, sent.sent_bytes, site.budget_bytes) for site, sent in zip(run.plan.sites, traffic, strict=True)
-    ]
+    counter = "the sites' meters" if run.sites[0].launch.kernel_bytes is None else "the kernel's counters and the meter"
     uncounted = (site.name for site in run.sites if not site.events and site.launch.kernel_bytes is None)
-    return except_for(uncounted, _budget_check(spending, counter))
+    return except_for(uncounted, _budget_check(list(spending(run)), counter))
 
 
 def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
@@ -178,8 +174,8 @@ def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) 
     misled = [r.site for r in finished if r.outcome != ("contributed" if r.site in counted else "excluded")]
     problems = [f"{site} has the wrong outcome" for site in misled]
     yield except_for(silent, judged(4, "told", problems, "each finished site knows its outcome"))
-    spending = [(report.site, report.bytes_spent, report.budget_bytes) for report in reports]
-    yield except_for(silent, _budget_check(spending, "the sites' meters"))
+    reported = [(report.site, report.bytes_spent, report.budget_bytes) for report in reports]
+    yield except_for(silent, _budget_check(reported, "the sites' meters"))
     yield unchecked(5, "accuracy", "a baseline needs the pooled rows; rehearse with `skerry local --baseline`")
 
 
@@ -192,9 +188,9 @@ def gaps(run: RunRecord) -> dict[str, str]:
     return found
 
 
-def _budget_check(spending: Sequence[tuple[str, int, int]], counter: str) -> Check:
-    problems = [f"{site} sent {sent:,} bytes of {budget:,}" for site, sent, budget in spending if sent > budget]
-    _, sent, budget = max(spending, key=lambda entry: entry[1] / entry[2])
+def _budget_check(amounts: Sequence[tuple[str, int, int]], counter: str) -> Check:
+    problems = [f"{site} spent {sent:,} bytes of {budget:,}" for site, sent, budget in amounts if sent > budget]
+    _, sent, budget = max(amounts, key=lambda entry: entry[1] / entry[2])
     return judged(5, "budget", problems, f"at most {format_bytes(sent)} of {format_bytes(budget)}, by {counter}")
 
 

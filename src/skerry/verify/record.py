@@ -33,6 +33,7 @@ class Launch(Struct, kw_only=True):
     exit_statuses: list[int] = []  # one for each start; minus the number of the signal, if one ended it
     lost: bool = False  # killed, paused or cut off for good
     kernel_bytes: int | None = None  # billed bytes by the interface's counters, on kernel links
+    kernel_received_bytes: int | None = None
     peak_memory_bytes: int = 0
     peak_sockets: int = 0
 

@@ -2,6 +2,7 @@
 
 import statistics
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -43,6 +44,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     max_bytes_sent: int  # the meter's upper bound over all restarts, or the kernel's count if that is more
     max_metered_bytes: int
     max_kernel_bytes: int | None
+    max_kernel_bytes_both_ways: int | None = None
     bytes_by_purpose: dict[str, int]  # of the whole fleet; "unreported" is the most that killed nodes sent unrecorded
     merge_share_of_bytes: float
     T_s: float
@@ -99,6 +101,19 @@ def traffic_of(site: SiteRecord) -> Traffic:
     return Traffic(by_purpose.total(), site.launch.kernel_bytes, by_purpose)
 
 
+def spending(run: RunRecord) -> Iterator[tuple[str, int, int]]:
+    """Each site's name with its bytes and their limit. Only the kernel counts what is received."""
+    for planned, site in zip(run.plan.sites, run.sites, strict=True):
+        yield site.name, traffic_of(site).sent_bytes, planned.budget_bytes
+        if run.plan.link.billing == "both" and (both_ways_bytes := _both_ways_bytes(site)):
+            yield site.name, both_ways_bytes, planned.billed_budget_bytes
+
+
+def _both_ways_bytes(site: SiteRecord) -> int | None:
+    received_bytes = site.launch.kernel_received_bytes
+    return None if received_bytes is None else received_bytes + (site.launch.kernel_bytes or 0)
+
+
 def merge_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
     """From the fleet's last training step until the last of these sites held the model.
 
@@ -140,13 +155,12 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
         model_digest=manifest.model_digest if manifest else None,
         bits=plan.merge.bits,
         model_bytes=plan.layout.model_bytes,
-        budget_bytes=max(site.budget_bytes for site in plan.sites),
-        over_budget=[
-            site.name for site, sent in zip(plan.sites, traffic, strict=True) if sent.sent_bytes > site.budget_bytes
-        ],
+        budget_bytes=max(site.billed_budget_bytes for site in plan.sites),
+        over_budget=list({name: None for name, spent, budget in spending(run) if spent > budget}),
         max_bytes_sent=max(entry.sent_bytes for entry in traffic),
         max_metered_bytes=max(entry.metered_bytes for entry in traffic),
         max_kernel_bytes=max((entry.kernel_bytes for entry in traffic if entry.kernel_bytes), default=None),
+        max_kernel_bytes_both_ways=max(filter(None, map(_both_ways_bytes, run.sites)), default=None),
         bytes_by_purpose=dict(by_purpose),
         merge_share_of_bytes=merge_bytes / max(1, sum(entry.sent_bytes for entry in traffic)),
         T_s=expected.model_time_s,
