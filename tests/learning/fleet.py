@@ -6,6 +6,7 @@ from contextlib import suppress
 import torch
 from torch import nn
 
+from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.learning.gossip.mixer import Mixer
 from skerry.planning.gossip import leads, partner_in, plan_gossip
 from skerry.tasks.model import layout_of
@@ -23,10 +24,10 @@ def plan_for(model, rounds=100, round_bytes=2500, method="sketch", core=False):
 
 
 class Site:
-    def __init__(self, start, plan, rows=100):
+    def __init__(self, start, plan, rows=100, settings=DEFAULT_LEARNING):
         self.model = copy.deepcopy(start)
         self.optimizer = torch.optim.SGD(self.model.parameters(), lr=0.1)
-        self.mixer = Mixer(plan, 7, self.model, self.optimizer, rows)
+        self.mixer = Mixer(plan, 7, self.model, self.optimizer, rows, settings=settings)
 
     @property
     def weights(self):
