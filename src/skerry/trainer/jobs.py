@@ -57,7 +57,9 @@ def train(bundle: Bundle, device: str) -> None:
     with task.blamed("preparing to train"):
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None
-        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained)
+        recipe = Recipe(
+            model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
+        )
     rows, gradients = row_count(data), None
     if plan.align:
         gradients = TaskGradients(task, model, data, site_info(bundle), max(plan.training.batch_size, 64))
