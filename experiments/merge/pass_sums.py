@@ -38,7 +38,7 @@ def private_suspicion():
 
 def substitutes_redo():
     """As in the commit: a substitute root adds for itself, and does not adopt what others were told."""
-    poll = slice_sum.SliceSum._poll
+    poll = slice_sum.SliceSum._hear_from
 
     async def deaf(self, peer):
         with_children = peer in self._awaited_children()
@@ -48,7 +48,7 @@ def substitutes_redo():
         finally:
             vars(self).pop("_settle", None)
 
-    return mock.patch.object(slice_sum.SliceSum, "_poll", deaf)
+    return mock.patch.object(slice_sum.SliceSum, "_hear_from", deaf)
 
 
 VARIANTS = {

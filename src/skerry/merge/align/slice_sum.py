@@ -12,7 +12,7 @@ A root makes a total only from a majority of the fleet. The smaller side of a pa
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 
@@ -36,6 +36,8 @@ class Round:
     finish: Callable[[Addend], Total]
     returning: set[int]  # absent sites that have asked this one to count them in again
     ahead: list[int]  # peers that were last seen in a later round
+    silent: set[int] = field(default_factory=set)  # peers that have left a poll unanswered
+    silence: Signal = field(default_factory=Signal)
 
 
 class SliceSum:
@@ -52,9 +54,12 @@ class SliceSum:
         self.settled = Signal()
 
     def receive(self, sender: int, addend: Addend) -> None:
-        """A sender's later addend replaces its earlier one."""
+        """A sender's later addend replaces its earlier one. Nobody waits for the ancestors that it passed over."""
         self._addends[sender], self._has_news = addend, True
+        if sender != self._me and self._me in (ancestors := list(self._tree.ancestors(sender))):
+            self._unwilling.update(ancestors[: ancestors.index(self._me)])
         self._unwilling.discard(sender)
+        self._round.silent.discard(sender)
         self._changed.fire()
 
     def sends_past(self, peer: int) -> bool:
@@ -72,7 +77,7 @@ class SliceSum:
         return self.total
 
     async def _climb(self) -> None:
-        signals = self._changed, self._peers.changed
+        signals = self._changed, self._peers.changed, self._round.silence
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
             self._has_news = self._resend = False
             parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
@@ -121,14 +126,15 @@ class SliceSum:
         return [site for site in below if site not in self._addends and self._is_usable(site)]
 
     def _is_usable(self, site: int) -> bool:
-        return self._peers.is_up(site) and site not in self._unwilling
+        return self._peers.is_up(site) and site not in self._unwilling and site not in self._round.silent
 
     def _is_heard(self, site: int) -> bool:
         return site in self._addends or self._is_usable(site)
 
     async def _poll_when_overdue(self, overdue_s: float) -> None:
         context = self._round.context
-        last_call = now() + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
+        began = now()
+        last_call = began + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
         waits = Backoff(overdue_s, context.random)
         while True:
             await waits.sleep()
@@ -138,14 +144,27 @@ class SliceSum:
             peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
             if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
                 peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
-            await asyncio.gather(*(self._poll(peer) for peer in sorted(peers) if self._peers.is_up(peer)))
+            timeout_s = (
+                max(overdue_s, min((now() - began) / 2, context.patience_s)) + 2 * context.plan.link.round_trip_s
+            )
+            polled = [peer for peer in sorted(peers - self._round.silent) if self._peers.is_up(peer)]
+            await asyncio.gather(*(self._poll(peer, timeout_s) for peer in polled))
             if now() > last_call:
                 self._unwilling.update(self._awaited_children())
             self._resend = self._has_news
             self._changed.fire()
 
-    async def _poll(self, peer: int) -> None:
+    async def _poll(self, peer: int, timeout_s: float) -> None:
+        """Passing over a live peer costs it a round or two, so this waits far less than the commit would."""
+        asking = self._round.context.tasks.spawn(self._hear_from(peer))
+        if not (await asyncio.wait([asking], timeout=timeout_s))[0]:
+            self._round.silent.add(peer)
+            self._round.silence.fire()
+
+    async def _hear_from(self, peer: int) -> None:
         reply = await self._round.ask(peer, PollTotal(self._name))
+        self._round.silent.discard(peer)  # it has answered, or now counts as down
+        self._round.silence.fire()
         if reply and reply.total:
             self._settle(reply.total)
         elif reply and reply.working and reply.rounds == self._name.round:

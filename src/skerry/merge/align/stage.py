@@ -11,7 +11,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.formats.align import SumSize
-from skerry.formats.messages import Addend, AlignReply, PollTotal, SliceName, Total
+from skerry.formats.messages import Addend, AlignReply, Hello, PollTotal, SliceName, Total
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
 from skerry.merge.align.catch_up import CatchUp
@@ -28,6 +28,7 @@ from skerry.waiting import Signal, now, race, until
 
 SHORT_SHARE = 0.25
 RELAYING_ROUNDS = 1.75  # a site that can afford fewer gives up relaying, while it can still finish the round
+ROUNDS_AHEAD = 2
 INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
 
 
@@ -53,6 +54,7 @@ class Align:
         self._sums: list[SliceSum] = []  # of the round at the log's end
         self._returning: set[int] = set()
         self._ahead: list[int] = []
+        self._dialled = set(context.topology.neighbours(context.me))
         self._absences = self._rounds_absent = 0
         self._opened = self._ended = self._commit_began = False
         self._changed = Signal()
@@ -160,6 +162,7 @@ class Align:
         sums = [SliceSum(name, Tree(context.topology, absent, round, name.slice, slices), shared) for name in names]
         self._sums = sums
         self._changed.fire()
+        self._dial_ahead(round + ROUNDS_AHEAD)
         contributing = asyncio.ensure_future(self._contribute(names, sums))
         try:
             totals = await asyncio.gather(*(each.run(self._pacing.overdue_s(round)) for each in sums))
@@ -168,6 +171,19 @@ class Align:
         self._pacing.note(round, now() - self._catch_up.round_began)
         self._sums = []
         log.append(totals)
+
+    def _dial_ahead(self, round: int) -> None:
+        """A site that takes an absent one's seat sends to a stranger, and a handshake would hold up the whole fleet."""
+        context, absent, slices = self._context, self.log.end.absent, self._size(round).slices
+        if len(context.topology.cells) == 1 or absent.isdisjoint(context.members):
+            return
+        for slice in range(slices):
+            parent = next(Tree(context.topology, absent, round, slice, slices).ancestors(context.me), None)
+            if parent is not None and parent not in self._dialled:
+                self._dialled.add(parent)
+                context.tasks.spawn(
+                    context.peers.try_ask(parent, Hello(context.peers.standing), object, Purpose.PASSES)
+                )
 
     async def _contribute(self, names: list[SliceName], sums: list[SliceSum]) -> None:
         context, round = self._context, len(self.log)
