@@ -117,3 +117,11 @@ def test_windows_do_not_multiply_the_disk(tmp_path):
     assert read_rows(tmp_path, window=144, **OPTIONS)[0][0].shape == (144, 3)
     [copy] = Path(os.environ["XDG_CACHE_HOME"]).glob("skerry/*/*")
     assert copy.stat().st_size < 2000 * 41
+
+
+def test_long_gaps_are_filled_from_their_own_turbine(tmp_path):
+    heats = {(0, 0): 1, (0, 150): 2, (1, 200): 3}
+    write(tmp_path / "a.csv", [((n, tick), (heats.get((n, tick)), 0)) for tick in range(300) for n in range(3)])
+    rows = read_rows(tmp_path, missing="fill", **OPTIONS)
+    assert [features[2] for features, _ in pairs(rows)] == [1] * 150 + [2] * 150 + [3] * 300
+    assert "rows with a gap, left out: 300" in rows.notes

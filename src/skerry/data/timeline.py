@@ -88,13 +88,19 @@ class Timeline:
 
     def fill(self) -> None:
         """A gap takes its group's last value before it. Gaps at a group's start take the first value after them."""
+        unfilled = set(range(len(self._parts)))
         for direction in (1, -1):
             carried: Records | None = None
-            for path in self._parts[::direction]:
-                records = self._read(path)[::direction]
-                if _carry_forward(records, carried):
-                    _write(records[::direction], path)
-                carried = records[-1:].copy()
+            for number in range(len(self._parts))[::direction]:
+                if unfilled.isdisjoint({number, number + direction}):
+                    carried = None
+                    continue
+                records = self._read(self._parts[number])
+                if _carry_forward(records[::direction], carried):
+                    _write(records, self._parts[number])
+                if not has_gap(records, ["features"]).any():
+                    unfilled.discard(number)
+                carried = records[::direction][-1:].copy()
 
     def drain(self) -> Iterator[Records]:
         for path in self._parts:
@@ -129,11 +135,15 @@ def _carry_forward(records: Records, carried: Records | None) -> bool:
     gaps = np.isnan(features)
     if carried is not None and carried["group"][0] == groups[0]:
         features[0] = np.where(gaps[0], carried["features"][0], features[0])
-    opens_group = np.diff(groups, prepend=np.nan) != 0
-    for cell in zip(*np.nonzero(gaps.any(0)), strict=True):
-        sources = np.where(gaps[:, *cell] & ~opens_group, 0, np.arange(len(records)))
-        features[:, *cell] = features[:, *cell][np.maximum.accumulate(sources)]
-    return bool(gaps.any())
+    rows, columns = np.divmod(np.flatnonzero(gaps), gaps[0].size)
+    by_column = np.argsort(columns, kind="stable")
+    rows, columns = rows[by_column], columns[by_column]
+    opens_group = (np.diff(groups, prepend=np.nan) != 0)[rows]
+    opens_run = opens_group | (np.diff(rows, prepend=-2) != 1) | (np.diff(columns, prepend=-1) != 0)
+    sources = (rows - ~opens_group)[opens_run][np.cumsum(opens_run) - 1]  # the row before each run of gaps
+    cells = np.unravel_index(columns, gaps.shape[1:])
+    features[rows, *cells] = features[sources, *cells]
+    return bool(len(rows))
 
 
 class Windows:
