@@ -73,6 +73,9 @@ def test_windows_never_span_a_gap_or_two_turbines(tmp_path, missing, order, wind
         plain_windows(found, window, missing),
     )
     assert pairs(rows) == expected
+    usable = plain_windows(found, 1, missing)
+    unused = len(usable) - len({tuple(reading) for readings, _ in expected for reading in readings})
+    assert window == 1 or f"readings in stretches too short for a window, left out: {unused}" in rows.notes
     assert rows.label_counts().tolist() == np.bincount([label for _, label in expected]).tolist()
 
 

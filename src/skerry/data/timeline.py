@@ -153,7 +153,7 @@ class Windows:
         self._options, self._interval, self._notes = options, interval, notes
         self._last: Records | None = None  # the last reading seen
         self._run = 0  # how many unbroken readings end with that one
-        self._seen = self._kept = self._clashes = 0
+        self._seen = self._kept = self._clashes = self._long_runs = 0
 
     def advance(self, records: Records, is_usable: NDArray[np.bool_]) -> tuple[Records, NDArray[np.int64]]:
         """The readings to keep, and the starts of the windows that end in them, counted over all readings kept."""
@@ -178,6 +178,7 @@ class Windows:
         origins = np.where(~is_copy & ~(keep & follows), kept - keep, -self._run)
         runs = kept - np.maximum.accumulate(origins)
         starts = self._kept + kept[keep & (runs >= window)] - window
+        self._long_runs += int((keep & (runs == window)).sum())
         self._run, self._kept = int(runs[-1]), self._kept + int(kept[-1])
         return _rows(records, keep), starts
 
@@ -192,7 +193,8 @@ class Windows:
         apart = f" at intervals of {self._interval:g} (seconds, for dates)" if options.time else ""
         if self._kept and not windows:
             raise BadInput(f"{source}: no {options.window} readings follow each other{apart}. Pass a shorter window.")
-        self._notes.add(f"readings too soon after a start or a gap to end a window{apart}", self._kept - windows)
+        in_windows = windows + self._long_runs * ((options.window or 1) - 1)
+        self._notes.add("readings in stretches too short for a window, left out", self._kept - in_windows)
 
 
 def _are_equal(records: Records, others: Records) -> NDArray[np.bool_]:
