@@ -22,4 +22,4 @@ round_trip = "1 s"
 [sites]
 count = 200
 END
-echo "$* $(skerry baseline fleet.toml --threads 2 --json | tr -d ' \n' | cut -c1-330)"
+echo "$* $(skerry baseline fleet.toml --threads "${THREADS:-2}" --json | tr -d ' \n' | cut -c1-330)"

@@ -1,7 +1,7 @@
 """Reads delimited text. pyarrow parses it; this module finds the header, and is strict where pyarrow is lenient.
 
 pyarrow lets a stray quote swallow the rows after it, so each block's quoting is checked first. The blocks are cut here
-and not by pyarrow's streaming reader, whose read-ahead thread can abort a process that exits after an error.
+and not by pyarrow's streaming reader, whose read-ahead thread may call into Python while the process exits.
 """
 
 import csv
