@@ -1,0 +1,38 @@
+# Workloads that need their size
+
+The first workloads have about 1M parameters, and far fewer would do. They therefore flatter any method that trains or
+sends only part of a model. `echoes`, `modes` and `provinces` were designed against centralized training alone, before
+any fleet ran them.
+
+More parameters do not make a workload harder: with 200,000 rows, a model of 1M is limited by its data. So these models
+are small, and their tasks are built so that width stores something and depth composes it.
+
+All figures are accuracy, and balanced accuracy in brackets, at 200 sites and seed 0.
+
+| Workload | Trained by | Full size | Half the width | Half the depth |
+| --- | --- | --- | --- | --- |
+| `echoes` | AdamW, 4,000 steps | 77.3 (50.1) | 60.6 (26.2) | 72.9 (43.0) |
+| `modes` | AdamW, 4,000 steps | 92.8 | 81.3 | 82.4 |
+| `provinces` | AdamW, 8,000 steps | 86.6 (65.0) | 82.0 (51.5) | 85.0 (62.6) |
+| `provinces` | The baseline | 90.9 (86.6) | 91.4 (83.4) | 91.4 (83.6) |
+
+The commands are `python experiments/workloads/sizes.py echoes 32 6` and `experiments/workloads/sized_baseline.sh echoes 32 6`.
+`provinces` took a rate of 0.005.
+
+**`provinces` was misjudged.** Its first form had sines of three wavelengths as inputs, 1,000 classes and a width of 128.
+It scored 94.3, and 93.1 at half the width, so it was changed to the plain sines of latitude and longitude. The short
+AdamW runs then showed a gap of 4.6 points, but the baseline showed none: those runs had measured how fast each size
+learns under a strong weight decay, and not what it can hold. By then aligning had been tuned on the workload, so it
+stays as a test of regional skew and of a long tail. The baseline also stopped the full model after 22,000 steps and the
+halves after 33,000 to 49,000, so 90.9 is probably too low.
+
+## SCADA windows
+
+`temperatures`, `signals` and `flags` share one simulated turbine. They test kinds of target, and are not meant to need
+their size: an LSTM of 8 units comes within 0.4 point of the full one on `temperatures`.
+
+| Workload | Score | AdamW, full size | A small model |
+| --- | --- | --- | --- |
+| `temperatures` | 100 × R² | 99.4 | 99.0, with one layer of 8 |
+| `signals` | 100 × R² | 96.8 | 88.3, at a width of 32 |
+| `flags` | Mean F1 | 94.1 | 73.5, at a width of 16 |
