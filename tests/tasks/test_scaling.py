@@ -28,7 +28,7 @@ def converted(model, loss=None):
 
 def rows(count, seed):
     x = torch.randn(count, 1, 4, generator=torch.Generator().manual_seed(seed)).expand(-1, 6, -1)
-    y = torch.stack([x[:, 0, 0] - x[:, 0, 2], x[:, 0, 1] + x[:, 0, 2]], 1) / 2**0.5
+    y = torch.stack([x[:, 0, 0] - x[:, 0, 2], x[:, 0, 1] + x[:, 0, 3]], 1) / 2**0.5
     return MEAN + SPREAD * x, TARGET_MEAN + TARGET_SPREAD * y
 
 
@@ -73,6 +73,7 @@ MODELS = {
     "convolution": lambda: convolving(nn.Conv1d(4, 16, 3)),
     "padded": lambda: convolving(nn.Conv1d(4, 16, 3, padding=1)),
     "causal": lambda: convolving(nn.ZeroPad1d((2, 0)), nn.Conv1d(4, 16, 3)),
+    "padded and normed": lambda: convolving(nn.Conv1d(4, 16, 3, 2, 1, bias=False), nn.BatchNorm1d(16)),
     "grouped": lambda: convolving(nn.Conv1d(4, 16, 3, groups=2)),
     "lstm": lambda: Net(lambda m, x: m.head(m.r(x)[0][:, -1]), r=nn.LSTM(4, 16, 2, batch_first=True), head=L(16, 2)),
     "packed": lambda: Net(packed, first=nn.GRU(4, 16, bidirectional=True), head=L(16, 2)),
@@ -98,6 +99,16 @@ def test_raw_readings_train_and_the_plain_model_computes_the_same(name):
 
     back, slack = as_averaged(layout, *fold(layout, state))
     assert slack and not [name for name in state if (np.abs(back[name] - state[name]) > slack.get(name, 0)).any()]
+
+
+def test_a_layer_with_no_bias_and_no_norm_of_its_own_loses_only_the_feature_that_is_furthest_from_zero():
+    torch.manual_seed(0)
+    layers = {"first": L(4, 16, bias=False), "norm": nn.BatchNorm1d(16), "head": L(16, 2)}
+    model = train(converted(Net(lambda m, x: m.head(m.norm(h := m.first(x[:, 0])) + h), **layers)))
+    x, y = rows(500, 999)
+    scaled = model(x).detach()
+    restore(model)
+    assert worst_r2(model(x), scaled) > 0.9999 and worst_r2(model(x)[:, :1], y[:, :1]) > 0.97
 
 
 def test_an_autoencoder_rebuilds_every_sensor_however_small_its_units():

@@ -38,6 +38,8 @@ class Scaling(Struct, frozen=True, omit_defaults=True):
     size: int
     outputs: bool = False
     shifts: bool = True  # False for a layer that has no bias, or pads its inputs with zeros
+    inner_taps: tuple[int, ...] = ()  # of a padded convolution with a bias: those that never meet the padding
+    into_norm: bool = False  # the running mean of the BatchNorm that follows stands in for a bias
     groups: int = 1  # of a convolution's channels
     transposed: bool = False  # the weight has a column for each output
     learned: tuple[tuple[int, int], ...] = ()  # spans of features that other layers write, which stay as they are

@@ -6,6 +6,7 @@ Every machine gets the same bits: all arithmetic is in float64, one correctly ro
 
 A layer without a bias cannot subtract a mean, and one that pads with zeros must not: its edges would lie hundreds of
 spreads away. Such a layer shrinks its inputs along the one direction of their mean, until that mean is `LONGEST_MEAN`.
+That costs it most of one feature, except at the taps that never meet the padding, which read their inputs in full.
 """
 
 import math
@@ -66,25 +67,21 @@ def _biases(scalings: Sequence[Scaling]) -> set[str]:
 
 
 def _scale_inputs(state: dict[str, NDArray[Any]], scaling: Scaling, means: Floats, spreads: Floats) -> None:
+    directions, kept = shrinking(means, spreads, scaling.groups)
     for weight, bias in scaling.weights:
-        values = _by_group(state[weight], scaling)
-        if not scaling.shifts:
-            directions, kept = shrinking(means, spreads, scaling.groups)
-            values = _stretched(values, directions, kept)
+        values = _stretched(_by_group(state[weight], scaling), scaling, directions, kept)
         _store(state, weight, values / _columns(spreads, scaling))
-        if scaling.shifts and bias:  # by the rounded weights, whose errors a large mean would magnify
-            _store(state, bias, state[bias] - _response(state[weight], means, scaling))
+        if bias:  # by the rounded weights, whose errors a large mean would magnify
+            state[bias] = state[bias] - _response(state[weight], scaling, means, kept)
 
 
 def _unscale_inputs(state: dict[str, NDArray[Any]], scaling: Scaling, means: Floats, spreads: Floats) -> None:
+    directions, kept = shrinking(means, spreads, scaling.groups)
     for weight, bias in scaling.weights:
-        if scaling.shifts and bias:
-            _store(state, bias, state[bias] + _response(state[weight], means, scaling))
+        if bias:
+            state[bias] = state[bias] + _response(state[weight], scaling, means, kept)
         values = _by_group(state[weight], scaling) * _columns(spreads, scaling)
-        if not scaling.shifts:
-            directions, kept = shrinking(means, spreads, scaling.groups)
-            values = _stretched(values, directions, 1 / kept)
-        _store(state, weight, values)
+        _store(state, weight, _stretched(values, scaling, directions, 1 / kept))
 
 
 def _scale_outputs(state: dict[str, NDArray[Any]], scaling: Scaling, means: Floats, spreads: Floats) -> None:
@@ -118,13 +115,20 @@ def _rows(values: Floats, weight: NDArray[Any], scaling: Scaling) -> Floats:
     return values.reshape(-1, *[1] * (weight.ndim - 1 - scaling.transposed))
 
 
-def _stretched(values: Floats, directions: Floats, factors: Floats) -> Floats:
-    along = directions[:, None, :, None]
-    return values + _total(values * along, 2)[:, :, None] * along * (factors - 1)[:, :, None, None]
+def _stretched(values: Floats, scaling: Scaling, directions: Floats, factors: Floats) -> Floats:
+    if scaling.shifts:
+        return values
+    along, is_outer = directions[:, None, :, None], ~np.isin(np.arange(values.shape[3]), scaling.inner_taps)
+    stretch: Floats = _total(values * along, 2)[:, :, None] * along * (factors - 1)[:, :, None, None] * is_outer
+    return values + stretch
 
 
-def _response(weight: NDArray[Any], means: Floats, scaling: Scaling) -> Floats:
-    return _total(_total(_by_group(weight, scaling) * _columns(means, scaling), 2), 2).ravel()
+def _response(weight: NDArray[Any], scaling: Scaling, means: Floats, kept: Floats) -> Floats:
+    """What the raw weights make of the part of the means that the layer subtracts."""
+    terms = _by_group(weight, scaling) * _columns(means, scaling)
+    if not scaling.shifts:
+        terms = terms * (1 - kept)[:, :, None, None] * np.isin(np.arange(terms.shape[3]), scaling.inner_taps)
+    return _total(_total(terms, 2), 2).ravel() * (-1 if scaling.into_norm else 1)
 
 
 def _total(values: Floats, axis: int) -> Floats:

@@ -1,5 +1,6 @@
 """The hooks that put one `Scaling` to work in a model."""
 
+import math
 from functools import partial
 from typing import Any
 
@@ -59,6 +60,9 @@ class Scaler:
 class InputScaler(Scaler):
     def attach(self, module: nn.Module, nesting: Nesting) -> None:
         module.register_forward_pre_hook(self._before, with_kwargs=True)
+        self._shrunk_away: Tensor | None = None  # of the input that the layer is reading
+        if self.scaling.inner_taps:
+            module.register_forward_hook(self._add_inner_taps)
 
     def _before(self, module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Any, Any]:
         if not args:
@@ -80,8 +84,22 @@ class InputScaler(Scaler):
             scaled = (readings - self._means) / self._spreads
         else:
             grouped = (readings / self._spreads).reshape(*readings.shape[:-1], *self._directions.shape)
-            scaled = (grouped - (grouped * self._directions).sum(-1, keepdim=True) * self._lost).flatten(-2)
+            scaled = (grouped - self._lost_of(grouped)).flatten(-2)
+            if self.scaling.inner_taps:
+                centred = ((readings - self._means) / self._spreads).reshape(grouped.shape)
+                self._shrunk_away = self._lost_of(centred).flatten(-2).movedim(-1, axis)
         return scaled.movedim(-1, axis).contiguous()
+
+    def _lost_of(self, grouped: Tensor) -> Tensor:
+        return (grouped * self._directions).sum(-1, keepdim=True) * self._lost
+
+    def _add_inner_taps(self, convolution: nn.modules.conv._ConvNd, _: object, output: Tensor) -> Tensor:
+        lost, self._shrunk_away = self._shrunk_away, None
+        if lost is None:
+            return output
+        is_inner = [tap in self.scaling.inner_taps for tap in range(math.prod(convolution.kernel_size))]
+        mask = torch.tensor(is_inner, device=lost.device).view(convolution.kernel_size)
+        return output + convolution._conv_forward(lost, convolution.weight * mask, None)
 
     def _measure_readings(self, rows: Tensor) -> None:
         """A row of nothing but zeros is padding, unless a row is a single number."""

@@ -64,8 +64,8 @@ def first_weight(model: nn.Module) -> Tensor:
 
 @contextmanager
 def trial_pass(model: nn.Module, *, training: bool) -> Iterator[None]:
-    """Afterwards the model has its modes, buffers and frozen weights back, and torch its random state."""
-    modes = [(module, module.training, dict(module._buffers)) for module in model.modules()]
+    """Afterwards the model has its attributes, buffers and frozen weights back, and torch its random state."""
+    modes = [(module, dict(vars(module)), dict(module._buffers)) for module in model.modules()]
     untrained = [*model.buffers(), *(weight for weight in model.parameters() if not weight.requires_grad)]
     kept = [(tensor, tensor.detach().clone()) for tensor in untrained]
     with ExitStack() as stack:
@@ -78,8 +78,9 @@ def trial_pass(model: nn.Module, *, training: bool) -> Iterator[None]:
             model.train(training)
             yield
         finally:
-            for module, was_training, buffers in modes:
-                module.training = was_training
+            for module, attributes, buffers in modes:
+                vars(module).clear()
+                vars(module).update(attributes)
                 module._buffers.update(buffers)
             for tensor, values in kept:
                 tensor.data = tensor.data.copy_(values) if tensor.shape == values.shape else values

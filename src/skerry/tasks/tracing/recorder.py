@@ -47,6 +47,7 @@ class Recorder(TorchFunctionMode):
         self.normalised: list[Port] = []  # what each norm over channels reads
         self.outputs: list[Tensor] = []  # of the model
         self.losses: list[Tensor] = []
+        self.gate = torch.ones(())  # at 0, no gradient passes a norm
         self._modules: list[nn.Module | None] = [None]
 
     def record(self, model: nn.Module, call: Call, batch: Any, *, is_loss: bool) -> None:
@@ -92,7 +93,7 @@ class Recorder(TorchFunctionMode):
         """A norm ties each unit to all others, but too loosely to matter. So its gradient goes straight through."""
         if func in CHANNEL_NORMS:
             self.normalised.append(Port(read.clone(), 1, module=self._modules[-1]))
-        return result.detach() + (read - read.detach()) + 0 * sum(gain.sum() for gain in gains)
+        return result.detach() + (read - read.detach()) * self.gate + 0 * sum(gain.sum() for gain in gains)
 
     def _write(self, result: Tensor, axis: int = -1, weight: nn.Parameter | None = None, table: bool = False) -> Tensor:
         return self._leaf(result, lambda leaf: self.writes.append(Port(leaf, axis, weight, self._modules[-1], table)))

@@ -1,13 +1,16 @@
 """Finds the layers that read a model's inputs or write its outputs, and into which a change of units can be folded."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import torch
 from msgspec.structs import replace
 from torch import nn
+from torch.nn import functional as F
 
 from skerry.formats.structure import SCALES_PREFIX, Scaling
+from skerry.tasks.batchnorm import BatchNorm, is_standard
 from skerry.tasks.tracing.recorder import Port
 from skerry.tasks.tracing.wiring import Wiring
 
@@ -21,7 +24,7 @@ MOST_FEATURES = 4096  # more are hardly readings of different kinds, and their s
 def scalings(model: nn.Module, wiring: Wiring, copies: dict[str, str]) -> tuple[Scaling, ...]:
     """A frozen layer keeps the units that it was trained in, unless it is a copy of one that is scaled."""
     found = []
-    for scaling in _of_trained_layers(model, wiring):
+    for scaling in _of_trained_layers(model, wiring, bool(copies)):
         twins = [copy for copy, original in copies.items() if original == scaling.weights[0][0]]
         for path in (twin.rpartition(".")[0] for twin in twins):
             weights = _weights(path, model.get_submodule(path))
@@ -30,7 +33,7 @@ def scalings(model: nn.Module, wiring: Wiring, copies: dict[str, str]) -> tuple[
     return tuple(found)
 
 
-def _of_trained_layers(model: nn.Module, wiring: Wiring) -> Iterator[Scaling]:
+def _of_trained_layers(model: nn.Module, wiring: Wiring, has_copies: bool) -> Iterator[Scaling]:
     reads, writes = defaultdict(list), defaultdict(list)
     for read in wiring.reads:
         reads[read.module].append(read)
@@ -48,10 +51,13 @@ def _of_trained_layers(model: nn.Module, wiring: Wiring) -> Iterator[Scaling]:
         groups, has_bias = getattr(module, "groups", 1), all(bias for _, bias in weights)
         scaling = Scaling(f"{SCALES_PREFIX}{path}:inputs", (path,), weights, columns * groups, shifts=has_bias)
         learned = {_learned_columns(wiring, read) for read in reads[module]}
-        if len(learned) == 1 and (spans := learned.pop()) is not None and not isinstance(module, Transposed):
-            is_padded = any(_pads_with_zeros(module, read) for read in reads[module])
-            if scaling.size <= MOST_FEATURES:
-                yield replace(scaling, shifts=has_bias and not is_padded, groups=groups, learned=spans)
+        spans = learned.pop() if len(learned) == 1 and not isinstance(module, Transposed) else None
+        if spans is not None and scaling.size <= MOST_FEATURES:
+            first = replace(scaling, groups=groups, learned=spans)
+            first = first if has_bias or has_copies else _into_norm(first, model, wiring.sole_norm(module))
+            inner = [taps for read in reads[module] if (taps := _inner_taps(module, read)) is not None]
+            shared = sorted(set.intersection(*inner)) if inner and first.shifts else ()
+            yield replace(first, shifts=first.shifts and not inner, inner_taps=tuple(shared))
         transposed = isinstance(module, Transposed)
         units = columns if transposed else rows
         has_rows = groups == 1 if transposed else not isinstance(module, Recurrent)
@@ -83,9 +89,24 @@ def _learned_columns(wiring: Wiring, read: Port) -> tuple[tuple[int, int], ...] 
     return spans if sum(end - start for start, end in spans) < read.tensor.shape[read.axis] else None
 
 
-def _pads_with_zeros(module: nn.Module, read: Port) -> bool:
-    """A made-up reading is never 0, so a position with 0 in every channel was padded by the model itself."""
-    if not isinstance(module, nn.modules.conv._ConvNd):
-        return False
-    pads = module.padding_mode == "zeros" and any(module._reversed_padding_repeated_twice)
-    return pads or bool(torch.all(read.tensor == 0, read.axis).all(0).any())
+def _into_norm(scaling: Scaling, model: nn.Module, norm: nn.Module | None) -> Scaling:
+    if not (isinstance(norm, BatchNorm) and is_standard(norm)):
+        return scaling
+    path = next(path for path, module in model.named_modules() if module is norm)
+    return replace(scaling, weights=((scaling.weights[0][0], f"{path}.running_mean"),), shifts=True, into_norm=True)
+
+
+def _inner_taps(module: nn.Module, read: Port) -> set[int] | None:
+    """The taps that meet no padding, or None if there is no padding.
+
+    A made-up reading is never 0, so a position with 0 in every channel was padded by the model itself.
+    """
+    if not isinstance(module, nn.Conv1d | nn.Conv2d | nn.Conv3d):
+        return None
+    is_read = read.tensor.ne(0).any(read.axis).reshape(-1, *read.tensor.shape[read.axis + 1 :]).any(0).float()
+    taps, padding = math.prod(module.kernel_size), module.padding if module.padding_mode == "zeros" else 0
+    convolve = getattr(F, f"conv{len(module.kernel_size)}d")
+    each_tap = torch.eye(taps).view(taps, 1, *module.kernel_size)
+    met = convolve(is_read[None], each_tap, padding=padding, dilation=module.dilation).flatten(1)
+    inner = {tap for tap in range(taps) if met[tap].min() > 0.5}
+    return inner if len(inner) < taps else None

@@ -70,6 +70,22 @@ class Wiring:
         pairs = ((layer, norm) for norm, layers in read_layers.items() if len(layers) == 1 for layer in layers)
         return tuple((names[layer], names[norm]) for layer, norm in pairs if layer in names and norm in names)
 
+    def sole_norm(self, layer: nn.Module) -> nn.Module | None:
+        """The norm that reads the layer's outputs as they are, if it reads nothing else and nothing else reads them."""
+        found: set[nn.Module | None] = set()
+        for each in self._passes:
+            for write in (write for write in each.writes if write.module is layer):
+                each.gate.data.zero_()
+                readers = [*(port.tensor for port in (*each.reads, *each.normalised)), *each.outputs, *each.losses]
+                slopes = (_slopes(tensor, self._noise(tensor), [write.tensor])[0] for tensor in readers)
+                count = sum(slope is not None and bool(slope.any()) for slope in slopes)
+                each.gate.data.fill_(1)
+                direct = (norm.module for norm in each.normalised if norm.tensor.equal(write.tensor))
+                found.add(next(direct, None) if count == 1 and write.axis % write.tensor.ndim == 1 else None)
+        norm = found.pop() if len(found) == 1 else None
+        calls = sum(port.module is norm for each in self._passes for port in each.normalised)
+        return norm if calls == sum(write.module is layer for write in self.writes) else None
+
     def _alike(self, hidden: set[nn.Parameter | None]) -> set[nn.Parameter | None]:
         """Those of the hidden layers whose units are alike."""
         while True:
