@@ -11,6 +11,7 @@ from itertools import product
 
 import click
 
+from benchmarks.links import passes as align_passes
 from benchmarks.links.patterns import Trial, measure
 from benchmarks.links.prices import measure_prices
 
@@ -38,9 +39,7 @@ def main() -> None:
 @click.option("--patience-s", multiple=True, type=float)
 def patterns(**options: tuple) -> None:
     """The merge's traffic patterns."""
-    given = {name: values for name, values in options.items() if values}
-    for values in product(*given.values()):
-        setting = dict(zip(given, values, strict=True))
+    for setting in _settings(options):
         result = measure(Trial(**setting))
         figures = {
             "time": round(result.time_over_floor, 3),
@@ -50,6 +49,29 @@ def patterns(**options: tuple) -> None:
             "slow_after_s": {i: round(site.slow_after_s) for i, site in enumerate(result.sites) if site.slow_after_s},
         }
         click.echo(json.dumps(setting | figures))
+
+
+@main.command()
+@click.option("--sites", multiple=True, type=int)
+@click.option("--slices", multiple=True, type=int)
+@click.option("--slice-bytes", multiple=True, type=int)
+@click.option("--rounds", multiple=True, type=int)
+@click.option("--rate-bytes-s", multiple=True, type=float)
+@click.option("--round-trip-s", multiple=True, type=float)
+@click.option("--queue-ms", multiple=True, type=int)
+@click.option("--loss", multiple=True, type=float)
+@click.option("--congestion", multiple=True, type=click.Choice(["cubic", "bbr", "reno"]))
+@click.option("--staggered", multiple=True, type=bool)
+def passes(**options: tuple) -> None:
+    """The align stage's traffic. link_s is the time that a pass's full packets take on a site's link."""
+    for setting in _settings(options):
+        figures = align_passes.measure(align_passes.Passes(**setting))
+        click.echo(json.dumps(setting | {name: round(value, 3) for name, value in figures.items()}))
+
+
+def _settings(options: dict[str, tuple]) -> list[dict]:
+    given = {name: values for name, values in options.items() if values}
+    return [dict(zip(given, values, strict=True)) for values in product(*given.values())]
 
 
 @main.command()
