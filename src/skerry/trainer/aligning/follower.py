@@ -20,6 +20,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.model import load_state
+from skerry.tensors.addends import decode
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
@@ -58,6 +59,9 @@ class Follower:
             match self._exchange(Offer(self._round, self._lineage, addends, aligner.done, report)):
                 case Totals(totals, progress, lineage, wanted):
                     aligner.apply(totals, progress)
+                    if self._label and not self._round and (preview := decode(totals[-1])):
+                        # Sites that agree on the typical weight round onto one grid, which keeps their sum small.
+                        self._label = replace(self._label, typical_weight=preview.weight / len(self._bundle.plan.sites))
                     self._round, self._lineage, self._wanted = self._round + 1, lineage, wanted
                 case Replay():
                     del aligner  # a large model's memory has no room for two
