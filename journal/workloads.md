@@ -1,8 +1,7 @@
 # Workloads that need their size
 
 The first workloads have about 1M parameters, and far fewer would do. They therefore flatter any method that trains or
-sends only part of a model. `echoes`, `modes` and `provinces` were designed against centralized training alone, before
-any fleet ran them.
+sends only part of a model. `echoes`, `modes` and `provinces` were designed against centralized training alone.
 
 More parameters do not make a workload harder: with 200,000 rows, a model of 1M is limited by its data. So these models
 are small, and their tasks are built so that width stores something and depth composes it.

@@ -39,6 +39,7 @@ def everything(rows):
     [
         (HEADER + "1/min,°C,-\n" + BODY, "taken as units: 1"),
         (HEADER + "-,-,\n" + BODY, "taken as units: 1"),
+        (HEADER + "1/min,°C,1\n" + BODY, "taken as units: 1"),
         (TOA5 + '"2027-01-01",1500,60,0\r\n' + TOA5 + '"2027-01-02",980,61.5,1\r\n', "repeated header lines"),
         ("# meta: x\n" * 40 + "# columns: rpm,temp,fault\n" + HEADER + BODY, None),
         ("# export\n# " + HEADER + BODY, None),

@@ -6,6 +6,8 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
 import pytest
 import torch
 
@@ -128,3 +130,9 @@ def test_long_gaps_are_filled_from_their_own_turbine(tmp_path):
     rows = read_rows(tmp_path, missing="fill", **OPTIONS)
     assert [features[2] for features, _ in pairs(rows)] == [1] * 150 + [2] * 150 + [3] * 300
     assert "rows with a gap, left out: 300" in rows.notes
+
+
+def test_a_time_may_be_a_duration(tmp_path):
+    table = pa.table({"at": [timedelta(hours=hours) for hours in (0, 1, 2, 9)], "x": [1, 2, 3, 4]})
+    pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+    assert pairs(read_rows(tmp_path, None, window=3, time="at", every="1 h")) == [([[1], [2], [3]],)]

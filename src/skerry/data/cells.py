@@ -158,7 +158,9 @@ def seconds(given: Column, options: Options) -> NDArray[np.float64]:
     if not pa.types.is_temporal(column.type):
         column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options.time_format)
     if pa.types.is_temporal(column.type):
-        column = column.cast(pa.timestamp("us"), safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
+        require([not pa.types.is_time(column.type)], "is a time of day. Name a column that has the date too")
+        kind = pa.duration("us") if pa.types.is_duration(column.type) else pa.timestamp("us")
+        column = column.cast(kind, safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
         column = pc.divide(column, 1e6)
     return _numpy(column)
 

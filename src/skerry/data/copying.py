@@ -53,8 +53,11 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], options:
                 writer.write(records[writer.usable(records)] if options.missing else records)
         gaps = [f"{name} {count:,}" for name, count in sorted(converter.gaps.items(), key=lambda gap: -gap[1])]
         if not writer.summary.rows:
-            cause = f" without gaps (gaps by column: {list_names(gaps, 5)})" if gaps else ""
-            raise BadInput(f"{source}: there are no rows{cause}. Give the site data, or take it off the roster.")
+            if gaps:
+                raise BadInput(
+                    f"{source}: every row has a gap ({list_names(gaps, 5)}). Leave out the emptiest columns."
+                )
+            raise BadInput(f"{source}: there are no rows. Give the site data, or take it off the roster.")
         writer.summary.columns = converter.features
         writer.summary.notes = notes.sentences() + [f"gaps by column: {list_names(gaps, 5)}"] * bool(gaps)
         text = msgspec.json.encode(writer.summary)

@@ -73,9 +73,9 @@ def _find_header(head: list[str], shown: Path, options: Options, notes: Notes) -
     absent = {*GAPS, *map(column_key, options.missing_values)}
     names, lines = header.names, header.lines
     for number, (line, cells) in enumerate(_rows(head[header.lines :], header.delimiter)):
-        words = {cell.lower() for name, cell in zip(names, cells, strict=False) if column_key(name) in wanted} - absent
-        is_units = words and not any(_NUMBER_LIKE.match(word) or word in BOOLEANS for word in words)
-        is_units = is_units or set(cells) <= {"", "-"}
+        words = [cell.lower() for name, cell in zip(names, cells, strict=False) if column_key(name) in wanted]
+        numeric = [bool(_NUMBER_LIKE.match(word)) or word in BOOLEANS for word in words if word not in absent]
+        is_units = 2 * sum(numeric) < len(numeric) or set(cells) <= {"", "-"}  # a unit may be "1"
         if not is_units or number == MOST_UNIT_ROWS:
             while not names[-1] and len(names) > len(cells):
                 names = names[:-1]
@@ -83,7 +83,7 @@ def _find_header(head: list[str], shown: Path, options: Options, notes: Notes) -
                 names = names + [""] * (len(cells) - len(names))
             break
         lines = header.lines + line
-        notes.add("rows without numbers under a header, taken as units", file=shown)
+        notes.add("rows of words under a header, taken as units", file=shown)
     return Header(header.delimiter, names, lines)
 
 
