@@ -5,7 +5,7 @@ import torch
 from torch import nn
 
 from skerry.formats.plan import SitePlan
-from skerry.planning.compute import PASSES, rows_drawn
+from skerry.planning.compute import FEWEST_UPDATES, PASSES, rows_drawn
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
 from skerry.tasks.model import layout_of
@@ -24,7 +24,7 @@ def plan():
 
 def train(plan, rows, batch_s, now_s=0.0):
     """The updates made and the rows drawn, on a clock of our own."""
-    pace, effort, updates, drawn = Pace(plan, 0), Effort(plan, rows), 0, 0
+    pace, effort, updates, drawn = Pace(plan, 0, rows), Effort(plan, rows), 0, 0
     while not pace.is_over(updates, now_s := max(now_s, pace.due_s(updates))):
         ends = effort.ends_update(BATCH, updates, now_s, batch_s)
         now_s, drawn = now_s + batch_s, drawn + 32
@@ -37,8 +37,9 @@ def train(plan, rows, batch_s, now_s=0.0):
 def test_slow_and_fast_machines_make_the_same_updates_and_see_what_they_have_time_for(plan):
     for rows, batch_s in [(1000, 0.001), (200_000, 0.001), (16_000_000, 0.05), (16_000_000, 0.5)]:
         updates, drawn = train(plan, rows, batch_s)
-        assert updates >= 0.99 * plan.training.updates
+        assert updates >= 0.99 * (plan.training.updates if rows > 1000 else FEWEST_UPDATES)
         assert drawn == pytest.approx(rows_drawn(plan, rows, batch_s), rel=0.15)
+    assert train(plan, 1000, 0.001)[0] == FEWEST_UPDATES < plan.training.updates
     assert train(plan, 200_000, 0.001)[1] == pytest.approx(PASSES * 200_000, rel=0.05)
 
 

@@ -14,7 +14,7 @@ from skerry.trainer.optimizers import OptimizerWatch
 from tests.trainer import task
 from tests.trainer.sites import running_fleet, wait_until
 
-STEPS = 600
+STEPS = 602  # which leaves a sum of losses open at the cutoff
 
 
 def parts():

@@ -50,10 +50,6 @@ class TrainingPlan(Struct, frozen=True):
     metric: Metric | None = None  # the headline score, if the fleet file names one
     least_rows: int = 1
 
-    @property
-    def planned_updates(self) -> int | None:
-        return self.steps or self.updates
-
     def hides(self, rows: int) -> bool:
         """Whether so many rows are enough to hide one. A site with fewer sends nothing that is computed from them."""
         return rows >= self.least_rows

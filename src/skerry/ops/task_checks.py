@@ -12,6 +12,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
+from skerry.tasks.model import initial_model
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, checked_headline, score
 from skerry.trainer.initial import planned_model, site_task
@@ -52,7 +53,7 @@ def check_data(bundle: Bundle) -> str:
 
 def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> str:
     plan, rows = bundle.plan, row_count(data)
-    model = planned_model(bundle, task).to("cuda" if torch.cuda.is_available() else "cpu").train()
+    model = initial_model(task, plan.seed).to("cuda" if torch.cuda.is_available() else "cpu").train()
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:
         return f"this machine will train on all of them, {drawn / rows:,.1f} times"

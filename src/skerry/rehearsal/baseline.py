@@ -2,7 +2,7 @@
 
 The user's model learns from all rows pooled, standardised if they are in raw units.
 Several optimizer settings race, with and without the sites' logit adjustment, and the slower ones drop out. The best
-of each kind trains until a run half as long again gains nothing, and is then annealed. Every choice is made on the
+of each kind trains until two spans in a row gain nothing, and is then annealed. Every choice is made on the
 held-out rows themselves, and each figure is the best that any model reached, so any bias favours the baseline.
 
 Trainers run in threads: torch releases the interpreter's lock while it computes, and they share one copy of the rows.
@@ -36,6 +36,7 @@ LARGEST_BATCH = 256
 LEAST_HEAT_STEPS = 256
 SURVIVORS = {1: 2, 4: 1}  # after this many times the first heat's steps, this many settings of each kind go on
 LEAST_GAIN, LEAST_RELATIVE_GAIN = 0.1, 0.01  # in points, and of a score that is not in points
+FLAT_SPANS = 2  # one alone may be noise
 MOST_STEPS_WITHOUT_POINTS = 16_384
 
 
@@ -177,11 +178,11 @@ class _Race:
                 raise
 
     def _finish(self, entrant: _Entrant) -> None:
-        trainer, has_gained = entrant.trainer, True
-        while has_gained or trainer.steps < self.steps_a_pass:
+        trainer, flat_spans = entrant.trainer, 0
+        while flat_spans < FLAT_SPANS or trainer.steps < self.steps_a_pass:
             before = copy.copy(entrant.best)
             self._train_until(entrant, trainer.steps * 3 // 2)
-            has_gained = self.judge.has_gained(entrant.best, before)
+            flat_spans = 0 if self.judge.has_gained(entrant.best, before) else flat_spans + 1
         self._train_until(entrant, trainer.steps * 5 // 4, anneal=True)
         self._score(entrant, trainer.model)
 

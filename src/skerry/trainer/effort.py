@@ -5,7 +5,7 @@ from typing import Any
 from torch.utils._pytree import tree_leaves
 
 from skerry.formats.plan import Plan
-from skerry.planning.compute import rows_an_update
+from skerry.planning.compute import rows_an_update, site_updates
 
 CATCH_UP_SHARE = 0.45  # of an update's time, for a site that is behind, and so takes them at twice the pace
 
@@ -13,7 +13,7 @@ CATCH_UP_SHARE = 0.45  # of an update's time, for a site that is behind, and so 
 class Effort:
     def __init__(self, plan: Plan, rows: int) -> None:
         self._wanted_rows = rows_an_update(plan, rows)
-        self._update_s = plan.cutoff_s / (plan.training.updates or 1)
+        self._update_s = plan.cutoff_s / (site_updates(plan, rows) or 1)
         self._rows, self._due_s = 0, 0.0
 
     def ends_update(self, batch: Any, updates_done: int, elapsed_s: float, batch_s: float) -> bool:

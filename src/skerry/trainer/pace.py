@@ -5,6 +5,7 @@ that share a processor then seldom interrupt each other, and most steps find the
 """
 
 from skerry.formats.plan import Plan
+from skerry.planning.compute import site_updates
 
 CATCH_UP_SPEED = 2  # a gossiping site makes up for lost time no faster than this, or it would drift from its peers
 BACKLOG_SHARE = 1 / 64  # of the steps; a backlog this small is made up at once
@@ -16,8 +17,8 @@ FIRST_REST_SHARE = 1 / 1024  # of the training time
 
 
 class Pace:
-    def __init__(self, plan: Plan, index: int) -> None:
-        self._steps, self._cutoff_s = plan.training.planned_updates, plan.cutoff_s
+    def __init__(self, plan: Plan, index: int, rows: int = 1) -> None:
+        self._steps, self._cutoff_s = site_updates(plan, rows), plan.cutoff_s
         self.end_s = plan.cutoff_s  # an order can move it, which cuts the planned course short
         self._gossips = plan.gossip.rounds > 0
         self._is_exact = plan.training.steps is not None and not self._gossips

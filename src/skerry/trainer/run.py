@@ -62,7 +62,7 @@ class Run:
         self._bundle, self._plan, self._trainee, self._link = bundle, bundle.plan, trainee, link
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
-        self._pace, self._exchanges = Pace(bundle.plan, bundle.index), Exchanges(link.emit)
+        self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
         self._effort = Effort(bundle.plan, trainee.rows)
         self._reporter = Reporter(bundle.plan, trainee, self._checkpointer, link)
         self._optimizers, self._graphs = OptimizerWatch(trainee.model), GraphWatch(trainee.model)
@@ -152,10 +152,11 @@ class Run:
             else:
                 yield batch
             self._end_step()
+        self._graphs.abandon()
         self._freeze()
         if self._follower.is_due and not self.gradients:
             schedulers = self._trainee.schedulers(self._optimizers.optimizers)
-            yield from self._align(LoopGradients(self._trainee.model, batches, schedulers))
+            yield from self._align(LoopGradients(self._trainee.model, batches, schedulers, self._graphs))
         yield from self._align(self.gradients)
 
     @contextmanager

@@ -17,6 +17,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from skerry.learning.align.aligner import Aligner
 from skerry.trainer.effort import rows_in
+from skerry.trainer.graphs import GraphWatch
 
 MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then never will
 
@@ -24,7 +25,10 @@ MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then never will
 class LoopGradients:
     withheld_loss = None
 
-    def __init__(self, model: nn.Module, batches: Iterator[Any], schedulers: Iterable[LRScheduler]) -> None:
+    def __init__(
+        self, model: nn.Module, batches: Iterator[Any], schedulers: Iterable[LRScheduler], graphs: GraphWatch
+    ) -> None:
+        self._graphs = graphs
         self._model, self._schedulers = model, set(schedulers)
         self._batches = (batch for batch in batches if not isinstance(batch, Exception))
         self._parameters = set(model.parameters())
@@ -34,6 +38,7 @@ class LoopGradients:
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
         """A loop that adds up several batches for one step is followed to that step."""
         wanted_rows, rows, batches = aligner.wanted_rows, 0, 0
+        is_stale = self._graphs.allow_abandoned()  # a forward pass from before the weights moved is still open
         with self._diverted():
             for batch in self._batches:
                 yield batch
@@ -44,10 +49,15 @@ class LoopGradients:
                 if self._has_stepped:
                     for parameter in self._parameters:
                         parameter.grad = self._taken.pop(parameter, None)
-                aligner.add_gradient(rows)
+                if is_stale:
+                    self._model.zero_grad()
+                    is_stale, rows = False, 0
+                else:
+                    aligner.add_gradient(rows)
                 wanted_rows, rows, batches, self._has_stepped = wanted_rows - rows, 0, 0, False
                 if wanted_rows <= 0 or not has_time():
-                    return
+                    break
+        self._graphs.abandon()
 
     @contextmanager
     def _diverted(self) -> Iterator[None]:
@@ -77,6 +87,7 @@ class LoopGradients:
                 self._taken[parameter] = parameter.grad if scale is None else parameter.grad / scale
             parameter.grad = None
         self._has_stepped = True
+        self._graphs.note_idle(held)
         return args, kwargs
 
 
