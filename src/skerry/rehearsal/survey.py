@@ -19,7 +19,7 @@ from skerry.tasks.model import describe_run, initial_model, load_state, state_of
 from skerry.tasks.scoring import checked_headline, score
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State
-from skerry.trainer.trial_run import time_batch_s
+from skerry.trainer.trial_run import time_batch_s, training_device
 
 LOOP_START_S, LOOP_STEP_S = 4.0, 0.002  # a user's own program imports torch for itself, and its step is a guess
 PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
@@ -94,7 +94,7 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
         data = task.site_data(info)
         objective = check_fit(task, model, data, f"the data of {site.name}")
         load_s, rows = time.process_time() - began_s + own_loop * LOOP_START_S, row_count(data)
-        step_s = time_batch_s(task, model, data, objective, fleet.training.batch_size)
+        step_s = time_batch_s(task, model.to(training_device()), data, objective, fleet.training.batch_size)
     if fleet.training.headline and (heldout := task.site_heldout(info)) is not None:
         checked_headline(score(task, model, heldout), fleet.training.headline, task.name)
     layout, initial_digest, parent = describe_run(fleet)
@@ -107,4 +107,4 @@ def _score(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
         return {}
     model = task.build_model()
     load_state(model, read_state(path))
-    return score(task, model, data)
+    return score(task, model.to(training_device()), data)

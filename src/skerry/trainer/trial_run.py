@@ -3,6 +3,7 @@
 import statistics
 import time
 
+import torch
 from torch import nn
 
 from skerry.data.batches import Data, label_counts, shuffled_with_indexes
@@ -12,6 +13,10 @@ from skerry.tasks.objective import Objective
 from skerry.trainer.stepper import Stepper
 
 TIMED_BATCHES, MOST_TIMING_S = 20, 2.0
+
+
+def training_device() -> str:
+    return "cuda" if torch.cuda.is_available() else "cpu"
 
 
 def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective, batch_size: int) -> float:
