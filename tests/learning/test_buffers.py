@@ -3,10 +3,13 @@
 import copy
 import warnings
 
+import pytest
 import torch
 from torch import nn
 from torch.nn.utils.parametrizations import spectral_norm
 
+from skerry.errors import BadInput
+from skerry.planning.buffers import check_buffers_fit
 from skerry.tasks.model import layout_of, state_of
 from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.layout import traced
@@ -49,6 +52,36 @@ def test_a_buffer_too_large_for_one_round_is_mixed_in_parts_and_a_constant_one_c
     assert all((site.model.book == 1.5).all() and (site.model.constant == 1).all() for site in sites)
 
 
+def test_sites_end_with_one_sites_codebook_however_often_each_draws_a_new_one():
+    start = nn.Sequential(nn.Linear(20, 20))
+    start[0].register_buffer("book", torch.zeros(1000))
+    sites = [Site(start, plan_for(start), rows) for rows in (100, 100, 300, 100, 100, 100)]
+    for round in range(100):
+        for seed, site in enumerate(sites):
+            site.wander(0.01, 6 * round + seed)
+            site.model[0].book.fill_(seed + 1)
+            site.mixer.after_step(round / 100)
+        play_round([site.mixer for site in sites], round)
+    assert all((site.model[0].book == 3).all() and not site.model[0].training for site in sites)
+
+    restarted = Site(start, plan_for(start))
+    restarted.model.load_state_dict(sites[0].model.state_dict())
+    restarted.mixer.load_state_dict(sites[0].mixer.state_dict())
+    restarted.model[0].book.fill_(9)
+    restarted.mixer.after_step(0.99)
+    assert (restarted.model[0].book == 3).all()
+    restarted.mixer.stop()
+    assert restarted.model[0].training
+
+
+def test_a_plan_with_too_little_gossip_to_agree_on_a_buffer_is_refused_by_its_name():
+    model = spectral_norm(nn.Linear(32, 32))
+    layout = traced(layout_of(model), model)
+    check_buffers_fit(layout, plan_for(model))
+    with pytest.raises(BadInput, match=r"parametrizations\.weight\.0\._u"):
+        check_buffers_fit(layout, plan_for(model, method="none"))
+
+
 def test_quantization_observers_start_finite_and_keep_their_shapes():
     with warnings.catch_warnings(action="ignore"):
         from torch.ao import quantization
@@ -59,3 +92,4 @@ def test_quantization_observers_start_finite_and_keep_their_shapes():
     layout = traced(layout_of(model), model)
     assert all(torch.as_tensor(values).isfinite().all() for values in state_of(model).values())
     assert any(spec.changes and spec.name.endswith("max_val") for spec in layout.tensors)
+    assert not layout.structure.held

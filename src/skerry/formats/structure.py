@@ -50,6 +50,7 @@ class Structure(Struct, frozen=True):
     cuts: tuple[Cut, ...] = ()
     norms: tuple[tuple[str, str], ...] = ()  # a layer, and the norm that reads it alone
     copies: tuple[tuple[str, str], ...] = ()  # a frozen weight, and the trained one that it starts as a copy of
+    held: tuple[str, ...] = ()  # untrained tensors that training changes, and on whose values sites must agree
     scalings: tuple[Scaling, ...] = ()
 
 

@@ -9,6 +9,8 @@ import dataclasses
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from skerry.errors import BadInput
 from skerry.fleet.cells import FEWEST_SITES
 from skerry.fleet.config import Fleet, GossipTable, Start
@@ -38,6 +40,9 @@ def plan_salvage(
     if len(sites) < FEWEST_SITES:
         raise BadInput(f"--without: that leaves {len(sites)} sites, and a run needs {FEWEST_SITES}; add a spare site")
 
+    structure = stuck.layout.structure and replace(stuck.layout.structure, held=())  # sites have agreed on those
+    layout = replace(stuck.layout, structure=structure)
+
     def planned(duration_s: float) -> tuple[Fleet, Plan]:
         run = {"name": name, "start": start, "seed": stuck.seed, "duration_s": duration_s}
         salvage = dataclasses.replace(
@@ -47,7 +52,7 @@ def plan_salvage(
             merge=fleet.merge.model_copy(update={"align": False, "linger_s": stuck.merge.linger_s}),
             sites=tuple(sites),
         )
-        return salvage, pinned_plan(salvage, stuck.layout, stuck.initial_digest, stuck.parent)
+        return salvage, pinned_plan(salvage, layout, stuck.initial_digest, stuck.parent)
 
     _, roomy = planned(stuck.duration_s)
     return planned(math.ceil((roomy.duration_s - roomy.cutoff_s) / (1 - LEAST_TRAINING_SHARE)) + 1)

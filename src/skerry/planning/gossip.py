@@ -74,7 +74,8 @@ def plan_gossip(
     round_bytes = min(most_bytes, int((allowance_bytes / rounds - fixed_bytes) / wire_share))
     core_values = rounds * round_bytes // CORE_BYTES_A_VALUE
     scales_bytes = SCALE_BYTES * sum(scaling.size for scaling in layout.scalings)
-    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values + scales_bytes)
+    buffers_bytes = round_bytes if any(not tensor.trainable for tensor in layout.own_tensors) else 0
+    plan = GossipPlan(method, rounds, round_bytes, turn_bytes=most_bytes + values + scales_bytes + buffers_bytes)
     is_wide = turn.can_shrink and core_values < values
     return replace(plan, core_values=core_values if core else 0) if is_wide else plan
 

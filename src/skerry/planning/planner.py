@@ -11,6 +11,7 @@ from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.align import commit_bits
 from skerry.planning.billing import sendable_bytes, with_billing
+from skerry.planning.buffers import check_buffers_fit
 from skerry.planning.compute import plan_updates
 from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
@@ -30,6 +31,7 @@ def plan_for(request: PlanRequest) -> Plan:
     option = _option(request, min(site.budget_bytes for site in request.sites), _bits(request))
     if not option.fits:
         raise BadInput(_refusal(request, option))
+    check_buffers_fit(request.layout, option.plan.gossip)
     plan = msgspec.structs.replace(
         with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
     )

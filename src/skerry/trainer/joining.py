@@ -65,7 +65,7 @@ def join(
         else:
             run.leave(None)
         finally:
-            trainee.mixer.scales.stop()
+            trainee.mixer.stop()
             restore(model)
 
 

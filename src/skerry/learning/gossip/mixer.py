@@ -86,7 +86,8 @@ class Mixer:
         self._plan, self._seed, self._optimizer, self._rows = gossip, seed, optimizer, rows
         self._inertia = settings.inertia
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
-        self._statistics.append(FleetBuffers(model))
+        self._buffers = FleetBuffers(model, gossip, rows)
+        self._statistics.append(self._buffers)
         self.scales = FleetScales(model, rows)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
@@ -131,9 +132,15 @@ class Mixer:
         self._progress = progress
         self.core.after_step()
         self.scales.after_step(progress)
+        self._buffers.after_step(progress)
         silence = progress * self._plan.rounds - self._tally.last_round
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
         self._outer_step.after_step(progress, float(self._optimizer.param_groups[0].get("lr") or 0), trust)
+
+    def stop(self) -> None:
+        """Call when the model goes back to its user."""
+        self.scales.stop()
+        self._buffers.set_owners_training(True)
 
     def lead(self, round: int) -> Turns:
         if self.behind:
@@ -158,6 +165,7 @@ class Mixer:
         return {
             "tally": msgspec.to_builtins(self._tally),
             "scales": self.scales.state_dict(),
+            "buffers": self._buffers.state_dict(),
             **parts,
             **self._method.state_dict(),
         }
@@ -167,6 +175,7 @@ class Mixer:
         self._method.load_state_dict(state)
         if "scales" in state:  # a version 1 checkpoint has none
             self.scales.load_state_dict(state["scales"])
+            self._buffers.load_state_dict(state["buffers"])
         for name, part in self._parts().items():
             part.load_state_dict(state[name])
 

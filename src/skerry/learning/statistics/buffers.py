@@ -1,68 +1,123 @@
-"""Keeps the buffers that training changes close enough across sites that their average still suits the weights.
+"""Makes the average of the buffers that training changes suit the average of the weights.
 
 Left alone, each site's buffers settle on its own choice among equally good ones: the sign of spectral norm's vectors,
 or which entry of a codebook stands for which cluster. The average of such choices is none of them. So sites average
-these buffers as they meet, and go on from one shared choice. Values travel exactly, because a mix of two valid buffers
-is mostly valid, while a rounded one may hold a negative count.
+these buffers as they meet, which mostly keeps them on one choice. To be sure, they *hold* them still for the last part
+of the run, and all copy those of the best placed site. The weights adapt meanwhile, and the average of copies is exact.
 
 A norm's running statistics average well as they are, and a frozen copy of trained weights follows those.
 """
 
-from typing import Annotated
+import zlib
+from typing import Annotated, Any
 
 import numpy as np
 import torch
 from msgspec import Meta
 from msgspec.msgpack import encode
-from torch import nn
+from torch import Tensor, nn
 
+from skerry.formats.gossip import GossipPlan
 from skerry.learning import coding
+from skerry.planning.buffers import AVERAGING_SHARE, SETTLING_SHARE, held_share
 from skerry.tasks.model import layout_of, tensors_of
+from skerry.tasks.tracing.buffers import may_differ_by_choice
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
 
-ROOM = 4  # times that of other statistics
-Index = Annotated[int, Meta(ge=0)]
+CHUNK_VALUES = 256
+CHUNK_BYTES = 16  # beside its values
+Part = tuple[Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=0, lt=1e30)], bytes]  # a chunk, its rank, its values
 
 
 class FleetBuffers:
-    """Build it while the model holds the initial weights."""
+    """Build it while the model holds the initial weights.
 
-    def __init__(self, model: nn.Module) -> None:
-        self._model, layout = model, layout_of(model)
-        norms = (path for path, module in model.named_modules() if isinstance(module, nn.modules.batchnorm._NormBase))
-        left_out = {f"{path}.running_{kind}" for path in norms for kind in ("mean", "var")}
-        left_out |= {copy for copy, _ in layout.structure.copies} if layout.structure else set()
-        specs = (spec for spec in layout.own_tensors if spec.is_float and not spec.trainable and spec.size)
+    Each chunk of a held buffer has the *rank* of the site that it came from. One that is not held has rank 0.
+    """
+
+    def __init__(self, model: nn.Module, gossip: GossipPlan, rows: float) -> None:
+        self._model, self._gossip, self._rows, layout = model, gossip, rows, layout_of(model)
+        planned = layout.structure.held if layout.structure else ()
         small = {name for name, buffer in model.named_buffers() if buffer.numel() <= LARGEST_EXACT_BUFFER}
-        watched = (spec.name for spec in specs if spec.changes or spec.name in small)
-        self._names = [name for name in watched if name not in left_out]
-        self._initial = [buffer.clone() for buffer in self._buffers()]
+        watched = {*planned, *(small & may_differ_by_choice(model))} if gossip.rounds else set()
+        self._names = [spec.name for spec in layout.tensors if spec.name in watched]
+        self._initial = {name: buffer.clone() for name, buffer in self._buffers().items()}
+        self._chunks = [(n, start) for n, old in self._initial.items() for start in range(0, old.numel(), CHUNK_VALUES)]
+        self._ranks, self._sendings = np.zeros((2, len(self._chunks)))
+        self._holds_from = 1 - held_share(gossip, sum(self._initial[name].numel() for name in planned if gossip.rounds))
+        self._held: dict[str, Tensor] = {}
+        self._meetings, self._best_rank = 0, 0.0
+
+    def after_step(self, progress: float) -> None:
+        if not self._held and progress >= self._holds_from:
+            self._hold(self._changed())
+        for name, buffer in self._buffers().items() if self._held else ():
+            buffer.copy_(self._held.get(name, buffer))
+        self.set_owners_training(False)
+
+    def set_owners_training(self, training: bool) -> None:
+        """Out of training, a module computes with its held buffers just as it will in the final model."""
+        for path in {name.rpartition(".")[0] for name in self._held} - {""}:
+            self._model.get_submodule(path).training = training and self._model.training
 
     def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
-        """The same share of each buffer that has changed, from the same place at both sites."""
-        changed = {at: now for at, now in enumerate(self._buffers()) if not now.equal(self._initial[at].to(now))}
-        share = min(1.0, ROOM * room_bytes / 4 / max(1, sum(buffer.numel() for buffer in changed.values())))
-        place, parts = random.random(), []
-        for at, buffer in changed.items():
-            start, count = int(place * buffer.numel()), int(share * buffer.numel() + place)
-            values = buffer.take(_run(start, count, buffer)).float().cpu().numpy()
-            parts += [(at, start, values.tobytes())] if count and np.isfinite(values).all() else []
+        """Two sites that average send the same chunks. One that holds sends those of the best rank in turn."""
+        order, changed, buffers = random.permutation(len(self._chunks)), self._changed(), self._buffers()
+        if self._held:
+            order = order[np.argsort(self._sendings[order], kind="stable")]
+            wanted = [at for at in order.tolist() if self._ranks[at] == self._best_rank]
+        else:
+            wanted = [at for at in order.tolist() if self._chunks[at][0] in changed]
+        parts, left_bytes = [], (SETTLING_SHARE if self._held else AVERAGING_SHARE) * self._gossip.round_bytes
+        for at in wanted:
+            name, start = self._chunks[at]
+            values = buffers[name].flatten()[start : start + CHUNK_VALUES].float().cpu().numpy()
+            if left_bytes > 0 and np.isfinite(values).all():
+                parts.append((at, float(self._ranks[at]), values.tobytes()))
+                left_bytes -= values.nbytes + CHUNK_BYTES
+                self._sendings[at] += bool(self._held)
         return encode(parts) if parts else b""
 
     def merge(self, encoded: bytes, pull: float) -> None:
-        buffers = self._buffers() if encoded else []
-        for at, start, body in coding.decode(encoded, list[tuple[Index, Index, bytes]]) if encoded else ():
-            if at >= len(buffers) or max(start + 1, len(body) // 4) > buffers[at].numel():
+        self._meetings += 1
+        buffers = self._buffers()
+        for at, rank, body in coding.decode(encoded, list[Part]) if encoded else ():
+            if at >= len(self._chunks):
                 raise coding.BadTurn("its model has other buffers")
-            theirs = torch.tensor(coding.floats(body, len(body) // 4, most=1e37)).to(buffers[at])
-            places = _run(start, len(theirs), buffers[at])
-            buffers[at].put_(places, buffers[at].take(places).lerp(theirs, pull))
+            name, start = self._chunks[at]
+            places = torch.arange(start, min(start + CHUNK_VALUES, buffers[name].numel()), device=buffers[name].device)
+            theirs = torch.tensor(coding.floats(body, len(places), most=1e37)).to(buffers[name])
+            if rank and not self._held:  # the peer is a little further on
+                self._hold(self._changed())
+            if rank > self._ranks[at]:
+                self._held.setdefault(name, buffers[name].clone()).put_(places, theirs)
+                buffers[name].put_(places, theirs)
+                self._ranks[at], self._sendings[at], self._best_rank = rank, 0, max(self._best_rank, rank)
+            elif not self._held:
+                buffers[name].put_(places, buffers[name].take(places).lerp(theirs, pull))
 
-    def _buffers(self) -> list[torch.Tensor]:
+    def state_dict(self) -> dict[str, Any]:
+        return {"ranks": self._ranks.copy(), "meetings": self._meetings}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        """Call it once the model holds the same checkpoint's weights."""
+        self._ranks, self._meetings, buffers = np.array(state["ranks"]), state["meetings"], self._buffers()
+        self._best_rank = float(self._ranks.max(initial=0))
+        self._held = {
+            name: buffers[name].clone() for (name, _), rank in zip(self._chunks, self._ranks, strict=True) if rank
+        }
+
+    def _hold(self, names: list[str]) -> None:
+        """A site ranks high if it has many rows and has met many peers. Its values break ties."""
+        self._held = {name: buffer.clone() for name, buffer in self._buffers().items() if name in names}
+        lot = zlib.crc32(b"".join(values.float().cpu().numpy().tobytes() for values in self._held.values())) / 2**32
+        self._best_rank = 1 + self._rows * self._meetings + lot
+        self._ranks[:] = [self._best_rank * (name in names) for name, _ in self._chunks]
+
+    def _changed(self) -> list[str]:
+        return [name for name, now in self._buffers().items() if not now.equal(self._initial[name].to(now))]
+
+    def _buffers(self) -> dict[str, Tensor]:
         """Looked up each time, because a module may assign a new tensor to its buffer."""
         tensors = tensors_of(self._model) if self._names else {}
-        return [tensors[name] for name in self._names]
-
-
-def _run(start: int, count: int, buffer: torch.Tensor) -> torch.Tensor:
-    return torch.arange(start, start + count, device=buffer.device) % buffer.numel()
+        return {name: tensors[name] for name in self._names}

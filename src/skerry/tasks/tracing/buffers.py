@@ -24,6 +24,20 @@ def frozen_copies(model: nn.Module) -> tuple[tuple[str, str], ...]:
     return tuple(copies)
 
 
+def may_differ_by_choice(model: nn.Module) -> set[str]:
+    """Untrained tensors but those whose average means what each does: scalars, and PyTorch's own running statistics."""
+    names = set()
+    for path, module in model.named_modules():
+        if not isinstance(module, nn.modules.batchnorm._NormBase) and not type(module).__module__.startswith(
+            "torch.ao."
+        ):
+            own = (*module.named_buffers(path, recurse=False), *module.named_parameters(path, recurse=False))
+            names |= {
+                n for n, tensor in own if tensor.is_floating_point() and tensor.numel() > 1 and not tensor.requires_grad
+            }
+    return names
+
+
 def changing_tensors(model: nn.Module, calls: Iterable[Call], batch: Any) -> set[str]:
     """Raises `BadInput` for a change that no average could follow."""
     trained = {weight: weight.detach().clone() for weight in model.parameters() if weight.requires_grad}

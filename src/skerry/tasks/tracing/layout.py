@@ -8,7 +8,7 @@ from torch import nn
 
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.structure import Example, Structure
-from skerry.tasks.tracing.buffers import changing_tensors, frozen_copies
+from skerry.tasks.tracing.buffers import changing_tensors, frozen_copies, may_differ_by_choice
 from skerry.tasks.tracing.examples import example_of, labels_for, search
 from skerry.tasks.tracing.passes import MODES, Call, Loss, calls_of, first_weight, made_up, trial_pass
 from skerry.tasks.tracing.probe import make_probe
@@ -44,12 +44,14 @@ def traced(
                 scaled = scalings(model, wiring, dict(copies))
                 if only_scales is not None:
                     scaled = tuple(replace(each, fixed=True) for each in scaled if each.name in only_scales)
-                structure = Structure(wiring.cuts(), wiring.norms(), copies, scaled)
+                structure = Structure(wiring.cuts(), wiring.norms(), copies, scalings=scaled)
             except Exception as error:
                 cause = str(error).strip().partition("\n")[0][:LONGEST_REASON]
                 layout = replace(layout, untraced=f"a made-up batch raises {type(error).__name__}: {cause}")
                 continue
             changing |= changing_tensors(model, calls, made_up(example, integers, first_weight(model)))
+            held = changing & may_differ_by_choice(model) - {frozen for frozen, _ in copies}
+            structure = replace(structure, held=tuple(spec.name for spec in layout.tensors if spec.name in held))
             probe = make_probe(model, loss, example, integers)
             return _marked(replace(layout, structure=structure, untraced="", probe=probe), changing)
     return _marked(layout, changing)

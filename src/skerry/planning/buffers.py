@@ -1,0 +1,31 @@
+"""What gossip must carry of the buffers that training changes. `learning.statistics.buffers` says why."""
+
+import math
+
+from skerry.errors import BadInput
+from skerry.formats.gossip import GossipPlan
+from skerry.formats.layout import Layout
+
+AVERAGING_SHARE, SETTLING_SHARE = 0.25, 0.5  # of a round's bytes
+VALUE_BYTES = 4
+COPIES_SENT, HOPS = 3, 16  # what it takes for one site's values to reach all others
+LEAST_HELD, MOST_HELD = 0.15, 0.75  # of the run
+
+
+def held_share(gossip: GossipPlan, values: int) -> float:
+    """The last share of the run in which sites hold their buffers still, and settle on one site's."""
+    return min(MOST_HELD, max(LEAST_HELD, (_sending_rounds(gossip, values) + HOPS) / max(1, gossip.rounds)))
+
+
+def check_buffers_fit(layout: Layout, gossip: GossipPlan) -> None:
+    held = [spec for spec in layout.tensors if layout.structure and spec.name in layout.structure.held]
+    if held and _sending_rounds(gossip, sum(spec.size for spec in held)) > MOST_HELD * gossip.rounds:
+        raise BadInput(
+            f"training changes the model's {max(held, key=lambda spec: spec.size).name}, and sites would gossip too "
+            "little to agree on it, so its average would not suit the weights. Give gossip more bytes or time, "
+            "or make it a trained parameter."
+        )
+
+
+def _sending_rounds(gossip: GossipPlan, values: int) -> int:
+    return math.ceil(COPIES_SENT * VALUE_BYTES * values / max(1, SETTLING_SHARE * gossip.round_bytes))
