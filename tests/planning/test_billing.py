@@ -1,5 +1,9 @@
 import pytest
 
+from skerry.budget.ledger import Ledger
+from skerry.daemon.rounded_model import affordable_bits
+from skerry.fleet.config import load_fleet
+from skerry.ops.provision import plan_run
 from tests.fleets import write_fleet
 from tests.ops.projects import skerry, skerry_json
 
@@ -33,3 +37,10 @@ def test_an_overlays_own_bytes_come_off_what_a_site_may_send(tmp_path):
     plan = skerry_json("plan", fleet(tmp_path, overlay={"relays": ["192.0.2.1:4242"]}))
     assert plan["overlay_bytes"] > 3600 / 25 * 135
     assert plan["send_limit_bytes"] + plan["overlay_bytes"] == plan["budget_bytes"] == BUDGET_BYTES
+
+
+@pytest.mark.parametrize("core", [True, False])
+def test_the_observers_allowance_pays_for_a_snapshot(tmp_path, core):
+    tables = {"run": {"task": "skerry.tasks.turbine", "budget": "5 models"}, "link": {"packet_overhead": "80 B"}}
+    plan = plan_run(load_fleet(write_fleet(tmp_path, 96, "6h", gossip={"core": core}, **tables)))
+    assert affordable_bits(plan, Ledger(plan.budget, plan.sites[0].budget_bytes)) >= 1.75

@@ -185,7 +185,7 @@ class Daemon:
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
         if question == MODEL and peer == OBSERVER:
-            return await rounded_model(self.bundle.plan, self.folder, self.site.account)
+            return await rounded_model(self.bundle.plan, self.folder, self.site.account.ledger)
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self.site.account, peer)
         return answer_inspection(question, self.snapshot)

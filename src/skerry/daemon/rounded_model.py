@@ -7,7 +7,8 @@ import math
 import msgspec
 from msgspec import Struct
 
-from skerry.budget.meter import Meter, Purpose
+from skerry.budget.ledger import Ledger
+from skerry.budget.meter import Purpose
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.fleet.units import format_bytes
@@ -20,7 +21,7 @@ from skerry.tensors.codec import Codec
 from skerry.tensors.sizes import Sizes
 from skerry.tensors.state import State
 
-BITS = [quarters / 4 for quarters in range(4, 33)]  # from 1 to 8
+BITS = [quarters / 4 for quarters in range(6, 33)]  # from 1.5, below which the model would mislead, to 8
 ROOM_SHARE = 0.85  # of what is left of the allowance; the rest is for resent packets and for `status`
 VALUES_A_PIECE = 65536
 
@@ -36,26 +37,33 @@ class RoundedModel(Struct, frozen=True, array_like=True):
         return codec.assemble(totals, 1, initial)
 
 
-async def rounded_model(plan: Plan, folder: StateFolder, meter: Meter) -> bytes:
+async def rounded_model(plan: Plan, folder: StateFolder, ledger: Ledger) -> bytes:
     """Raises `Refusal`, with the reason."""
-    pieces, packets = (
-        math.ceil(plan.layout.size / VALUES_A_PIECE),
-        Packets(plan.link.packet_overhead_bytes, 6, LEAST_IPV6_MSS),
-    )
+    return await asyncio.to_thread(round_checkpoint, plan, folder, affordable_bits(plan, ledger))
+
+
+def affordable_bits(plan: Plan, ledger: Ledger) -> float:
+    packets = Packets(plan.link.packet_overhead_bytes, segment_bytes=LEAST_IPV6_MSS)
 
     def cost_bytes(bits: float) -> int:
-        return round(packets.sent_bytes(Sizes(plan.layout, bits, pieces).contribution_bytes) / ROOM_SHARE)
+        return round(packets.sent_bytes(Sizes(plan.layout, bits, _pieces(plan)).contribution_bytes) / ROOM_SHARE)
 
-    affordable = bisect.bisect(BITS, False, key=lambda b: not meter.affords(cost_bytes(b), Purpose.OBSERVER, bulk=True))
-    if not affordable:
+    count = bisect.bisect(
+        BITS, False, key=lambda bits: not ledger.affords(cost_bytes(bits), Purpose.OBSERVER, bulk=True)
+    )
+    if not count:
         raise Refusal(f"less is left of the observer's allowance than the {format_bytes(cost_bytes(BITS[0]))} it takes")
-    return await asyncio.to_thread(_encode, plan, folder, BITS[affordable - 1], pieces)
+    return BITS[count - 1]
 
 
-def _encode(plan: Plan, folder: StateFolder, bits: float, pieces: int) -> bytes:
+def round_checkpoint(plan: Plan, folder: StateFolder, bits: float) -> bytes:
     checkpoint = Checkpoints(folder.checkpoints, lambda *_, **__: None).last(weights_only=True)
     initial = folder.initial_weights(plan)
     if checkpoint is None or initial is None or checkpoint.label.behind or not checkpoint.label.steps:
         raise Refusal("it has no checkpoint of the fleet's model yet")
-    encoded = Codec(plan.layout, bits, pieces).encode(checkpoint.weights, initial, 1, 1, plan.seed)
+    encoded = Codec(plan.layout, bits, _pieces(plan)).encode(checkpoint.weights, initial, 1, 1, plan.seed)
     return msgspec.msgpack.encode(RoundedModel(checkpoint.label.steps, bits, encoded))
+
+
+def _pieces(plan: Plan) -> int:
+    return math.ceil(plan.layout.size / VALUES_A_PIECE)

@@ -12,6 +12,7 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import Topology
 from skerry.formats.gossip import GossipPlan
+from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
 from skerry.planning.align import gossip_share
@@ -28,6 +29,8 @@ GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes ma
 MOST_WAITING_SHARE = 0.05  # of the duration: what may be set aside for a site that is slow to store
 RESTARTS = 4  # of a site inside the commit, that its slack pays for
 MOST_RESTARTS_SHARE = 0.06  # of the bytes that would otherwise go to learning
+SNAPSHOT_BITS = 2  # a site's model loses 0.2 points at this precision, and 4 at 1 bit
+SNAPSHOT_ALLOWANCE = 1.8  # times its payload: for headers, for `status`, and the quarter that is kept for the merge
 LEAST_TRAINING_SHARE = 0.2  # of the duration
 
 
@@ -76,7 +79,7 @@ class Options:
         request, costs = self._request, self._costs
         layout, gossiping = with_core(request.layout, core_values or None), request.gossip_method != "none"
         sizes = Sizes(layout, bits, self._pieces, gossiping=gossiping, aligning=aligning)
-        budget = self._budget(sizes)
+        budget = self._budget(sizes, layout)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
         commit_s = request.duration_s - closing_s
@@ -145,7 +148,7 @@ class Options:
     def _gossip_bytes(self, gossip: GossipPlan) -> int:
         return gossip_bytes(gossip, self._request.packet_overhead_bytes)
 
-    def _budget(self, sizes: Sizes) -> BudgetPlan:
+    def _budget(self, sizes: Sizes, layout: Layout) -> BudgetPlan:
         costs = self._costs
         fault_free_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
         redial_bytes = costs.neighbours * costs.handshake_bytes
@@ -157,11 +160,12 @@ class Options:
         margin_bytes = costs.resent_bytes(bulk=False) + 2 * costs.catch_up_bytes
         queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
         finishing_bytes = 2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
+        snapshot_bytes = round(SNAPSHOT_ALLOWANCE * Sizes(layout, SNAPSHOT_BITS, 1).contribution_bytes)
         return BudgetPlan(
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
             merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
-            observer_bytes=max(20_000, self._budget_bytes // 200),
+            observer_bytes=max(20_000, self._budget_bytes // 200, min(snapshot_bytes, self._budget_bytes // 40)),
             tranche_bytes=tranche_bytes,
         )
 
