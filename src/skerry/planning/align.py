@@ -4,8 +4,9 @@ import math
 
 from skerry.formats.align import AlignPlan, SumSize, preview_parts
 from skerry.formats.layout import Layout
+from skerry.planning.core import with_core
 
-USUAL_PASSES, LEAST_PASSES = 256, 16
+USUAL_PASSES, LEAST_PASSES = 384, 16
 LEAST_PASS_BYTES = 1024
 PREVIEW_BITS, PREVIEW_SHARE = 7, 0.25
 GOSSIP_SHARE = 0.45
@@ -22,10 +23,11 @@ def plan_align(
     exact, rounded = preview_parts(layout)
     trained = sum(tensor.size for tensor in layout.tensors if tensor.trainable)
     exact_bytes = 4 * (len(rounded) + sum(tensor.size for tensor in exact))
-    moved_bytes = (moved_values or trained) * PREVIEW_BITS // 8
+    moved_bytes = with_core(layout, moved_values).trained * PREVIEW_BITS // 8
     preview_bytes = LEAST_PASS_BYTES + exact_bytes + min(moved_bytes, int(PREVIEW_SHARE * payload_bytes / 2))
     left_bytes = payload_bytes // 2 - preview_bytes
-    passes = min(most_passes, USUAL_PASSES, left_bytes // LEAST_PASS_BYTES)
+    widest = max(t.shape[0] + t.size // t.shape[0] if t.shape else 1 for t in rounded if t.trainable)
+    passes = min(most_passes, USUAL_PASSES, left_bytes // max(LEAST_PASS_BYTES, widest))
     if passes < LEAST_PASSES:
         return None
     pass_bytes = min(left_bytes // passes, LEAST_PASS_BYTES + trained)
@@ -34,7 +36,7 @@ def plan_align(
 
 def commit_bits(sites: int) -> float:
     """The fewest bits for each value of a contribution that cost no accuracy."""
-    return max(3.0, 7.3 - math.log2(sites) / 2)
+    return math.log2(1 + 28 / math.sqrt(sites))
 
 
 def gossip_share(sites: int) -> float:

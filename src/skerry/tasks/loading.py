@@ -76,6 +76,10 @@ class Task:
         arguments = [fleet] if _takes_an_argument(heldout) else []
         return self._data("heldout()", heldout, *arguments)
 
+    @property
+    def has_site_heldout(self) -> bool:
+        return self._hook("site_heldout") is not None
+
     def site_heldout(self, site: SiteInfo) -> Data | None:
         """The rows that one site scores the final model on."""
         if (site_heldout := self._hook("site_heldout")) is None:

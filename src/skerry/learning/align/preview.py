@@ -4,6 +4,7 @@ Weights that never trained have often faded, all by the same factor. So a site s
 initial values, exactly, and the rest rounded. The rest is zero wherever nothing was learned, and costs nothing there.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -25,23 +26,26 @@ class Preview:
         self._exact, self._rounded = preview_parts(layout)
         self._largest = max(tensor.size for tensor in self._rounded if tensor.trainable)
 
-    def addends(self, own: State, weight: float, seed: Sequence[int]) -> list[bytes]:
+    def addends(self, own: State, weight: float) -> list[bytes]:
         fades = [_fade(self._flat(own, t), self._flat(self._initial, t)) for t in self._rounded]
         exact = np.concatenate([fades, *(self._change(own, tensor, 1.0) for tensor in self._exact)], dtype=np.float32)
         changes = [self._change(own, t, fade) * self._zoom(t) for t, fade in zip(self._rounded, fades, strict=True)]
-        return deal(exact, np.concatenate(changes), weight, self._size, seed)
+        return deal(np.array_split(exact, self._size.slices), np.concatenate(changes), weight, self._size)
 
     def average(self, totals: Sequence[bytes]) -> tuple[dict[str, Values], float] | None:
         """Every float tensor that can change, and the weight of its sites. None if a slice holds no site."""
         exact_sizes, sizes = [len(self._rounded), *(t.size for t in self._exact)], [t.size for t in self._rounded]
-        means = gather(totals, sum(exact_sizes), sum(sizes))
+        means = gather(totals, sum(sizes))
         if not all(means.weights):
             return None
-        fades, *changes = np.split(means.exact, np.cumsum(exact_sizes[:-1]))
+        fades, *changes = np.split(np.concatenate(means.exact), np.cumsum(exact_sizes[:-1]))
         state = {t.name: self._flat(self._initial, t) + change for t, change in zip(self._exact, changes, strict=True)}
         for t, fade, change in zip(self._rounded, fades, np.split(means.rounded, np.cumsum(sizes[:-1])), strict=True):
             state[t.name] = fade * self._flat(self._initial, t) + change / self._zoom(t)
         return {t.name: state[t.name].reshape(t.shape) for t in (*self._exact, *self._rounded)}, max(means.weights)
+
+    def has_changed(self, average: State, name: str) -> bool:
+        return name in average and not np.array_equal(average[name], self._initial[name].astype(np.float32))
 
     def _change(self, own: State, tensor: TensorSpec, fade: float) -> Values:
         """Unchanged values give zero, even the infinities of an attention mask."""
@@ -53,7 +57,7 @@ class Preview:
 
     def _zoom(self, tensor: TensorSpec) -> float:
         """One more bit for each factor of four by which a tensor is smaller than the largest."""
-        return float(np.clip((self._largest / tensor.size) ** 0.5, 1, 2**MOST_EXTRA_BITS))
+        return max(1.0, min(math.sqrt(self._largest / tensor.size), 1 << MOST_EXTRA_BITS))
 
     @staticmethod
     def _flat(state: State, tensor: TensorSpec) -> Values:

@@ -6,99 +6,108 @@ right ones gives the next left ones, and the other way round, so the directions 
 function of the last total alone.
 """
 
+import heapq
 import math
-from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import torch
 from torch import Tensor
 
 JITTER = 0.01  # of a total's size, added at random before it becomes a basis, so that the basis has full rank
-KEPT = 0.97  # of a remainder, from one pass to the next
 TINY = 1e-30
 
-
-class Sketch(ABC):
-    """One tensor's part of each pass, of `size` values."""
-
-    size: int
-
-    def __init__(self, shape: tuple[int, ...], device: torch.device) -> None:
-        self.remainder = torch.zeros(shape, device=device)
-
-    @abstractmethod
-    def take(self) -> Tensor:
-        """Remove this pass's values from the remainder."""
-
-    @abstractmethod
-    def expand(self, total: Tensor) -> Tensor:
-        """The gradient that the fleet's values stand for. Moves on to the next pass."""
+Shape = tuple[int, int]
 
 
-class Window(Sketch):
-    """A run of the values themselves, which moves on in each pass. It may be all of them."""
+@dataclass(frozen=True)
+class Whole:
+    """The sketch of a vector or a small matrix: all of its values."""
 
-    def __init__(self, shape: tuple[int, ...], size: int, device: torch.device) -> None:
-        super().__init__(shape, device)
-        self.size, self._places = size, torch.arange(size, device=device)
+    shape: Shape
 
-    def take(self) -> Tensor:
-        values = self.remainder.view(-1)[self._places]
-        self.remainder.view(-1)[self._places] = 0
-        return values
+    @property
+    def sizes(self) -> list[int]:
+        return [self.shape[0] * self.shape[1]]
 
-    def expand(self, total: Tensor) -> Tensor:
-        gradient = torch.zeros_like(self.remainder)
-        gradient.view(-1)[self._places] = total
-        self._places = (self._places + self.size) % gradient.numel()
-        return gradient
+    def project(self, matrix: Tensor) -> list[Tensor]:
+        return [matrix.flatten()]
+
+    def add_to(self, matrix: Tensor, parts: Sequence[Tensor], times: float = 1.0) -> Tensor:
+        return matrix.add_(parts[0].view(self.shape), alpha=times)
 
 
-class LowRank(Sketch):
-    def __init__(self, shape: tuple[int, ...], rank: int, seed: int, device: torch.device) -> None:
-        rows, columns = shape[0], math.prod(shape[1:])
-        super().__init__((rows, columns), device)
-        self.size, self._rank = rank * (rows + columns), rank
-        self._random = torch.Generator().manual_seed(seed)
-        self._left, self._right = (self._basis(torch.zeros(each, rank, device=device)) for each in (rows, columns))
+@dataclass(frozen=True)
+class LowRank:
+    """Each of the two has orthonormal rows."""
 
-    def take(self) -> Tensor:
-        along_right = self.remainder @ self._right
-        self.remainder.addmm_(along_right, self._right.T, alpha=-1)
-        along_left = self._left.T @ self.remainder
-        self.remainder.addmm_(self._left, along_left, alpha=-1, beta=1).mul_(KEPT)
-        return torch.cat([along_right.T.flatten(), along_left.flatten()])
+    left: Tensor
+    right: Tensor
 
-    def expand(self, total: Tensor) -> Tensor:
-        sizes = [self._left.numel(), self._right.numel()]
-        along_right, along_left = (part.view(self._rank, -1).T for part in torch.split(total, sizes))
-        gradient = torch.cat([along_right, self._left], 1) @ torch.cat([self._right, along_left], 1).T
-        self._left, self._right = self._basis(along_right), self._basis(along_left)
-        return gradient
+    @property
+    def sizes(self) -> list[int]:
+        return [self.left.numel(), self.right.numel()]
 
-    def _basis(self, columns: Tensor) -> Tensor:
-        """Orthonormal, by a Cholesky factor, which has no signs to choose."""
-        spread = columns.cpu().double()
-        jitter = torch.rand(spread.shape, generator=self._random, dtype=torch.float64) - 0.5
-        spread = spread / (spread.square().mean().sqrt() + TINY) + JITTER * jitter
-        factor = torch.linalg.cholesky(spread.T @ spread, upper=True)
-        basis: Tensor = torch.linalg.solve_triangular(factor, spread, upper=True, left=False)
-        return basis.to(columns)
+    def project(self, matrix: Tensor) -> list[Tensor]:
+        along_right = self.right @ matrix.T
+        along_left = torch.addmm(self.left @ matrix, self.left @ along_right.T, self.right, alpha=-1)
+        return [along_right.flatten(), along_left.flatten()]
+
+    def add_to(self, matrix: Tensor, parts: Sequence[Tensor], times: float = 1.0) -> Tensor:
+        lefts = torch.cat([parts[0].view_as(self.left), self.left])
+        return matrix.addmm_(lefts.T, torch.cat([self.right, parts[1].view_as(self.right)]), alpha=times)
 
 
-def sketches_for(shapes: list[tuple[int, ...]], values: int, seed: int, device: torch.device) -> list[Sketch]:
-    """About that many values in all: one rank for every matrix, and up to a tenth for the vectors."""
-    sides = [(shape[0], math.prod(shape[1:])) if len(shape) > 1 else (math.prod(shape), 1) for shape in shapes]
-    vectors = sum(m * n for m, n in sides if min(m, n) == 1)
-    matrices = [(m, n) for m, n in sides if min(m, n) > 1]
-    share = min(1.0, max(0.1 * values, values - sum(m * n for m, n in matrices)) / max(vectors, 1))
-    rank, room = 1, values - share * vectors
-    while any(rank * (m + n) < m * n for m, n in matrices) and (
-        sum(min((rank + 1) * (m + n), m * n) for m, n in matrices) <= room
-    ):
-        rank += 1
-    return [
-        LowRank(shape, rank, seed + index, device)
-        if rank * (m + n) < m * n
-        else Window(shape, m * n if min(m, n) > 1 else math.ceil(share * m * n), device)
-        for index, (shape, (m, n)) in enumerate(zip(shapes, sides, strict=True))
-    ]
+Sketch = Whole | LowRank
+
+
+class Directions:
+    """Where one tensor's next sketch looks."""
+
+    def __init__(self, shape: Shape, seed: int, device: torch.device) -> None:
+        self._shape, self._device, self._random = shape, device, torch.Generator().manual_seed(seed)
+        self._totals = [torch.zeros(0, side) for side in shape]
+
+    def sketch(self, rank: int) -> Sketch:
+        if rank >= full_rank(self._shape):
+            return Whole(self._shape)
+        return LowRank(*(self._basis(total[:rank], rank) for total in self._totals))
+
+    def follow(self, parts: Sequence[Tensor]) -> None:
+        if len(parts) == len(self._shape):
+            self._totals = [part.cpu().view(-1, side) for part, side in zip(parts, self._shape, strict=True)]
+
+    def _basis(self, total: Tensor, rank: int) -> Tensor:
+        """Orthonormal by a Cholesky factor, which has no signs to choose. Rows that the total lacks are random."""
+        rows = JITTER * (torch.rand(rank, total.shape[1], generator=self._random).double() - 0.5)
+        rows[: len(total)] += total / (total.double().square().mean().sqrt() + TINY)
+        basis: Tensor = torch.linalg.solve_triangular(torch.linalg.cholesky(rows @ rows.T), rows, upper=False)
+        return basis.to(self._device, torch.float32)
+
+
+def full_rank(shape: Shape) -> int:
+    """The rank at which a tensor goes whole, since a sketch would be no smaller."""
+    return -(-shape[0] * shape[1] // sum(shape))
+
+
+class RankScheduler:
+    """Shares out the values of each pass by stride scheduling, so a tensor's mean rank may be a fraction."""
+
+    def __init__(self, shapes: Sequence[Shape], values: int) -> None:
+        self._shapes, self._values, self._due = shapes, values, [0.0] * len(shapes)
+
+    def ranks(self, worths: Sequence[float]) -> list[int]:
+        """Over many passes, they are in proportion to the worths, as far as tensors have room."""
+        ranks, room = [0] * len(worths), self._values
+        queue, total = sorted(zip(self._due, range(len(worths)), strict=True)), math.fsum(worths)
+        while queue:
+            due, index = heapq.heappop(queue)
+            rows, columns = self._shapes[index]
+            values = min(rows + columns, rows * columns - ranks[index] * (rows + columns))
+            if 0 < values <= room or room == self._values:
+                ranks[index], room, self._due[index] = ranks[index] + 1, room - values, due + total / worths[index]
+                heapq.heappush(queue, (self._due[index], index))
+        unfilled = zip(self._due, ranks, self._shapes, strict=True)
+        now = min((due for due, rank, shape in unfilled if rank < full_rank(shape)), default=max(self._due))
+        self._due = [max(0.0, due - now) for due in self._due]
+        return ranks

@@ -14,33 +14,36 @@ RUN = 31  # values dealt at a time: a prime, so that no slice gets only the unus
 
 @dataclass(frozen=True)
 class Means:
-    """Over the sites that each slice holds. An empty slice gives zeros."""
+    """Over the sites that each slice holds. An empty slice gives no exact numbers, and zeros for its rounded ones."""
 
-    exact: Values
+    exact: list[Values]  # of each slice, as are the weights
     rounded: Values
-    weights: list[float]  # of each slice
+    weights: list[float]
 
 
-def deal(exact: Values, rounded: Values, weight: float, size: SumSize, seed: Sequence[int]) -> list[bytes]:
-    seeds = np.random.SeedSequence(seed).generate_state(size.slices).tolist()
-    exact, rounded = _padded(exact, size.slices, 1), _padded(rounded, size.slices, RUN)
-    parts = (Addend(weight, weight * exact[:, s].ravel(), weight * rounded[:, s].ravel()) for s in range(size.slices))
-    return [addends.encode(part, size.addend_bytes // size.slices, seeds[s]) for s, part in enumerate(parts)]
+def deal(exact: Sequence[Values], rounded: Values, weight: float, size: SumSize) -> list[bytes]:
+    """`exact` has the exact numbers of the first few slices."""
+    exact, hands = [*exact, *[rounded[:0]] * size.slices], _padded(rounded, size.slices)
+    parts = (Addend(weight, weight * exact[s], weight * hands[:, s].ravel()) for s in range(size.slices))
+    return [addends.encode(part, size.addend_bytes // size.slices) for part in parts]
 
 
-def gather(totals: Sequence[bytes], exact_count: int, rounded_count: int) -> Means:
-    """Raises ValueError if the totals are not of that many numbers."""
-    exact = _padded(np.zeros(exact_count, np.float32), len(totals), 1)
-    rounded = _padded(np.zeros(rounded_count, np.float32), len(totals), RUN)
-    weights = [0.0] * len(totals)
+def gather(totals: Sequence[bytes], count: int) -> Means:
+    """Raises ValueError unless the totals hold that many rounded numbers."""
+    hands = _padded(np.zeros(count, np.float32), len(totals))
+    exact, weights = [np.zeros(0, np.float32)] * len(totals), [0.0] * len(totals)
     for s, total in enumerate(map(addends.decode, totals)):
         if total is not None:
-            weights[s] = total.weight
-            exact[:, s] = total.exact.reshape(len(exact), 1) / total.weight
-            rounded[:, s] = total.rounded.reshape(len(rounded), RUN) / total.weight
-    return Means(exact.ravel()[:exact_count], rounded.ravel()[:rounded_count], weights)
+            exact[s], weights[s] = total.exact / total.weight, total.weight
+            hands[:, s] = total.rounded.reshape(len(hands), RUN) / total.weight
+    return Means(exact, hands.ravel()[:count], weights)
 
 
-def _padded(values: Values, slices: int, run: int) -> Values:
-    rounds = -(-len(values) // (slices * run))
-    return np.pad(values, (0, rounds * slices * run - len(values))).reshape(rounds, slices, run)
+def spread(values: Values) -> float:
+    """The root mean square, to the same last bit on every processor: a running sum cannot be reordered."""
+    return float(np.sqrt(np.square(values, dtype=np.float64).cumsum()[-1] / values.size))
+
+
+def _padded(values: Values, slices: int) -> Values:
+    rounds = -(-len(values) // (slices * RUN))
+    return np.pad(values, (0, rounds * slices * RUN - len(values))).reshape(rounds, slices, RUN)

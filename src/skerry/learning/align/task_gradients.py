@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import cached_property
 from typing import Any
 
 import torch
@@ -10,56 +11,76 @@ from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, in_order, label_counts, row_count, shuffled
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.loss import PassLoss
+from skerry.learning.align.class_mix import ClassMix
 from skerry.learning.align.withheld import split_rows
 from skerry.tasks.loading import SiteInfo, Task
+from skerry.tasks.objective import Objective, class_axis
 
 
 class TaskGradients:
     """`data` is all of the site's rows, of which it must train only on `training_rows`.
 
-    No batch has more than `batch_rows`. One that raises an error is left out, since aligning is best effort.
+    The loss is the task's own or the plain one, which is calibrated for the pooled rows, unless the fleet finds that
+    the task wants it adjusted. No batch has more than `batch_rows`. One that raises an error is left out.
     """
 
     def __init__(self, task: Task, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> None:
         self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
         self.training_rows, self._withheld = split_rows(data, site=site.index, sites=site.count, seed=site.seed)
-        self._loss: Callable[[nn.Module, Any], Tensor] | None = task.loss
         self._batches: Iterator[Any] | None = None
-        self._rows = 0  # of each batch
+        self._rows, self._adjusts = 0, False
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:
         """This round's gradients: one batch, and more while the aligner wants them and there is time."""
         if not (wanted := min(aligner.wanted_rows, row_count(self.training_rows))):
             return
+        aligner.class_mix, self._adjusts = self._class_mix, aligner.adjusts
         count = math.ceil(wanted / self._batch_rows)
         if self._batches is None or self._rows != wanted // count:
             self._rows, seed = wanted // count, (self._site.seed, self._site.index, aligner.round)
             self._batches = shuffled(self.training_rows, self._rows, seed)
+        self._model.zero_grad()
         for _ in range(count):
-            self._model.zero_grad()
             try:
                 with torch.enable_grad():
-                    torch.autograd.backward(self._batch_loss(next(self._batches)))
+                    torch.autograd.backward(loss := self._loss(next(self._batches)))
             except Exception:
-                self._batches = shuffled(self.training_rows, self._rows, (self._site.index, aligner.round, 0))
+                self._batches = None  # the error may have ended the iterator
                 return
-            aligner.add_gradient(self._rows)
+            aligner.add_gradient(self._rows, loss.item())
             if not has_time():
                 return
 
     def withheld_loss(self) -> tuple[float, int]:
         """Summed over the withheld rows, with their number."""
-        total, rows = 0.0, row_count(self._withheld)
-        sizes = [min(self._batch_rows, rows - first) for first in range(0, rows, self._batch_rows)]
+        rows = row_count(self._withheld)
+        size = math.ceil(rows / math.ceil(rows / self._batch_rows)) if rows else 1
         with suppress(Exception):
-            for size, batch in zip(sizes, in_order(self._withheld, self._batch_rows), strict=True):
-                total += size * float(self._batch_loss(batch))
-            return total, rows
+            losses = [float(self._loss(batch)) for batch in in_order(self._withheld, size)]
+            return rows * math.fsum(losses) / len(losses), rows
         return 0.0, 0
 
-    def _batch_loss(self, batch: Any) -> Tensor:
-        if self._loss is None:
-            heldout = self._task.site_heldout(self._site)
-            self._loss = PassLoss(label_counts(self._data), None if heldout is None else label_counts(heldout))
-        return self._loss(self._model, for_model(batch, self._model))
+    @cached_property
+    def _objective(self) -> Objective:
+        return Objective.of(self._task.loss, self._model, self._data)
+
+    @cached_property
+    def _class_mix(self) -> ClassMix | None:
+        """Only labels are read of `site_heldout`, and nothing of `heldout`, which the model is scored on."""
+        with suppress(Exception):
+            is_plain_classifier = self._objective.recipe_loss is None
+            if is_plain_classifier and self._task.has_site_heldout and (rows := self._task.site_heldout(self._site)):
+                training, heldout = label_counts(self._data), label_counts(rows)
+                if training is not None and heldout is not None and training.any() and heldout.any():
+                    return ClassMix(training.numpy(), heldout.numpy())
+        return None
+
+    def _loss(self, batch: Any) -> Tensor:
+        batch = for_model(batch, self._model)
+        if not (self._adjusts and self._class_mix):
+            return self._objective.loss(self._model, batch)
+        *features, labels = batch
+        outputs = self._model(*features).float()
+        outputs = outputs.movedim(class_axis(outputs, labels) or 1, -1)
+        shift = torch.from_numpy(self._class_mix.shift(outputs.shape[-1])).to(outputs)
+        return self._objective.of_outputs(outputs + shift, labels)

@@ -1,30 +1,33 @@
 """The second stage of a simulated run: the shipped aligner at every site, with its real bytes, added up in trees."""
 
+import copy
 import random
 from collections.abc import Sequence
 from functools import partial
-from typing import Any
 
 import torch
 from msgspec.structs import replace
+from torch import Tensor
 
 from skerry.formats.align import AlignPlan, AlignReport, SumSize
 from skerry.learning.align.aligner import Aligner
+from skerry.learning.align.shared import SharedModel
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.trial import Setup
 from skerry.planning.align import plan_align
-from skerry.tasks.model import layout_of, load_state, state_of
+from skerry.tasks.model import layout_of, load_state, state_of, tensors_of
 from skerry.tensors.addends import add
+from skerry.tensors.state import State
 
 FAN_IN = 6
 
 
 class AligningSite:
-    def __init__(self, site: Site, plan: AlignPlan, initial: Any) -> None:
+    def __init__(self, site: Site, plan: AlignPlan, initial: State, shared: SharedModel) -> None:
         self._site, trial = site, site.setup.trial
-        self._gradients = TaskGradients(site.setup.task, site.model, site.all_rows, site.info)
+        self._gradients = TaskGradients(site.setup.task, shared.model, site.all_rows, site.info)
         self.aligner = Aligner(
             plan,
             site.model,
@@ -34,9 +37,12 @@ class AligningSite:
             rows=site.rows,
             seed=trial.seed,
             sound=site.mixer.may_contribute,
+            shared=shared,
         )
 
     def addends(self) -> list[bytes] | None:
+        if not self._site.takes_part:
+            return None
         torch.manual_seed(self._site.random.getrandbits(63))
         self._gradients.add_to(self.aligner)
         return self.aligner.addends(None if self._site.setup.trial.own_loop else self._gradients.withheld_loss)
@@ -66,6 +72,13 @@ def align(fleet: Fleet) -> dict[str, float]:
     return figures | {name: loss for name, loss in losses.items() if loss is not None}
 
 
+def aligned_state(shard: Shard) -> dict[str, Tensor]:
+    """The best pass itself. The final model differs from it by the preview's rounding, and by the sites that died."""
+    shared = shard.notes["shared"]
+    with shared.evaluating(best=True):
+        return {name: values.clone() for name, values in tensors_of(shared.model).items()}
+
+
 def _plan(setup: Setup) -> AlignPlan | None:
     layout, settings = layout_of(setup.initial), setup.trial.align
     payload_bytes, moved_values = int(settings.models * layout.model_bytes), setup.gossip.core_values or None
@@ -83,8 +96,10 @@ def _total(addends: Sequence[bytes], size: SumSize, chance: random.Random) -> by
 
 
 def _start(shard: Shard, plan: AlignPlan) -> None:
-    initial = state_of(shard.setup.initial)
-    shard.notes["aligning"] = {index: AligningSite(site, plan, initial) for index, site in shard.sites.items()}
+    initial, trial = state_of(shard.setup.initial), shard.setup.trial
+    shared = SharedModel(plan, copy.deepcopy(shard.setup.initial), initial, trial.seed, trial.align.settings)
+    shard.notes["shared"] = shared
+    shard.notes["aligning"] = {index: AligningSite(site, plan, initial, shared) for index, site in shard.sites.items()}
 
 
 def _addends(shard: Shard) -> dict[int, list[bytes]]:

@@ -11,6 +11,7 @@ from torch import nn
 from skerry.fleet.cells import Cells, deal
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
+from skerry.learning.align.settings import AlignSettings
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_model, layout_of
@@ -30,8 +31,10 @@ class Faults(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
     models: Annotated[float, Meta(ge=0)] = 0.0  # what a site may send of addends and totals; 0 gives the plain average
-    most_passes: Count = 1024
+    most_passes: Count = 256
     slices: Count = 1  # of each pass
+    settings: AlignSettings = AlignSettings()
+    commit_bits: Annotated[str, Meta(pattern=r"^[0-9./]*$")] = ""  # such as 2/3: also score a commit in each of these
     late: Share = 0.0  # of addends, which miss their pass
     dead: Share = 0.0  # of sites, which die halfway through the passes
 

@@ -1,0 +1,58 @@
+"""Whether passes should take each site's own mix of classes out of the loss, judged by counts of labels alone.
+
+Plain cross-entropy gives the model that is best for the pooled rows. But a task may score any fault at any site, and
+then a model that recognises sites and guesses their usual faults does badly. Adding the site's mix to the outputs in
+the loss (Menon et al. 2021) prevents that, and does great harm where it is not wanted. The fleet adjusts when:
+
+- Most sites' own held-out rows have another mix than their training rows.
+- Those differences do not cancel over the fleet, as they would if the held-out rows were drawn from the pool. And sites
+  see enough of the classes, since the adjusted loss teaches nothing about two classes that never meet.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.tensors.addends import Values
+
+BUCKETS = 32  # classes share these, so that the evidence has one size
+SIGNIFICANT = 4.0  # times the squared difference that sampling gives
+LEAST_EVIDENCE = 0.15
+BLEND = 0.02  # of the held-out mix into the site's, so that no class is ruled out
+
+NO_EVIDENCE = np.zeros(3 + BUCKETS, np.float32)
+
+
+class ClassMix:
+    """Of one site: the number of each class among its training rows, and in the task's `site_heldout`."""
+
+    def __init__(self, training: NDArray[np.int64], heldout: NDArray[np.int64]) -> None:
+        self._counts = training, heldout
+
+    def evidence(self, weight: int) -> Values:
+        """The site's part of what `wants_adjustment` reads, in a mean that has this weight."""
+        training, heldout = self._padded(BUCKETS * math.ceil(max(map(len, self._counts)) / BUCKETS))
+        difference, both = training / training.sum() - heldout / heldout.sum(), training + heldout
+        by_chance = (1 - both @ both / both.sum() ** 2) * (1 / training.sum() + 1 / heldout.sum())
+        differs, seen = difference @ difference > SIGNIFICANT * by_chance, heldout[training > 0].sum() / heldout.sum()
+        folded = difference.reshape(-1, BUCKETS).sum(axis=0)
+        return np.array([differs, seen, weight * (folded @ folded), *folded], np.float32)
+
+    def shift(self, classes: int) -> Values:
+        """What to add to the outputs in the loss."""
+        training, heldout = self._padded(classes)
+        wanted = (heldout + 1) / (heldout + 1).sum()
+        shift: Values = np.log(training / training.sum() / wanted + BLEND).astype(np.float32)
+        return shift
+
+    def _padded(self, classes: int) -> list[NDArray[np.float64]]:
+        return [
+            np.pad(counts.astype(np.float64), (0, max(0, classes - len(counts))))[:classes] for counts in self._counts
+        ]
+
+
+def wants_adjustment(mean_evidence: Values, total_weight: float) -> bool:
+    differs, seen, square, *difference = mean_evidence.tolist()
+    left_over, if_independent = math.fsum(each * each for each in difference), square / total_weight
+    return bool(differs > 0.5 and seen * left_over > LEAST_EVIDENCE * if_independent)

@@ -1,0 +1,132 @@
+"""The model that every site holds during aligning. It is a function of the totals alone."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+
+import torch
+from torch import Tensor, nn
+
+from skerry.formats.align import AlignPlan, AlignReport
+from skerry.learning.align.batchnorm import NormSurvey
+from skerry.learning.align.class_mix import wants_adjustment
+from skerry.learning.align.descent import Descent
+from skerry.learning.align.judge import Judge, Losses
+from skerry.learning.align.preview import Preview
+from skerry.learning.align.settings import AlignSettings
+from skerry.learning.align.slices import gather
+from skerry.tasks.model import layout_of, tensors_of
+from skerry.tensors.state import State
+
+WARM_UP_STEPS = 8
+SURVEY_SHARE = 0.2  # of the passes, at most
+PATIENCE = 0.6  # aligning stops once this share of the passes has gone by without a better one
+
+
+class SharedModel:
+    """Keeps `model` at the shared weights, from the preview on.
+
+    The first passes only survey the fleet: its mix of classes, and BatchNorm's statistics. The others take steps.
+
+    A module with buffers stays in eval mode, so its buffers stay as the commit will reproduce them, and the passes tune
+    the very function that is shipped. All other modules are in training mode, so dropout stays on.
+    """
+
+    def __init__(self, plan: AlignPlan, model: nn.Module, initial: State, seed: int, settings: AlignSettings) -> None:
+        self.model, self.settings, self._plan, self._seed = model, settings, plan, seed
+        layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
+        self.parameters = {t.name: self._tensors[t.name] for t in layout.tensors if t.trainable and t.size}
+        self._copies = layout.structure.copies if layout.structure else ()
+        self.teachers: dict[str, str] = {}  # moving averages of trained tensors, which follow those in the passes
+        self.dtypes = {t.name: t.dtype for t in layout.tensors}
+        self.preview, self.judge = Preview(layout, initial, plan.preview), Judge()
+        self.round, self.done, self.fleet_rows, self._progress = 0, False, 0.0, 0.0
+        self.descent: Descent | None = None
+        self.best: dict[str, Tensor] = {}
+        self.norms, self.is_surveying, self._steps = NormSurvey(model), False, 0
+        self.adjusts: bool | None = None  # until the fleet has pooled its evidence
+
+    @property
+    def is_judged(self) -> bool:
+        """Whether this round carries withheld losses."""
+        return self.judge.is_due(self._steps, self._progress)
+
+    def apply(self, totals: Sequence[bytes], progress: float) -> None:
+        if self.done:
+            return
+        if not self.descent:
+            self._begin(totals)
+        elif self.is_surveying:
+            self._survey(totals)
+        else:
+            self._step(self.descent, totals, progress)
+        self.round, self._progress = self.round + 1, progress
+        is_futile = self.round - self.judge.best_pass > PATIENCE * self._plan.passes + 1
+        self.done = not self.descent or is_futile or progress >= 1 or self.round > self._plan.passes
+        self.norms.watch(self.is_surveying and not self.done)
+        self._resume()
+
+    def report(self) -> AlignReport:
+        before = self.judge.loss_before
+        after = None if before is None else before - self.judge.gain
+        return AlignReport(max(0, self.round - 1), self.judge.best_pass, before, after)
+
+    @contextmanager
+    def evaluating(self, *, best: bool) -> Iterator[None]:
+        """The model in eval mode, at the best pass or the present one."""
+        self._load(self.best if best else {})
+        self.model.eval()
+        try:
+            yield
+        finally:
+            self._resume(load=best)
+
+    @property
+    def _weights(self) -> dict[str, Tensor]:
+        if not self.descent:
+            return {}
+        return {name: track.weights for name, track in self.descent.tracks.items()} | self.norms.statistics
+
+    def _begin(self, totals: Sequence[bytes]) -> None:
+        if (found := self.preview.average(totals)) is None:
+            return
+        average, self.fleet_rows = found
+        self._load({name: torch.from_numpy(values) for name, values in average.items()})
+        start, device = {name: average[name] for name in self.parameters}, next(iter(self.parameters.values())).device
+        self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, self._seed, device)
+        self.norms, self.is_surveying = NormSurvey(self.model), True
+        self.teachers = {
+            copy: of for copy, of in self._copies if self.preview.has_changed(average, copy) and of in start
+        }
+        self.best = {name: weights.clone() for name, weights in self._weights.items()}
+
+    def _survey(self, totals: Sequence[bytes]) -> None:
+        means = gather(totals, self.norms.size)
+        if self.adjusts is None and means.weights[0]:
+            self.adjusts = wants_adjustment(means.exact[0], means.weights[0])
+        has_news = self.norms.correct(means.rounded) or not all(means.weights)
+        self.is_surveying = has_news and self.round < SURVEY_SHARE * self._plan.passes
+
+    def _step(self, descent: Descent, totals: Sequence[bytes], progress: float) -> None:
+        means = gather(totals, len(descent.units))
+        if self.judge.keeps(self.round - 1, Losses(*means.exact[0].tolist())):
+            for name, weights in self._weights.items():
+                self.best[name].copy_(weights)
+        self._steps += 1
+        pace = max(0.0, min(1.0, self._steps / WARM_UP_STEPS, (1 - progress) / self.settings.tail))
+        descent.step(means.rounded, pace, self.judge.overfit)
+        # Weights fade as far as training rows are known by heart. Fixed statistics cannot follow a fading layer.
+        matrices = [track.weights for track in descent.tracks.values() if min(track.shape) > 1 and track.typical_norm]
+        for weights in matrices[-1:] if self.norms.size else matrices:
+            weights.mul_(1 - self.settings.decay * self.judge.overfit**2 * pace / self._plan.passes)
+
+    def _resume(self, *, load: bool = True) -> None:
+        self._load(self._weights if load else {})
+        for module in self.model.modules():
+            module.training = next(module.buffers(recurse=False), None) is None
+
+    def _load(self, weights: Mapping[str, Tensor]) -> None:
+        """Through `.data`, since a user's loop may hold a forward pass open, whose backward pass must not raise."""
+        for name, values in weights.items():
+            self._tensors[name].data.copy_(values.view(self._tensors[name].shape))
+        for copy, original in self.teachers.items() if weights else ():
+            self._tensors[copy].data.copy_(self._tensors[original])

@@ -1,0 +1,35 @@
+"""The last stage of a simulated run: the average of contributions that are rounded as the commit rounds them."""
+
+from torch import Tensor
+
+from skerry.learning.simulate.fleet import Fleet
+from skerry.learning.simulate.site import Site
+from skerry.learning.simulate.trial import Setup
+from skerry.tasks.model import layout_of, state_of, to_torch
+from skerry.tensors.codec import Codec
+from skerry.tensors.sizes import Sizes
+
+
+def commit(fleet: Fleet, bits: float) -> dict[str, Tensor]:
+    codec, weights = _codec(fleet.setup, bits), [weight for weight in fleet.each_site(_weight) if weight]
+    parts = [part for part in fleet.each_site(_contribution, bits, sum(weights) / len(weights)) if part is not None]
+    total = codec.add_sums(0, [codec.add_parts(0, parts, weights)], sum(weights))
+    state = codec.assemble([total], sum(weights), state_of(fleet.setup.initial))
+    return {name: to_torch(values) for name, values in state.items()}
+
+
+def _codec(setup: Setup, bits: float) -> Codec:
+    layout = layout_of(setup.initial)
+    sizes = Sizes(layout, bits, pieces=1, aligning=bool(setup.trial.align.models))
+    return Codec(layout, bits, pieces=1, limit_bytes=sizes.contribution_bytes)
+
+
+def _weight(site: Site) -> int:
+    return site.rows if site.takes_part and site.mixer.may_contribute else 0
+
+
+def _contribution(site: Site, bits: float, typical_weight: float) -> bytes | None:
+    if not _weight(site):
+        return None
+    states = state_of(site.model), state_of(site.setup.initial)
+    return _codec(site.setup, bits).encode(*states, site.rows, typical_weight, site.index)[0]
