@@ -20,7 +20,7 @@ of which one calls the other eight, with Nebula 1.6.1. Figures are the caller's 
 | Calls after a peer crashed | 30 s late | 27 s late | 30 s late |
 
 Direct tunnels cost 6.2 B/s for each neighbour, whether or not punching worked. With 50 neighbours and 72 h that is 80 MB
-of a 1 GB budget, and 800 MB a month. They save 32 B a packet, about 35 MB of that budget, and only on a friendly NAT. A
+of a 1 GB budget, and 800 MB a month. They save 32 B a packet, about 30 MB of that budget, and only on a friendly NAT. A
 relayed tunnel needs no keepalive of its own, because the one flow to the relay keeps the NAT's mapping. So we relay
 everything. The price is that the fleet depends on the relay, which with direct tunnels it does only to find new peers.
 
