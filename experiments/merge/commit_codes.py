@@ -60,7 +60,7 @@ def mean(states, weights):
 class Run:
     def __init__(self, trial, cache):
         self.setup, (self.preview, states, weights) = set_up(trial), trained_fleet(trial, cache)
-        self.typical_weight = np.mean(weights)
+        self.all_weights, self.typical_weight = weights, np.mean(weights)
         self.sites = np.random.default_rng(0).permutation(trial.sites)[round(LOST * trial.sites) :].tolist()
         self.states, self.weights = [states[site] for site in self.sites], [weights[site] for site in self.sites]
         self.model, self.layout = copy.deepcopy(self.setup.initial).eval(), layout_of(self.setup.initial)
@@ -121,7 +121,41 @@ def without_fades(run, bits):
         return run.commit(bits, run.initial)
 
 
+def systematically(run, bits):
+    """Each site's thresholds begin where those of the site before it ended, as in systematic sampling.
+
+    A site would need the weights of those before it, and the aligned model. The sum would still decode without either.
+    """
+    every = np.array(run.all_weights, float)
+    before, segment = every.cumsum() - every, rounding.Rounding._segment
+    init = rounding.Rounding.__init__
+
+    def with_reference(self, band, state, initial, site):
+        init(self, band, state, initial, site)
+        self.reference = rounding.Rounding.__new__(rounding.Rounding)
+        init(self.reference, band, run.exact, initial, site)
+        self._fades, self._offsets, self.before = self.reference._fades, self.reference._offsets, before[site]
+        self.changes = self.reference._changes.astype(float)
+        for (_, view), fade, start in zip(band.views(self.changes), self._fades, self._initial, strict=True):
+            view -= fade * start
+
+    def remembering_level(self, piece, level, weight, **options):
+        self.level = level
+        return segment(self, piece, level, weight, **options)
+
+    def thresholds(self, piece, count):
+        share = self._band.share(piece)
+        levels = self.level / rounding._LEVELS_PER_BIT + self._offsets[share.tensors] + piece / self._band.pieces
+        steps = self.before * self.changes[share.places] / np.exp2(np.floor(levels)).repeat(share.lengths)
+        return (np.random.default_rng(piece).random(count) + steps) % 1
+
+    patches = {"__init__": with_reference, "_segment": remembering_level, "_thresholds": thresholds}
+    with mock.patch.multiple(rounding.Rounding, **patches), mock.patch.object(run, "typical_weight", every.max()):
+        return run.commit(bits, run.initial)  # all sites must share one grid, which the heaviest then sets
+
+
 WAYS = {
+    "systematic": systematically,
     "shipped": lambda run, bits: run.commit(bits, run.initial),
     "version-1": lambda run, bits: run.commit(bits, run.initial, version=1),
     "independent": independently,
