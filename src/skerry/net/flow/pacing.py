@@ -42,6 +42,9 @@ class TokenBucket:
         since_s = max(self._free_s, time.monotonic() - self._burst_s())
         self._free_s = since_s + amount / (self.speed * self.planned_bytes_s)
 
+    def drop_credit(self, keep_s: float) -> None:
+        self._free_s = max(self._free_s, time.monotonic() - keep_s)
+
     def set_rate(self, rate_bytes_s: float) -> None:
         """What is still owed is paid at the new rate."""
         if (delay_s := self.delay_s()) > 0:
@@ -86,6 +89,10 @@ class PacedQueue:
         waiter = _Waiter(amount, asyncio.get_running_loop().create_future(), priority)
         self._queues[priority.urgency].append(waiter)
         await waiter.turn
+
+    @property
+    def is_idle(self) -> bool:
+        return self._timer is None
 
     @property
     def rate_bytes_s(self) -> float:
@@ -142,6 +149,8 @@ class Uplink:
     async def turn(self, amount: int, priority: Priority | None) -> None:
         """Bytes without a priority are control messages."""
         if priority:
+            if self._is_long and self._bulk_queue.is_idle:  # or each pass would begin by flooding the modem's queue
+                self.shared.drop_credit(_TIGHT_BURST_S)
             await self._bulk_queue.take(amount, priority)
         else:
             delay_s = self._control.delay_s()
