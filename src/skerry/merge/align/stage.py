@@ -10,6 +10,7 @@ from functools import partial
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
+from skerry.fleet.cells import rotated
 from skerry.formats.align import SumSize
 from skerry.formats.messages import Addend, AlignReply, Hello, PollTotal, SliceName, Total
 from skerry.formats.plan import AlignSchedule
@@ -193,7 +194,9 @@ class Align:
         short = int(left < self._pacing.planned_left(round))
         leaving = () if self._can_work(RELAYING_ROUNDS) or context.me in self.log.end.absent else (context.me,)
         back = (context.me,) if self._asks_to_return() else ()
-        for name, each, payload in zip(names, sums, payloads, strict=True):
+        first = context.members.index(context.me) * len(sums) // len(context.members)  # or all would send to one site
+        for slice in rotated(range(len(sums)), first):
+            name, each, payload = names[slice], sums[slice], payloads[slice]
             each.receive(context.me, Addend(name, payload, 1, short, short * left, leaving, back))
 
     def _asks_to_return(self) -> bool:
