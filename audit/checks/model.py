@@ -56,7 +56,10 @@ def averaged(record):
     ]
     final = load_file(record.finals[0])
     for name, tensor in arithmetic.average(record.plan, record.initial, cells).items():
-        if tensor.tobytes() != final[name].tobytes():
+        if name.startswith("skerry.scales:"):  # the task's readings are standard, so nothing may be folded in
+            if tensor[0].any() or (tensor[1] != 1).any():
+                yield f"{name} scales readings that are standard"
+        elif tensor.tobytes() != final[name].tobytes():
             yield f"{name} is not the weighted average"
         if not np.isfinite(tensor).all() or np.abs(tensor).max() > 1000:
             yield f"{name} is not finite, or has exploded"

@@ -11,7 +11,7 @@ from torch.nn import functional as F
 
 from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks.conversion import convert, scalers_of
-from skerry.tasks.model import layout_of, restore, state_of
+from skerry.tasks.model import describe, layout_of, restore, state_of
 from skerry.tasks.tracing.layout import traced
 from skerry.tensors.scales import fold, is_identity, unfold
 from skerry.verify.units import as_averaged
@@ -124,6 +124,8 @@ def test_an_autoencoder_rebuilds_every_sensor_however_small_its_units():
     ("loss", "read"),
     [
         (lambda model, x, y: ((model(x) - y) / TARGET_SPREAD).square().mean(), lambda out: out),
+        (lambda model, x, y: ((y - model(x)) ** 2).mean(), lambda out: out),
+        (lambda model, x, y: (model(x) - y).abs().sum(1).mean(), lambda out: out),
         (lambda model, x, y: F.mse_loss(model(x), y / TARGET_MEAN), lambda out: out * TARGET_MEAN),
         (
             lambda model, x, y: F.l1_loss(model(x), (y - TARGET_MEAN) / TARGET_SPREAD),
@@ -131,7 +133,7 @@ def test_an_autoencoder_rebuilds_every_sensor_however_small_its_units():
         ),
     ],
 )
-def test_a_loss_that_allows_for_the_units_itself_keeps_its_meaning(loss, read):
+def test_a_loss_may_be_written_by_hand_and_may_allow_for_the_units_itself(loss, read):
     torch.manual_seed(0)
     model, (x, y) = train(converted(mlp()), loss), rows(500, 999)
     restore(model)
@@ -194,3 +196,12 @@ def test_a_parent_runs_scales_come_back_and_any_other_parent_is_left_alone():
         np.allclose(values, state_of(model)[name], atol=1e-4) for name, values in unfold(layout, raw, scales).items()
     )
     assert not traced(layout_of(child), child, only_scales={}).scalings
+
+
+@pytest.mark.parametrize(("then", "scaled"), [("pass", 2), ("model[0].weight.data = torch.arange(32.0).view(8, 4)", 1)])
+def test_a_layer_that_build_model_loads_keeps_its_units(tmp_path, then, scaled):
+    (tmp_path / "task.py").write_text(
+        "import torch\nfrom torch import nn\nsite_data = print\ndef build_model():\n    torch.manual_seed(0)\n"
+        f"    model = nn.Sequential(nn.Linear(4, 8), nn.Linear(8, 1))\n    {then}\n    return model\n"
+    )
+    assert len(describe(tmp_path / "task.py", 0)[0].scalings) == scaled

@@ -1,6 +1,7 @@
 """The shapes of a model's state, without its values."""
 
 import math
+from collections.abc import Container
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -59,8 +60,11 @@ class Layout(Struct, frozen=True):
 
     @property
     def unscaled(self) -> "Layout":
-        """With no scales but a parent run's, which its weights need."""
-        kept = tuple(scaling for scaling in self.scalings if scaling.fixed)
+        return self.without_scales({tensor.name for tensor in self.tensors})
+
+    def without_scales(self, weights: Container[str]) -> "Layout":
+        """Leaves the layers with these weights unscaled, unless their scales are a parent run's, which they need."""
+        kept = tuple(scaling for scaling in self.scalings if scaling.fixed or scaling.weights[0][0] not in weights)
         scales = (tensor for tensor in self.tensors if any(tensor.name == scaling.name for scaling in kept))
         structure = self.structure and replace(self.structure, scalings=kept)
         return replace(self, tensors=(*self.own_tensors, *scales), structure=structure)

@@ -46,6 +46,7 @@ def initial_model(
     layout = traced(
         layout_of(model), model, task.loss, readers, None if init_from is None else parent_scales(init_from)
     )
+    layout = layout if init_from else layout.without_scales(_loaded_weights(task, seed, model))
     state = initial_state(model, layout, init_from)
     load_state(convert(model, layout), state)
     return model
@@ -161,6 +162,12 @@ def to_torch(values: NDArray[Any]) -> Tensor:
     if values.dtype == ml_dtypes.bfloat16:
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(values)
+
+
+def _loaded_weights(task: Task, seed: int, model: nn.Module) -> set[str]:
+    """Those that `build_model` does not draw at random. It has loaded them, so they expect the units that they know."""
+    ours, others = model.state_dict(), _build_seeded(task, seed + 1).state_dict()
+    return {name for name, values in ours.items() if values.equal(others[name]) and values.any()}
 
 
 def _first_batch(read: Callable[[], Data | None]) -> object:

@@ -97,7 +97,11 @@ def _move(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origins: li
             origin = getattr(part, "origin", None)
             if layer is None:
                 return (origin.added if origin else torch.zeros_like(part)).contiguous()
-            return origin.units[layer].contiguous() if origin and layer in origin.units else torch.full(part.shape, -1)
+            return (
+                origin.units[layer].contiguous()
+                if origin and layer in origin.units
+                else torch.full(part.shape, -1, device=part.device)
+            )
 
         return tree_leaves(func(tree_map_only(Tensor, stand_in, args[0]), *args[1:], **kwargs))
 
@@ -114,7 +118,9 @@ def _compare(
 ) -> Any:
     is_first = getattr(args[0], "origin", None) is origin
     outputs, targets = args[:2] if is_first else args[1::-1]
-    if targets.shape != outputs.shape or targets.grad_fn is not None:
+    is_for_each_row = targets.ndim == outputs.ndim and targets.shape[:1] == outputs.shape[:1]
+    fits = is_for_each_row and all(size in (1, full) for size, full in zip(targets.shape, outputs.shape, strict=True))
+    if not fits or targets.grad_fn is not None:
         return func(*args, **kwargs)
     wanted = targets.detach() - origin.added
     for layer, units in origin.units.items():
@@ -123,10 +129,20 @@ def _compare(
         outputs = outputs + torch.zeros(own.shape, dtype=change.dtype, device=change.device).masked_scatter(own, change)
     error = func(*((outputs, targets) if is_first else (targets, outputs)), *args[2:], **kwargs)
 
-    def note_weight(weight: Tensor) -> None:
+    def note_slopes(gradient: Tensor) -> None:
+        found, weight = (slopes, gradient.abs().sum()) if slopes else _slopes_of(error.detach(), gradient)
         for layer in origin.units:
-            layer.slopes = slopes if weight.abs().sum() >= LEAST_WEIGHT else None
+            layer.slopes = found if weight >= LEAST_WEIGHT else None
 
-    if slopes and error.requires_grad:
-        error.register_hook(note_weight)
+    if error.requires_grad:
+        error.register_hook(note_slopes)
     return error
+
+
+def _slopes_of(errors: Tensor, gradient: Tensor) -> tuple[tuple[float, float] | None, Tensor]:
+    """Recognises a squared or absolute error that is written by hand, and weighs all its terms alike."""
+    for name, plain in (("mse_loss", errors), ("l1_loss", errors.sign())):
+        factor = gradient.abs().sum() / plain.abs().sum()
+        if torch.allclose(gradient, factor * plain, rtol=1e-3, atol=0):
+            return SLOPES[name], factor * errors.numel()
+    return None, gradient.new_zeros(())

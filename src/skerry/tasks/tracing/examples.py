@@ -16,6 +16,7 @@ from skerry.tasks.tracing.recorder import DENSE
 
 FIRST_SIZE = 32
 MOST_VALUES_A_ROW = 2**18
+MOST_COMPUTED = 2**23  # values of one layer; a search goes no further, or it would take minutes to fail
 MOST_WIDTHS = 6  # of the model's layers, that are tried as an input's
 MOST_INPUTS = 3
 
@@ -79,17 +80,21 @@ def _fit_size(model: nn.Module, call: Call, shaped: Callable[[int], Example]) ->
     while size > too_small and torch.Size(shaped(size).shape[1:]).numel() <= MOST_VALUES_A_ROW:
         if (misfit := _misfit(model, call, [shaped(size)])) == 0:
             return shaped(size)
+        if misfit is None:
+            break
         too_small, too_large = (size, too_large) if misfit < 0 else (too_small, size)
         size = 2 * size if too_large is None else (too_small + too_large) // 2
     return None
 
 
-def _misfit(model: nn.Module, call: Call, inputs: Sequence[Example]) -> int:
-    """0 if the call works, 1 if a layer was given too many columns, and otherwise -1."""
+def _misfit(model: nn.Module, call: Call, inputs: Sequence[Example]) -> int | None:
+    """0 if the call works, 1 if a layer was given too many columns, None if it computes too much, and otherwise -1."""
     batch, watch = made_up(Example(items=tuple(inputs)), [0], first_weight(model)), _ColumnWatch()
     try:
         with trial_pass(model, training=False), torch.no_grad(), watch:
             call(model, batch)
+    except MemoryError:
+        return None
     except Exception:
         return 1 if watch.too_many else -1
     return 0
@@ -102,7 +107,7 @@ class _ColumnWatch(TorchFunctionMode):
         self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
     ) -> Any:
         try:
-            return func(*args, **(kwargs or {}))
+            result = func(*args, **(kwargs or {}))
         except RuntimeError:
             if func in DENSE and args[0].ndim >= args[1].ndim:
                 self.too_many = args[0].shape[1 - args[1].ndim] > args[1].shape[1]
@@ -113,6 +118,9 @@ class _ColumnWatch(TorchFunctionMode):
             elif len(args) == 2 and all(isinstance(arg, Tensor) and arg.ndim for arg in args):  # as in `x - mean`
                 self.too_many = args[0].shape[-1] > args[1].shape[-1] or args[0].shape[1:] > args[1].shape
             raise
+        if func in DENSE and result.numel() > MOST_COMPUTED:
+            raise MemoryError
+        return result
 
 
 def _floats(*shape: int) -> Example:
