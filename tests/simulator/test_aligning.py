@@ -168,3 +168,14 @@ def test_slow_trainers_get_fewer_passes_and_the_last_one_is_still_known_to_be_th
         assert all(
             event.fields["complete"] and 8 < event.fields["rounds"] < PASSES for event in fleet.events("aligned")
         )
+
+
+def test_a_region_that_goes_dark_is_found_in_a_few_rounds_time():
+    with aligning(32, cell_size=16) as (fleet, trouble):
+        run_to_round(fleet, 3, site=1)
+        began_s = fleet.now_s
+        for site in range(0, 32, 4):
+            trouble.crash(site, power_loss=True)
+        run_to_round(fleet, 5, site=1)
+        assert log_of(fleet, 1).end.absent == set(range(0, 32, 4))
+        assert fleet.now_s - began_s < 12 * fleet.plan.align.pass_s

@@ -15,7 +15,7 @@ from skerry.planning.costs import Costs
 from skerry.planning.request import PlanRequest
 
 PACKETS_A_SLICE = 8, 4, 2, 1
-FEWER_SLICES_WORTH = 1.2  # in time
+FEWER_SLICES_WORTH = 1.1  # in time
 SPARE_BYTES = 20  # in a slice's last packet, for naming absent sites
 MESSAGE_BYTES = 75  # a slice's name and counts, its frame and its TLS record
 UNEVEN_SHARE = 0.03  # by which a site's relaying may pass the mean

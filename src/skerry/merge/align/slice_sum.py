@@ -14,7 +14,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 
 from skerry.cell.context import Context
 from skerry.fleet.cells import majority
@@ -50,6 +50,7 @@ class SliceSum:
         self._has_news = self._resend = False
         self._sent_to: int | None = None
         self._changed = Signal()
+        self._signals = self._changed, self._peers.changed, round.silence
         self.total: Total | None = None
         self.settled = Signal()
 
@@ -64,7 +65,8 @@ class SliceSum:
 
     def sends_past(self, peer: int) -> bool:
         """Whether this site has passed over an ancestor, which then need not wait for it."""
-        return self._sent_to not in (None, peer) and peer in self._tree.ancestors(self._me)
+        passed = takewhile(lambda site: site != self._sent_to, self._tree.ancestors(self._me))
+        return self._sent_to is not None and peer in passed
 
     def awaited(self) -> list[int]:
         """The peers that this site is waiting for."""
@@ -77,7 +79,7 @@ class SliceSum:
         return self.total
 
     async def _climb(self) -> None:
-        signals = self._changed, self._peers.changed, self._round.silence
+        signals = self._signals
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
             self._has_news = self._resend = False
             parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
@@ -132,27 +134,32 @@ class SliceSum:
         return site in self._addends or self._is_usable(site)
 
     async def _poll_when_overdue(self, overdue_s: float) -> None:
+        """Peers are polled again ever less often. One that is newly waited for is polled at once."""
         context = self._round.context
-        began = now()
-        last_call = began + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
-        waits = Backoff(overdue_s, context.random)
+        last_call = now() + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
+        waits, timeout_s = Backoff(overdue_s, context.random), overdue_s + 2 * context.plan.link.round_trip_s
+        await waits.sleep()
+        polled, again_at = set[int](), now() + waits.delay_s()
         while True:
-            await waits.sleep()
             if not context.reaches_quorum():
                 await until(context.reaches_quorum, self._peers.changed)
                 waits.reset()
-            peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
-            if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
-                peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
-            timeout_s = (
-                max(overdue_s, min((now() - began) / 2, context.patience_s)) + 2 * context.plan.link.round_trip_s
-            )
-            polled = [peer for peer in sorted(peers - self._round.silent) if self._peers.is_up(peer)]
-            await asyncio.gather(*(self._poll(peer, timeout_s) for peer in polled))
+            suspects = self._suspects() - polled
+            polled |= suspects
+            await asyncio.gather(*(self._poll(peer, timeout_s) for peer in sorted(suspects)))
             if now() > last_call:
                 self._unwilling.update(self._awaited_children())
             self._resend = self._has_news
             self._changed.fire()
+            if not await until(lambda: self._suspects() - polled, *self._signals, timeout_s=again_at - now()):
+                polled.clear()
+                again_at = now() + waits.delay_s()
+
+    def _suspects(self) -> set[int]:
+        peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
+        if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
+            peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
+        return set(filter(self._peers.is_up, peers - self._round.silent))
 
     async def _poll(self, peer: int, timeout_s: float) -> None:
         """Passing over a live peer costs it a round or two, so this waits far less than the commit would."""
