@@ -14,6 +14,7 @@ from skerry.planning.request import PlanRequest
 START_UNIX_S = 1_800_000_000.0
 HOUR_S = 3600.0
 REGIONS = 4
+ROWS = 1000  # of the model's one matrix
 COARSE_BATCHES = 12
 
 
@@ -36,6 +37,7 @@ class Setting:
 
     def plan(self) -> Plan:
         plan = self._planned()
+        assert plan.align or self.passes == 0, "the planner left aligning out"
         if self.coarse:
             pieces, batch_bytes = Topology(plan.cells).piece_count(1), plan.merge.contribution_bytes // COARSE_BATCHES
             plan = replace(plan, merge=replace(plan.merge, pieces=pieces, batch_bytes=batch_bytes))
@@ -47,7 +49,7 @@ class Setting:
         )
 
     def _planned(self) -> Plan:
-        layout = Layout((TensorSpec("weight", (self.parameters,), "float32"),))
+        layout = Layout((TensorSpec("weight", (ROWS, self.parameters // ROWS), "float32"),))
         budget_bytes = round(self.budget_models * layout.model_bytes)
         sites = tuple(
             SitePlan(f"site-{index}", f"region-{index % REGIONS}", budget_bytes, self.rate_bytes_s, self.rate_bytes_s)

@@ -144,22 +144,22 @@ class SliceSum:
             if not context.reaches_quorum():
                 await until(context.reaches_quorum, self._peers.changed)
                 waits.reset()
-            suspects = self._suspects() - polled
+            suspects = self._suspects(polled)
             polled |= suspects
             await asyncio.gather(*(self._poll(peer, timeout_s) for peer in sorted(suspects)))
             if now() > last_call:
                 self._unwilling.update(self._awaited_children())
             self._resend = self._has_news
             self._changed.fire()
-            if not await until(lambda: self._suspects() - polled, *self._signals, timeout_s=again_at - now()):
+            if not await until(partial(self._suspects, polled), *self._signals, timeout_s=again_at - now()):
                 polled.clear()
                 again_at = now() + waits.delay_s()
 
-    def _suspects(self) -> set[int]:
+    def _suspects(self, polled: set[int]) -> set[int]:
         peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
         if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
             peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
-        return set(filter(self._peers.is_up, peers - self._round.silent))
+        return set(filter(self._peers.is_up, peers - polled - self._round.silent))
 
     async def _poll(self, peer: int, timeout_s: float) -> None:
         """Passing over a live peer costs it a round or two, so this waits far less than the commit would."""

@@ -49,7 +49,7 @@ class Align:
     ) -> None:
         self._context, self._schedule, self._clock, self._offload = context, schedule, clock, offload
         self.log = log = Log(store, len(context.plan.sites))
-        self.trainer = TrainerPort(log, trainer, lambda: not self._catch_up.is_due and self._can_work())
+        self.trainer = TrainerPort(context.me, log, trainer, lambda: not self._catch_up.is_due and self._can_work())
         self._pacing = Pacing(schedule, context.patience_s)
         self._catch_up = CatchUp(context, log, lambda round: self._size(round).slices, self._ask)
         self._sums: list[SliceSum] = []  # of the round at the log's end
@@ -192,7 +192,8 @@ class Align:
         payloads = offer.addends if offer and offer.addends else [b""] * len(sums)
         left = 1 if offer and offer.done else self._rounds_left()
         short = int(left < self._pacing.planned_left(round))
-        leaving = () if self._can_work(RELAYING_ROUNDS) or context.me in self.log.end.absent else (context.me,)
+        stays = self._can_work(RELAYING_ROUNDS) and (round or any(payloads))  # the log shows who is not in the preview
+        leaving = () if stays or context.me in self.log.end.absent else (context.me,)
         back = (context.me,) if self._asks_to_return() else ()
         first = context.members.index(context.me) * len(sums) // len(context.members)  # or all would send to one site
         for slice in rotated(range(len(sums)), first):

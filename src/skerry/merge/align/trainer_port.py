@@ -32,6 +32,7 @@ class Totals(Struct, tag=True):
     progress: float
     lineage: bytes  # after this round
     wanted: bool  # the fleet is at the next round, so addends for it are worth computing
+    in_preview: bool  # the preview holds this site's own model
 
 
 class Replay(Struct, tag=True):
@@ -43,8 +44,9 @@ class Aligned(Struct, tag=True):
 
 
 class TrainerPort:
-    def __init__(self, log: Log, trainer: Learner, wants_addends: Callable[[], bool]) -> None:
+    def __init__(self, site: int, log: Log, trainer: Learner, wants_addends: Callable[[], bool]) -> None:
         self._log, self._trainer, self._wants_addends = log, trainer, wants_addends
+        self._site = site
         self._offer: Offer | None = None
         self._asked_for = 0  # the round whose addends the trainer is computing
         self._closed = False
@@ -64,8 +66,9 @@ class TrainerPort:
             return Replay()
         after = log.positions[offer.round + 1]
         wanted = offer.round + 1 == len(log) and not self._closed and self._wants_addends()
+        in_preview = self._site not in log.positions[1].absent
         self._asked_for = offer.round + 1 if wanted else -1
-        return Totals([total.payload for total in totals], after.progress, after.lineage, wanted)
+        return Totals([total.payload for total in totals], after.progress, after.lineage, wanted, in_preview)
 
     async def offer(self, timeout_s: float) -> Offer | None:
         """For the round at the log's end. A trainer that missed the last round is not waited for."""
