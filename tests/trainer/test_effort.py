@@ -3,6 +3,7 @@
 import pytest
 import torch
 from torch import nn
+from torch.optim import lr_scheduler as lr
 
 from skerry.formats.plan import SitePlan
 from skerry.planning.compute import FEWEST_UPDATES, PASSES, rows_drawn
@@ -11,6 +12,7 @@ from skerry.planning.request import PlanRequest
 from skerry.tasks.model import layout_of
 from skerry.trainer.effort import Effort
 from skerry.trainer.pace import Pace
+from skerry.trainer.schedules import hold_schedules
 
 BATCH = torch.zeros(32, 1), torch.zeros(32)
 
@@ -45,3 +47,28 @@ def test_slow_and_fast_machines_make_the_same_updates_and_see_what_they_have_tim
 
 def test_a_busy_site_that_was_down_makes_up_its_updates(plan):
     assert train(plan, 16_000_000, 0.05, now_s=0.3 * plan.cutoff_s)[0] >= 0.99 * plan.training.updates
+
+
+SCHEDULES = {  # and the rate after 50 of 100 updates
+    "cosine": (lambda o: lr.CosineAnnealingLR(o, 2048), 0.5),
+    "one cycle": (lambda o: lr.OneCycleLR(o, 1.0, total_steps=20, pct_start=0.55), 1.0),
+    "warm-up": (lambda o: lr.SequentialLR(o, [lr.LinearLR(o, 0.1, 1, 20), lr.CosineAnnealingLR(o, 60)], [20]), 0.75),
+    "no length": (lambda o: lr.ExponentialLR(o, 0.99), 0.99**50),
+}
+
+
+@pytest.mark.parametrize("batches_an_update", [1, 7])
+@pytest.mark.parametrize("kind", SCHEDULES)
+def test_a_loops_schedule_does_not_depend_on_its_machine(kind, batches_an_update):
+    build, halfway = SCHEDULES[kind]
+    optimizer = torch.optim.SGD(nn.Linear(1, 1).parameters(), 1.0)
+    scheduler, rates = build(optimizer), []
+    (held,) = hold_schedules([scheduler])
+    for update in range(1, 101):
+        for batch in range(1, batches_an_update + 1):
+            optimizer.step()
+            scheduler.step()
+            held.after_batch(batch == batches_an_update, update / 100)
+        rates.append(optimizer.param_groups[0]["lr"])
+    assert rates[49] == pytest.approx(halfway)
+    assert rates[49:] == sorted(rates[49:], reverse=True)

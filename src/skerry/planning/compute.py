@@ -2,7 +2,7 @@
 
 The plan fixes the most updates of the weights, from the time and from the gossip that the budget affords: too many
 between two exchanges let sites drift apart. A site with few rows makes fewer, or it would learn its rows by heart. A
-site with many puts as many rows into each update as it needs to see all of them a few times, or as many as its machine
+site with many puts as many rows into each update as it needs to see all of them many times, or as many as its machine
 has time for. So a faster machine only ever buys a less noisy gradient. See journal/compute.md.
 """
 
@@ -12,8 +12,8 @@ from skerry.formats.plan import Plan
 FEWEST_UPDATES, MOST_UPDATES = 2048, 8192
 MOST_UPDATES_A_ROUND = 128
 LEAST_UPDATE_S = 0.01
-PASSES = 4  # over a site's rows
-LEAST_ROWS_AN_UPDATE = 32
+PASSES = 16  # over a site's rows, if it has the time
+ROWS_FOR_AN_UPDATE = 8  # a site makes one update for each so many of its rows
 
 
 def plan_updates(gossip: GossipPlan, cutoff_s: float) -> int:
@@ -24,7 +24,7 @@ def site_updates(plan: Plan, rows: int) -> int | None:
     """None for a plan that trains flat out."""
     if (most := plan.training.updates) is None:
         return plan.training.steps
-    return min(most, max(FEWEST_UPDATES, PASSES * rows // LEAST_ROWS_AN_UPDATE))
+    return min(most, max(FEWEST_UPDATES, rows // ROWS_FOR_AN_UPDATE))
 
 
 def rows_an_update(plan: Plan, rows: int) -> float:

@@ -45,6 +45,7 @@ from skerry.trainer.initial import initial_weights
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.pace import Pace
 from skerry.trainer.reporter import Reporter
+from skerry.trainer.schedules import hold_schedules
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 
@@ -137,6 +138,7 @@ class Run:
         self._begin()
         batches = self._trainee.feed.batches(loader)
         self._graphs.note_idle(self._trainee.model.parameters())
+        schedules = hold_schedules(self._trainee.schedulers(()) if self._plan.training.updates else ())
         while self._await_batch():
             began_s = time.monotonic()
             try:
@@ -152,6 +154,8 @@ class Run:
             else:
                 yield batch
             self._end_step()
+            for schedule in schedules:
+                schedule.after_batch(self.ends_update, self.progress)
         self._graphs.abandon()
         self._freeze()
         if self._follower.is_due and not self.gradients:
