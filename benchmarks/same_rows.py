@@ -34,7 +34,7 @@ def main(path, rates, batch):
         optimizer = torch.optim.AdamW(model.parameters(), rate, (0.9, 0.99), weight_decay=0.1, fused=True)
         for step, rows in enumerate(order.split(batch)[:steps]):
             optimizer.param_groups[0]["lr"] = rate * min(1, (step + 1) / WARM_UP_STEPS, (1 - step / steps) / TAIL)
-            with torch.autocast(device, torch.bfloat16):
+            with torch.autocast(device, torch.bfloat16, enabled=device == "cuda"):
                 loss = torch.nn.functional.cross_entropy(model(for_model(features[rows], model)), labels[rows])
             loss.backward()
             torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

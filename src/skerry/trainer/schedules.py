@@ -34,7 +34,7 @@ class HeldSchedule:
 
     def _hold(self) -> None:
         self._position, self._state = self._scheduler.last_epoch, copy.deepcopy(self._scheduler.state_dict())
-        self._settings = [
+        self._settings: list[dict[str, Any]] = [
             {key: copy.copy(group[key]) for key in ("lr", "momentum", "betas") if key in group}
             for group in self._scheduler.optimizer.param_groups
         ]
