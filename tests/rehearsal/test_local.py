@@ -146,3 +146,16 @@ def test_sites_that_are_slow_to_get_ready_are_given_longer(tmp_path):
     run = Rehearsal(tmp_path, sites=4, duration="20s", run={"task": "task.py"})
     assert "Starting again" in run.process.stderr
     assert (run.process.returncode, run.summary["contributors"]) == (0, 4)
+
+
+def test_aligning_shows_in_the_plan_the_summary_the_status_and_the_report(tmp_path):
+    run = Rehearsal(tmp_path, sites=4, duration="45s")
+    summary, correction = run.summary, run.summary["correction"]
+    assert summary["saved"] == summary["contributors"] == 4
+    assert summary["commit_floor_T"] < summary["commit_window_T"] < summary["merge_window_T"]
+    assert 0 < correction["best_pass"] <= correction["passes"] <= summary["passes_planned"]
+    losses = f"fell from {correction['loss_before']:.3g} to {correction['loss_after']:.3g}"
+    assert losses in " ".join(skerry("status", run.record.sites[0].folder).stdout.split())
+    skerry("report", run.out)
+    assert losses in (run.out / "report.html").read_text()
+    assert "a preview and up to" in skerry("plan", tmp_path / "fleet.toml").stdout

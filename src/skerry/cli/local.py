@@ -22,6 +22,7 @@ from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes, format_duration
 from skerry.formats.score import describe_scores
 from skerry.rehearsal.faults import Faults
+from skerry.report.aligning import describe_losses
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
 
@@ -99,8 +100,9 @@ def command(
 def print_summary(summary: Summary) -> None:
     models = summary.max_bytes_sent / summary.model_bytes
     planned = f" of {summary.steps_planned:,}" if summary.steps_planned else ""
+    contributed = f"{summary.contributors:,} contributed, {summary.saved:,} saved"
     rows = [
-        ("Sites", f"{summary.finished:,} of {summary.sites:,} finished, {summary.contributors:,} contributed"),
+        ("Sites", f"{summary.finished:,} of {summary.sites:,} finished, {contributed}"),
         ("Final models", f"{summary.distinct_final_models} distinct"),
         ("Steps", f"{summary.steps.median:,}{planned} at the median site, {summary.steps.least:,} at the slowest"),
         ("Exchanges", f"{summary.exchanges.median:,} of {summary.exchanges_planned:,} at the median site"),
@@ -110,10 +112,20 @@ def print_summary(summary: Summary) -> None:
             f"{summary.merge_share_of_bytes:.0%} of all bytes went to the merge",
         ),
     ]
+    if correction := summary.correction:
+        rows.append(
+            ("Aligning", f"{correction.passes} of {summary.passes_planned} passes; {describe_losses(correction)}")
+        )
+    elif summary.passes_planned and summary.contributors:
+        rows.append(("Aligning", "no site took part, so the model is the plain average"))
     if summary.merge_window_s is not None:
         window = f"{format_duration(summary.merge_window_s)}, or {summary.merge_window_T:.2f} T"
         late = f"; {format_duration(summary.overtime_s)} past the deadline" if summary.overtime_s else ""
         rows.append(("Merge window", f"{window}; the floor is {summary.merge_floor_T:.2f} T{late}"))
+    if summary.passes_planned and summary.commit_window_T is not None:
+        rows.append(
+            ("Of that, the commit", f"{summary.commit_window_T:.2f} T; the floor is {summary.commit_floor_T:.2f} T")
+        )
     if summary.skipped_rows or summary.skipped_batches or summary.rollbacks:
         skipped = f"{summary.skipped_rows:,} rows and {summary.skipped_batches:,} batches"
         rows.append(("Skipped", f"{skipped}, with {summary.rollbacks:,} rollbacks; `skerry status` at a site says why"))

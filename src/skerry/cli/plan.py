@@ -77,8 +77,13 @@ def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, o
         "received_bytes": expected.sent_bytes,
         "merge_floor_T": expected.floor_s / expected.model_time_s,
         "merge_window_T": expected.window_s / expected.model_time_s,
+        "commit_floor_T": expected.commit_floor_s / expected.model_time_s,
+        "commit_window_T": expected.commit_window_s / expected.model_time_s,
         "bill": bill,
-        **{part: msgspec.to_builtins(getattr(plan, part)) for part in ("training", "gossip", "merge", "budget")},
+        **{
+            part: msgspec.to_builtins(getattr(plan, part))
+            for part in ("training", "gossip", "align", "merge", "budget")
+        },
     }
 
 
@@ -124,6 +129,11 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         steps = f"{training.updates:,} updates" if training.updates else "flat out"
         rows = f"all of each site's, {PASSES} times or more if its machine has the time; `skerry doctor` says if it has"
     gossip = f"{plan.gossip.rounds:,} exchanges of {format_bytes(plan.gossip.round_bytes)} ({plan.gossip.method})"
+    aligning = "none"
+    if align := plan.align:
+        passes = f"up to {align.sums.passes:,} passes of {format_bytes(align.pass_bytes)}"
+        aligning = f"a preview and {passes}, in about {span(align.expected_s)} and at most {span(align.duration_s)}"
+    commit = f"{span(expected.commit_window_s)}, with a floor of {span(expected.commit_floor_s)}"
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
     deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
     facts = [
@@ -131,9 +141,11 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Rows", rows),
         ("Gossip", gossip if plan.gossip.rounds else "none"),
         ("Core", _core(plan.layout)),
+        ("Aligning", aligning),
         ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
-        ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence past the cutoff"),
+        *([("", f"of which the commit takes {commit}")] if plan.align else []),
+        ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence in the commit"),
         ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers"),
         ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),
         ("Survives", f"{expected.failures_survived} down in each cell"),
@@ -163,6 +175,11 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
         )
     elif fleet.gossip.budget is None and expected.unspent_bytes > expected.budget_bytes / 10:
         notes.append("The links, the duration and the steps leave no use for more of the budget.")
+    if fleet.merge.align and not plan.align:
+        notes.append(
+            "Aligning does not fit, so the final model is the plain average of the sites' own."
+            " Raise the budget or the duration."
+        )
     if len({(site.budget_bytes, site.up_bytes_s, site.down_bytes_s) for site in plan.sites}) > 1:
         notes.append("All sites follow one plan, made for the smallest budget and the slowest link.")
     return notes

@@ -15,8 +15,9 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.formats.score import describe_scores
-from skerry.formats.status import as_ordered
+from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
+from skerry.report.aligning import describe_losses
 
 MOST_ROWS = 20
 MOST_WAITERS = 2
@@ -75,6 +76,7 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         "Budget",
         f"{format_bytes(site.bytes_spent)} of {format_bytes(site.budget_bytes)} spent ({purposes or 'idle'})",
     )
+    yield from _aligning_rows(plan, [site])
     if site.elapsed_s >= plan.cutoff_s:
         saved = "contribution saved; " if site.saved else ""
         yield "Merge", f"{saved}holds {site.pieces_held} of the {site.pieces} pieces of the result"
@@ -128,6 +130,7 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
             yield "Clock", _timeline(as_ordered(plan, sites), fleet.elapsed_s, fleet.overdue)
             if ordered := sum(site.ordered_cutoff_s is not None for site in sites):
                 yield "Order", f"to finish early has reached {ordered} of the {len(sites)} sites that answered"
+        yield from _aligning_rows(plan, sites)
         top = max(sites, key=lambda s: s.bytes_spent / s.budget_bytes)
         yield (
             "Budget",
@@ -147,6 +150,15 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     notes = ((name, note) for name, snapshot in fleet.sites.items() for note in snapshot.trainer.data_notes)
     yield from _grouped("Files", notes, most)
     yield from _grouped("No answer", fleet.unreachable.items(), most)
+
+
+def _aligning_rows(plan: Plan, sites: list[SiteStatus]) -> Iterator[Row]:
+    """By the site that is furthest along."""
+    if plan.align and (reports := [site.align for site in sites if site.align]):
+        report = max(reports, key=lambda report: report.passes)
+        yield "Aligning", f"{report.passes} of up to {plan.align.sums.passes} passes; {describe_losses(report)}"
+    elif any(site.phase == "aligning" for site in sites):
+        yield "Aligning", "making the preview"
 
 
 def _grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:

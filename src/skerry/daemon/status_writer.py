@@ -18,7 +18,7 @@ from skerry.formats.status import SiteStatus
 REFRESH_S = 4.0
 SOONEST_REFRESH_S = 0.5  # after an event
 HISTORY_POINTS = 48
-MILESTONES = ("frozen", "saved", "excluded", "manifest", "finished")
+MILESTONES = ("aligned", "frozen", "saved", "excluded", "manifest", "finished")
 
 
 class StatusWriter:

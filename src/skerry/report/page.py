@@ -8,8 +8,10 @@ import jinja2
 from skerry.budget.meter import MERGE_PURPOSES
 from skerry.fleet.units import format_bytes, format_duration, format_time
 from skerry.planning.forecast import forecast
+from skerry.report.aligning import describe_losses
 from skerry.report.data import RunData, SiteData
 from skerry.report.plots import draw_plots
+from skerry.verify.summary import merge_floor_s
 
 
 @dataclass(frozen=True)
@@ -61,10 +63,16 @@ def _headlines(run: RunData) -> list[Headline]:
     if sent_bytes := sum(site.sent_bytes for site in run.sites):
         by_purpose = run.bytes_by_purpose
         share = sum(by_purpose[purpose.name.lower()] for purpose in MERGE_PURPOSES) / sent_bytes
-        headlines.append(Headline("Bytes in the merge", f"{share:.0%}", f"of {format_bytes(sent_bytes)} in all"))
+        note = f"of {format_bytes(sent_bytes)} in all"
+        if plan.align:
+            preview, passes = (by_purpose[name] / sent_bytes for name in ("preview", "passes"))
+            note += f": preview {preview:.0%}, passes {passes:.0%}, commit {share - preview - passes:.0%}"
+        headlines.append(Headline("Bytes in the merge", f"{share:.0%}", note))
+    if manifest and manifest.corrections:
+        correction = manifest.corrections[0]
+        headlines.append(Headline("Aligning", f"{correction.passes} passes", describe_losses(correction)))
     if (window_s := run.window_s) is not None:
-        expected = forecast(plan)
-        floor_s, model_s = expected.floor_s, expected.model_time_s
+        floor_s, model_s = merge_floor_s(plan, manifest), forecast(plan).model_time_s
         note = f"{window_s / model_s:.2f} T; the floor is {floor_s / model_s:.2f} T"
         headlines.append(Headline("Merge window", format_duration(window_s), note))
     return headlines

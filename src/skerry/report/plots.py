@@ -31,6 +31,7 @@ _PURPOSE_COLOURS = {
 }
 _OTHER_COLOUR = "#cfd5db"
 _STAGES = (  # what a site is doing until each milestone
+    ("aligned", "aligning", "#3f9b5c"),
     ("frozen", "freezing", "#cfd5db"),
     ("saved", "storing", "#1f4e79"),
     ("manifest", "waiting for the manifest", "#4a90c8"),
@@ -152,7 +153,7 @@ def _timeline(axes: Axes, run: RunData) -> bool:
     last_s = max((moment_s for site in sites for moment_s in site.milestones.values()), default=0)
     unit, unit_s = _time_unit(last_s - cutoff_s)
     start = np.zeros(len(sites))
-    for milestone, stage, colour in _STAGES:
+    for milestone, stage, colour in _STAGES[0 if run.plan.align else 1 :]:
         end = np.maximum(start, [(site.milestones.get(milestone, 0) - cutoff_s) / unit_s for site in sites])
         _bars(axes, start, end, stage, colour)
         start = end

@@ -7,9 +7,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.budget.meter import MERGE_PURPOSES
 from skerry.fleet.bundle import file_digest
+from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.plan import Plan
 from skerry.formats.score import Metric, headline
 from skerry.formats.status import Waiting
 from skerry.planning.forecast import forecast
@@ -34,6 +37,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     unfinished: list[str]  # neither lost nor holding the final model
     waiting: list[Waiting]  # what those are waiting for
     contributors: int
+    saved: int | None = None  # contributors that three peers acknowledged
     excluded: int
     distinct_final_models: int
     model_digest: str | None
@@ -50,7 +54,11 @@ class Summary(Struct, frozen=True, kw_only=True):
     T_s: float
     merge_window_s: float | None
     merge_window_T: float | None
-    merge_floor_T: float
+    merge_floor_T: float  # for the passes that were made
+    commit_window_T: float | None = None  # from the first frozen contribution
+    commit_floor_T: float | None = None
+    passes_planned: int = 0
+    correction: Correction | None = None  # what aligning added at most sites
     overtime_s: float  # how long after the deadline the last site finished
     steps_planned: int | None
     steps: Range
@@ -119,13 +127,31 @@ def merge_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
 
     Steps that run past the cutoff do not shorten it. Of a site that finished twice, the first counts.
     """
-    finishes = [site.named("finished")[0]["time"] for site in sites if site.named("finished")]
-    if not finishes:
+    if (end_unix_s := _last_finish_unix_s(sites)) is None:
         return None
     cutoff_unix_s = run.plan.start_unix_s + run.plan.cutoff_s
     last_steps = [event["time"] for site in run.sites for event in site.named("trained")]
-    window_s: float = max(finishes) - min(cutoff_unix_s, max(last_steps, default=cutoff_unix_s))
+    window_s: float = end_unix_s - min(cutoff_unix_s, max(last_steps, default=cutoff_unix_s))
     return window_s
+
+
+def commit_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
+    """From the fleet's first frozen contribution until the last of these sites held the model."""
+    freezes: list[float] = [event["time"] for site in run.sites for event in site.named("frozen")]
+    end_unix_s = _last_finish_unix_s(sites)
+    return end_unix_s - min(freezes) if end_unix_s and freezes else None
+
+
+def merge_floor_s(plan: Plan, manifest: Manifest | None) -> float:
+    """Aligning may stop before its planned passes, and the floor then falls with it."""
+    if plan.align and manifest:
+        passes = manifest.corrections[0].passes if manifest.corrections else 0
+        plan = replace(plan, align=replace(plan.align, sums=replace(plan.align.sums, passes=passes)))
+    return forecast(plan).floor_s
+
+
+def _last_finish_unix_s(sites: list[SiteRecord]) -> float | None:
+    return max((site.named("finished")[0]["time"] for site in sites if site.named("finished")), default=None)
 
 
 def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> Summary:
@@ -138,6 +164,8 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
     by_purpose = sum((entry.by_purpose for entry in traffic), Counter[str]())
     merge_bytes = sum(by_purpose[purpose.name.lower()] for purpose in MERGE_PURPOSES)
     window_s = None if unfinished else merge_window_s(run, survivors)
+    commit_s = None if unfinished else commit_window_s(run, survivors)
+    saved_digests = {event["digest"] for site in run.sites for event in site.named("saved")}
     trainers = [site.snapshot.trainer for site in run.sites if site.snapshot]
     last_unix_s = max((event["time"] for site in survivors for event in site.named("finished")), default=0)
     return Summary(
@@ -150,6 +178,7 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
         unfinished=[site.name for site in unfinished],
         waiting=list({wait: None for site in unfinished if site.snapshot for wait in site.snapshot.site.waiting}),
         contributors=len(manifest.contributors) if manifest else 0,
+        saved=sum(entry.digest in saved_digests for entry in manifest.contributors) if manifest else 0,
         excluded=len(manifest.excluded) if manifest else 0,
         distinct_final_models=len({file_digest(site.final_path) for site in run.finished}),
         model_digest=manifest.model_digest if manifest else None,
@@ -166,7 +195,11 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
         T_s=expected.model_time_s,
         merge_window_s=window_s,
         merge_window_T=None if window_s is None else window_s / expected.model_time_s,
-        merge_floor_T=expected.floor_s / expected.model_time_s,
+        merge_floor_T=merge_floor_s(plan, manifest) / expected.model_time_s,
+        commit_window_T=None if commit_s is None else commit_s / expected.model_time_s,
+        commit_floor_T=expected.commit_floor_s / expected.model_time_s,
+        passes_planned=plan.align.sums.passes if plan.align else 0,
+        correction=manifest.corrections[0] if manifest and manifest.corrections else None,
         overtime_s=max(0.0, last_unix_s - plan.start_unix_s - plan.duration_s),
         steps_planned=plan.training.steps,
         steps=_range([entry.steps for entry in manifest.contributors] if manifest else [t.steps for t in trainers]),
