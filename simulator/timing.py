@@ -4,7 +4,9 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
+from simulator.faults import Trouble
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.milestones import milestones
 from simulator.plans import Setting
@@ -27,6 +29,7 @@ class Timing:
     floor_T: float
     forecast_T: float
     window_T: float
+    restarted_window_T: float | None  # until the sites that were killed and came back have finished too
     slow_window_T: float | None  # until the slowed sites have finished too
     unfinished: int
     contributors: int
@@ -41,6 +44,7 @@ class Timing:
             f"{self.bits or 'lossless'} bits, T = {self.model_time_s:.0f} s, cutoff at {self.cutoff_h:.2f} h",
             f"window {self.window_T:.2f} T = {self.window_T / self.floor_T:.2f} x the floor of {self.floor_T:.2f} T"
             f" (forecast {self.forecast_T:.2f} T); {self.contributors} contributors, {self.unfinished} unfinished",
+            *([f"the restarted sites finish at {self.restarted_window_T:.2f} T"] if self.restarted_window_T else []),
             *([f"the slow sites finish at {self.slow_window_T:.2f} T"] if self.slow_window_T else []),
             *self.milestones,
             *(
@@ -65,11 +69,12 @@ def measure(
     with simulate(plan, seed, SizeOnlyCodec) as fleet:
         fleet.network.whole_gossip = True
         fleet.watchers.append(_progress(tell))
+        trouble = Trouble(fleet)
         killed, slowed = round(killed_share * setting.sites), round(slow_share * setting.sites)
         victims = fleet.random.sample(fleet.machines, killed + slowed)
         for turn, machine in enumerate(victims[:killed]):
             at_s = plan.cutoff_s + fleet.random.uniform(0, expected.floor_s)
-            fleet.timeline.at(at_s, lambda machine=machine, dark=turn % 2 == 0: fleet.crash(machine, power_loss=dark))
+            fleet.timeline.at(at_s, partial(trouble.crash, machine.site, power_loss=turn % 2 == 0))
             if turn % 2:
                 fleet.timeline.at(at_s + fleet.random.uniform(0.1, 1) * expected.model_time_s, fleet.start, machine)
         for machine in victims[killed:]:
@@ -96,7 +101,8 @@ def _progress(tell: Callable[[str], None]) -> Callable[[Machine, Event], None]:
 def _timing(fleet: Fleet, slowed: set[int]) -> Timing:
     plan, expected = fleet.plan, forecast(fleet.plan)
     model_s, model_bytes = expected.model_time_s, expected.model_bytes
-    sites = [machine.site for machine in fleet.running() if machine.site not in slowed]
+    restarted = {machine.site for machine in fleet.running() if len(fleet.events("started", machine.site)) > 1}
+    sites = [machine.site for machine in fleet.running() if machine.site not in slowed | restarted]
 
     def times(name: str, among: set[int]) -> list[tuple[float, str]]:
         firsts = {event.site: event.time_s for event in reversed(fleet.events(name)) if event.site in among}
@@ -111,6 +117,7 @@ def _timing(fleet: Fleet, slowed: set[int]) -> Timing:
         floor_T=expected.floor_s / model_s,
         forecast_T=expected.window_s / model_s,
         window_T=max(times("finished", set(sites)), default=(float("inf"),))[0],
+        restarted_window_T=max(times("finished", restarted), default=(None,))[0],
         slow_window_T=max(times("finished", slowed), default=(None,))[0],
         unfinished=sum(not machine.final for machine in fleet.running()),
         contributors=len(fleet.finals[0].manifest.contributors) if fleet.finals else 0,
