@@ -10,7 +10,7 @@ def cell_of_nine(slow=()):
 
 def test_a_site_works_only_while_it_is_up_and_at_full_pace():
     health = cell_of_nine(slow=[2])
-    health.mark_down(1, now_s=5)
+    health.mark_down(1, since_s=5)
     assert [health.is_working(site) for site in (0, 1, 2)] == [True, False, False]
     assert health.mark_up(1, now_s=12) == 7
     assert health.is_working(1)
@@ -39,10 +39,10 @@ def test_slow_links_count_as_full_pace_only_once_they_are_half_of_the_cell():
 
 def test_a_cell_is_degraded_while_more_than_a_quarter_are_down_or_late():
     health = cell_of_nine()
-    health.mark_down(1, now_s=0)
+    health.mark_down(1, since_s=0)
     health.note_pace(2, Pace.LATE)
     assert health.cell_state(1) is CellState.STEADY
-    health.mark_down(3, now_s=1)
+    health.mark_down(3, since_s=1)
     assert health.cell_state(2) is CellState.DEGRADED
 
 

@@ -101,7 +101,7 @@ class Decide:
         context = self._context
         store_s = context.plan.merge.store_s
         due = now() + store_s - since_cutoff_s
-        await asyncio.sleep(max(context.patience_s, store_s / KEEPERS - since_cutoff_s))
+        await asyncio.sleep(max(context.patience_s / 4, store_s / KEEPERS - since_cutoff_s))
         await asyncio.gather(self._ask(site, site), asyncio.sleep(due - now()))
         retries = context.backoff(0.75, growth=1.3)
         while True:

@@ -71,9 +71,9 @@ class Health:
         absent = sum(site in self.down_since or self._reported.get(site) is Pace.LATE for site in self._members)
         return absent > max(1, len(self._members) // 4)
 
-    def mark_down(self, site: int, now_s: float) -> None:
-        assert self.is_up(site)
-        self.down_since[site] = now_s
+    def mark_down(self, site: int, since_s: float) -> None:
+        """A call that timed out shows that the site has been silent since the call began."""
+        self.down_since[site] = min(since_s, self.down_since.get(site, since_s))
 
     def mark_up(self, site: int, now_s: float) -> float:
         """Returns how long the site was down."""

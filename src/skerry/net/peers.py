@@ -5,6 +5,7 @@ down is costly, since others then redo its work.
 """
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
@@ -48,6 +49,7 @@ class Peers:
         self._patience_s = plan.link.patience_s
         self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(self._patience_s / 8, random))
         self._wakeups: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
+        self._answered_at: dict[int, float] = {}
         self._up_since: dict[int, float] = {}
         self.recovered_at = float("-inf")  # when an outage last ended
         self._next_sweep = self._sweep_gap_s = 0.0
@@ -88,6 +90,7 @@ class Peers:
         *, bulk: bool = False, hold_s: float = 0, expect_bytes: int = 0, arrived: bytearray | None = None,
     ) -> Any:  # fmt: skip
         """One call, to a peer or to ourselves. `hold_s` is how long the peer may take to start its answer."""
+        asked_at = now()
         try:
             if peer == self._me:
                 return await self._answer(peer, request)
@@ -102,7 +105,8 @@ class Peers:
         except (OverBudget, Refusal) as error:  # our own doing, so it says nothing about the peer
             raise Unreachable(str(error)) from error
         except (Unreachable, msgspec.DecodeError) as error:
-            self._lost(peer)
+            is_prompt = not (bulk or hold_s or expect_bytes)  # so the peer has owed the answer from the start
+            self._lost(peer, silent_s=min(now() - asked_at, self._patience_s) if is_prompt else 0)
             raise Unreachable(str(error)) from error
         self._found(peer)
         return answer
@@ -176,9 +180,10 @@ class Peers:
         if standing := await self.try_ask(peer, Hello(self.standing), Standing, purpose):
             self.note(peer, standing)
 
-    def _lost(self, peer: int) -> None:
-        if self.is_up(peer):
-            self.health.mark_down(peer, now())
+    def _lost(self, peer: int, silent_s: float = 0) -> None:
+        was_up = self.is_up(peer)
+        self.health.mark_down(peer, max(now() - silent_s, self._answered_at.get(peer, -math.inf)))
+        if was_up:
             if now() - self._up_since.get(peer, now()) > STEADY_PATIENCES * self._patience_s:
                 self._retries[peer].reset()
             if peer not in self._wakeups:
@@ -187,6 +192,7 @@ class Peers:
             self.changed.fire()
 
     def _found(self, peer: int) -> None:
+        self._answered_at[peer] = now()
         if self.is_up(peer):
             self._up_since.setdefault(peer, now())
             return
