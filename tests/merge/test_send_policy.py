@@ -30,6 +30,10 @@ def test_when_most_members_are_short_the_sum_comes_before_the_own_copies():
     assert Claim.OWN not in allowed(2000, Debts(own=2000, share=2200), cell_is_short=True)
 
 
+def test_likely_restarts_put_off_only_the_copies_that_the_merge_can_do_without():
+    assert allowed(6000, Debts(own=2000, share=2200, restarts=1000)) == set(Claim) - {Claim.RELAY, Claim.RESTORE}
+
+
 def test_the_last_copy_of_a_decided_contribution_comes_before_all_else():
     assert allowed(900, Debts(last_copies=1000, own=2000, share=2200)) == {Claim.LAST_COPY}
 

@@ -10,6 +10,7 @@ the reserved mark, and the plan's margin covers those that a lost disk forgets.
 From the top, the budget is: the margin, the last reserve, the commit, the observer's share, aligning, and gossip.
 """
 
+import math
 from collections import Counter
 
 from skerry.budget.meter import Purpose
@@ -17,12 +18,13 @@ from skerry.formats.plan import BudgetPlan
 
 STRANGERS_SHARE = 0.01
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
-FORFEIT_SHARE = 0.125  # of what is left for the commit: the most that one restart in it may forfeit
+FORFEIT_SHARE = 0.2  # of what is left for the commit: the most that one restart in it may forfeit
 
 
 class Ledger:
-    def __init__(self, plan: BudgetPlan, budget_bytes: int) -> None:
-        self._plan = plan
+    def __init__(self, plan: BudgetPlan, budget_bytes: int, lead_bytes: float = math.inf) -> None:
+        """`lead_bytes` is what the site can send while it waits for its next tranche."""
+        self._plan, self._lead_bytes = plan, lead_bytes
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
         self._control_limit = budget_bytes - plan.margin_bytes
         self._bulk_limit = self._control_limit - plan.last_reserve_bytes
@@ -48,12 +50,14 @@ class Ledger:
         An incarnation that the cell remembers and the disk does not may have died before any mark covered its start.
         """
         known = self.recorded
+        has_forgotten = witnessed > (known and known + self._plan.tranche_bytes)  # the disk may lag by one tranche
         if witnessed > known:
             self.spent = witnessed + max(0, self.spent - known)
-            self.spent += max(0, min(self._overshoot_bytes, self._bulk_limit - self.spent))
             self._inherited = witnessed
+        if has_forgotten:
+            self.spent += max(0, min(self._overshoot_bytes, self._bulk_limit - self.spent))
         self.spent += forgotten_incarnations * self._plan.margin_bytes // 2
-        return witnessed > known
+        return has_forgotten
 
     def charge(self, amount: int, purpose: Purpose) -> None:
         self.spent += amount
@@ -135,17 +139,22 @@ class Ledger:
         little.
         They shrink again near the commit's bytes, and as those run low.
         """
-        size = max(self._least_tranche, min(self._plan.tranche_bytes, (self.spent - self._inherited) // 2))
+        if self.spent > self._bulk_limit:  # only control bytes are left, and the margin covers a few of those
+            is_due = min(self.spent, self._control_limit) > self.witnessed + self._plan.margin_bytes // 4
+            return min(self.spent, self._control_limit) if is_due else None
+        size = max(self._least_tranche, min(self._plan.tranche_bytes, self.spent - self._inherited))
         forfeitable = int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room
+        if self._committing and self.is_inherited:  # one restart makes the next likely
+            forfeitable = 0
         waiting_bytes = max(0, min(waiting_bytes, self._bulk_limit - self.spent))
-        return self._next_mark(self.witnessed, min(size, max(forfeitable, 4 * self._step)), waiting_bytes)
+        return self._next_mark(self.witnessed, min(size, max(forfeitable, 3 * self._step)), waiting_bytes)
 
     def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:
         needed = self.spent + waiting_bytes
         small = min(size, self._plan.last_reserve_bytes // 8)  # no restart may forfeit much of the last reserve
         size = max(small, min(size, self._bulk_limit - needed))
         wanted = min(needed + size, self._control_limit)
-        return wanted if mark < min(needed + size // 2, wanted) else None
+        return wanted if mark < min(needed + min(size // 2, self._lead_bytes), wanted) else None
 
     def _room(self, purpose: Purpose, bulk: bool) -> int:
         bulk_room = self.bulk_room

@@ -27,12 +27,12 @@ class Prepaid:
         if stored and self._account.ledger.is_inherited:
             self._account.ledger.prepaid = msgspec.msgpack.decode(stored, type=int)
 
-    async def pay(self, least_bytes: int, kept_bytes: int) -> None:
-        """Prepay half of what is left, or `least_bytes` if that is more, but leave `kept_bytes` for a lost disk."""
+    async def pay(self, download_bytes: int) -> None:
+        """Prepay half of what is left, or more if that makes one download. A lost disk must leave something."""
         ledger = self._account.ledger
 
         def amount() -> int:
-            return max(0, min(ledger.bulk_room - kept_bytes, max(least_bytes, ledger.bulk_room // 2)))
+            return max(0, ledger.bulk_room // 2, min(download_bytes, ledger.bulk_room * 3 // 4))
 
         if amount() and not ledger.prepaid:
             await self._account.until_covered(amount)

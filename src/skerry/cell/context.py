@@ -45,6 +45,10 @@ class Context:
     def cell_state(self) -> CellState:
         return self.health.cell_state(now())
 
+    def defers_repairs(self) -> bool:
+        """Whether to give absent members time to return, before redoing their work."""
+        return self.cell_state() is not CellState.STEADY
+
     async def until_settled(self) -> None:
         """Wait before bulk that only this site needs, if it keeps losing its disk. Its peers pay for each attempt."""
         await asyncio.sleep(max(0, self.account.settled_at - now()))

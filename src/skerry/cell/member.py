@@ -28,6 +28,7 @@ class Member:
     def __init__(self, context: Context, voter: Voter, clock: RunClock) -> None:
         self._context, self._voter, self._clock = context, voter, clock
         self._round = 0
+        self._told_bytes = 0  # the latest mark that this process has sent out without a poll
         self._counted_incarnation = 0  # the meter has been charged for every incarnation up to this one
         self.first_contact = FirstContact(context)
         self.caught_up = asyncio.Event()
@@ -60,12 +61,15 @@ class Member:
 
     async def _keep_members_informed(self) -> None:
         """Without a quorum, control bytes run ahead of the cell's mark. Whoever answers is told of them."""
-        context, ledger, told_bytes = self._context, self._context.account.ledger, 0
+        context, ledger = self._context, self._context.account.ledger
+        step_bytes, looked_at_bytes = context.plan.budget.margin_bytes // 2, 0
         while True:
-            await context.account.until_reserved(told_bytes + context.plan.budget.margin_bytes // 2)
-            told_bytes = ledger.reserved
-            if ledger.spent > ledger.recorded + context.plan.budget.margin_bytes // 2:
-                context.peers.tell(context.members, Witness(told_bytes), Purpose.UPKEEP)
+            await context.account.until_reserved(looked_at_bytes + step_bytes)
+            await asyncio.sleep(context.plan.merge.grace_s)  # a tranche may be on its way
+            looked_at_bytes = ledger.reserved
+            if ledger.spent > ledger.recorded + step_bytes:
+                self._told_bytes = looked_at_bytes
+                context.peers.tell(context.members, Witness(self._told_bytes), Purpose.UPKEEP)
 
     async def propose(self, value: Decision) -> None:
         """Single-decree Paxos on the slot of `value.site`. Returns once it is decided, perhaps as something else."""
@@ -125,7 +129,10 @@ class Member:
         covered = max(self._counted_incarnation, memory.metered.get(context.me, 0) - 1)
         forgotten_incarnations = max(0, incarnation.number - 1 - covered)
         self._counted_incarnation = incarnation.number - 1
-        if context.account.ledger.catch_up(memory.ceilings.get(context.me, 0), forgotten_incarnations):
+        ceiling_bytes = memory.ceilings.get(context.me, 0)
+        if context.account.ledger.catch_up(
+            0 if ceiling_bytes == self._told_bytes else ceiling_bytes, forgotten_incarnations
+        ):
             restarts = min(max(0, incarnation.number - 1 - FREE_RESTARTS), MOST_SETTLING_PATIENCES)
             context.account.settled_at = now() + restarts * context.patience_s
         context.account.review()

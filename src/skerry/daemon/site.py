@@ -27,6 +27,7 @@ from skerry.merge.merge import Merge
 from skerry.net.peers import Peers
 from skerry.waiting import Background, change, now, race
 
+TRANCHE_DELAY_S = 0.3  # of queues and syncing, on top of the round trips
 ONE_DOWNLOAD = 1.1  # finished sums: what serving one latecomer costs, with its calls
 
 
@@ -34,7 +35,10 @@ class Site:
     def __init__(self, plan: Plan, index: int, host: Host) -> None:
         self.plan, self.index, self._host = plan, index, host
         topology, self._tasks = Topology(plan.cells), Background()
-        self.account = Account(Ledger(plan.budget, plan.sites[index].budget_bytes), host.control_db, host.emit)
+        lead_bytes = plan.sites[index].up_bytes_s * (2 * plan.link.round_trip_s + TRANCHE_DELAY_S)
+        self.account = Account(
+            Ledger(plan.budget, plan.sites[index].budget_bytes, lead_bytes), host.control_db, host.emit
+        )
         self.peers = Peers(
             plan, index, topology.neighbours(index), host.transport, self._answer_itself, host.random, self._tasks
         )
@@ -121,9 +125,7 @@ class Site:
         context, has_restarted = self._context, self.peers.standing.late or not self._merge.committing.is_set()
         if has_restarted and not self.account.ledger.prepaid:
             await asyncio.sleep(self.plan.merge.grace_s)
-        download_bytes = round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes))
-        budget = self.plan.budget
-        await self._prepaid.pay(download_bytes, kept_bytes=budget.tranche_bytes + budget.margin_bytes)
+        await self._prepaid.pay(round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes)))
         await self._prepaid.keep_drawing(context.patience_s / 4, context.backoff(0.25, growth=1.5))
 
     async def _watch_own_link(self) -> None:

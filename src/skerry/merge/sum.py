@@ -15,7 +15,6 @@ from skerry.formats.messages import Urgency
 from skerry.formats.series import cell_sum_series
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.copy import Copy
-from skerry.merge.keeping.sender import defers_repairs
 from skerry.merge.learner import Offload
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher
@@ -41,7 +40,7 @@ class Sum:
             return []
         context, seat = self._context, self._context.topology.seat_of(self._context.me)
         columns, pieces = context.topology.columns, context.plan.merge.pieces
-        failed = () if defers_repairs(context) else set(filterfalse(context.health.is_working, context.members))
+        failed = () if context.defers_repairs() else set(filterfalse(context.health.is_working, context.members))
         seats = [s for s, site in enumerate(context.members[:columns]) if s == seat or site in failed]
         candidates = sorted(piece for s in seats for piece in range(s, pieces, columns))
         return [piece for piece in candidates if routes.first_worker(context, piece) == context.me]
@@ -142,7 +141,7 @@ class Sum:
         left_s = gone_at + 2 * context.plan.merge.grace_s - now()
         self._awaited.append(absent)
         try:
-            await until(lambda: not defers_repairs(context), context.peers.changed, timeout_s=left_s)
+            await until(lambda: not context.defers_repairs(), context.peers.changed, timeout_s=left_s)
         finally:
             self._awaited.remove(absent)
 

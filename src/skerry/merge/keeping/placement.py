@@ -38,6 +38,7 @@ class Placement:
         self._asked = set(self._candidates[:KEEPERS])
         self._free_until = float("-inf")  # to replace keepers, however unsettled the cell
         self._moved_at = now()
+        self._copies_wanted = KEEPERS
         self._third_due = math.inf  # when the decision stops waiting for a third copy
         self._done: list[int] = []
         self._unwilling: set[int] = set()
@@ -84,7 +85,7 @@ class Placement:
 
     async def _forgive(self, keepers: tuple[int, ...], retries: Backoff) -> None:
         """While keepers are lacking, ask the unwilling again: they may only have been catching up. Never returns."""
-        while len(keepers) < KEEPERS and self._unwilling:
+        while len(keepers) < self._copies_wanted and self._unwilling:
             await asyncio.sleep(max(self._context.plan.merge.grace_s, retries.delay_s()))
             self._unwilling.clear()
             self._changed.fire()
@@ -96,7 +97,7 @@ class Placement:
         if self._decided or self._record.site != context.me:
             return False
         if sum(keeper in self._done for keeper in self._choose()) >= KEEPERS - 1:
-            return self._replaced or context.peers.standing.short or now() >= self._third_due
+            return self._replaced or self._copies_wanted < KEEPERS or now() >= self._third_due
         return self._is_starved() and self._sender.is_cell_short() and bool(self._choose())
 
     async def _until_enough(self) -> None:
@@ -143,13 +144,15 @@ class Placement:
 
     def _choose(self) -> tuple[int, ...]:
         """Whoever is furthest along, in the fixed order of preference."""
+        if not self._decided and self._record.site == self._context.me and not self._sender.affords(Claim.RELAY, 0):
+            self._copies_wanted = KEEPERS - 1  # for good, since a copy that is begun and dropped is wasted
         may_replace = self._may_replace()
         candidates = self._candidates
         if self._context.peers.standing.finished:  # nobody will look for the copy now, so any member can keep it
             candidates = list(dict.fromkeys([*candidates, *self._context.topology.keepers(self._record.site)]))
         usable = self._able(keeper for keeper in candidates if may_replace or keeper in self._asked)
         ranked = sorted(usable, key=self._rank)
-        return tuple(keeper for keeper in usable if keeper in ranked[:KEEPERS])
+        return tuple(keeper for keeper in usable if keeper in ranked[: self._copies_wanted])
 
     def _rank(self, keeper: int) -> tuple[bool, bool, bool, int]:
         """A keeper that has restarted still has its pieces, and so is taken back."""

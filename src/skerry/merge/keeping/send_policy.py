@@ -43,6 +43,7 @@ class Debts:
     own: float = 0
     rescues: float = 0
     share: float = 0
+    restarts: float = 0  # not a debt yet, but likely to become one
 
     @property
     def total(self) -> float:
@@ -62,7 +63,7 @@ def held_back_bytes(claim: Claim, debts: Debts, contribution_bytes: int, *, cell
         case Claim.STAND_IN:
             return debts.total
         case Claim.RELAY | Claim.RESTORE:
-            return debts.total + SPARE_WORK_RESERVE * contribution_bytes
+            return debts.total + debts.restarts + SPARE_WORK_RESERVE * contribution_bytes
 
 
 def should_collect(room_bytes: float, sending_bytes: float, collecting_bytes: float, reserve_bytes: float) -> bool:

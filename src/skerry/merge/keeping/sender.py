@@ -22,18 +22,11 @@ from skerry.waiting import now
 
 CALLS_SHARE = 0.045  # of the payload: requests, grants, tranches and TLS
 LATE_DOWNLOADS = 1.5  # that a cell keeps bytes for: for each member that has not finished, and for one more
-LOW_SHARE = 0.4  # of the merge's bytes; about what is left of them after a merge without faults
+EXPECTED_RESTARTS = 2  # still to come, in a cell of which many members are absent or have just restarted
 
 
 def billed_bytes(plan: Plan, payload_bytes: float) -> float:
     return payload_bytes * (1 + CALLS_SHARE + Packets(plan.link.packet_overhead_bytes).two_way_share)
-
-
-def defers_repairs(context: Context) -> bool:
-    """Whether to give absent members time to return, before redoing their work."""
-    is_low = context.account.ledger.bulk_room < LOW_SHARE * context.plan.budget.merge_bytes
-    state = context.cell_state()
-    return state is CellState.FLAPPING or (is_low and state is CellState.DEGRADED)
 
 
 class Sender:
@@ -43,6 +36,7 @@ class Sender:
         self._rate_bytes_s = plan.sites[context.me].up_bytes_s
         self._copy_bytes = billed_bytes(plan, plan.merge.contribution_bytes)
         self._sum_bytes = billed_bytes(plan, plan.merge.total_bytes)
+        self._restart_bytes = plan.budget.margin_bytes + plan.budget.tranche_bytes
         self._sent_by = 0.0  # when the answers given so far should have left, and so have been charged
         self._unclaimed_since: float | None = None  # bytes are being held back, and nobody has come for them
 
@@ -133,6 +127,7 @@ class Sender:
             own=0 if self._voter.decided(context.me) else self._own_copies_left() * self._copy_bytes,
             rescues=self._only_here_bytes(rescues[: rescues.index(rescues_up_to) + 1] if rescues_up_to else rescues),
             share=summing_bytes + self._sum_bytes,
+            restarts=EXPECTED_RESTARTS * self._restart_bytes if context.health.has_many_absent() else 0,
         )
 
     def _own_copies_left(self) -> float:
