@@ -8,7 +8,6 @@ from typing import Any
 
 import click
 
-from simulator.checks import OUT_OF_BUDGET
 from simulator.plans import Setting
 from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
@@ -51,8 +50,8 @@ def main(
         for outcome in pool.map(partial(_outcome, small=small, finish=finish), seeds):
             endings[outcome.ending] += 1
             faults += outcome.faults
-            if outcome.broken or outcome.ending == OUT_OF_BUDGET:
-                click.echo(f"seed {outcome.seed}, {outcome.setting.sites} sites: {outcome.broken or outcome.ending}")
+            if outcome.broken:
+                click.echo(f"seed {outcome.seed}, {outcome.setting.sites} sites: {outcome.broken}")
     for title, counts in ("Faults", faults), ("Endings", endings):
         click.echo(f"{title}: " + ", ".join(f"{count:,} {name}" for name, count in counts.most_common()))
     context.exit(bool(endings["broken"]))

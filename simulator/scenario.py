@@ -21,7 +21,6 @@ from skerry.planning.forecast import forecast
 
 LONGEST_FAULT_S = 24 * HOUR_S
 SETTLING_S = 6 * 24 * HOUR_S  # retries back off in proportion to the outage, so healing can take days to be noticed
-SPARE_MODELS = 40
 BURSTS_S = 0, 0, 0.005, 0.03, 0.15
 DISK_FATES: list[DiskFate] = ["intact", "intact", "intact", "empty", "empty", "old", "old", "corrupt", "torn"]
 TRIGGERS = (
@@ -276,14 +275,10 @@ class Storm:
 
 
 def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
-    """A run that may fairly end out of budget is run again with bytes to spare, and must then end well."""
-    outcome, history = run_once(seed, small, finish=finish)
+    """No number of restarts excuses a run that ends out of budget."""
+    outcome, history = run_once(seed, small)
     if outcome.ending == OUT_OF_BUDGET:
-        ample, ample_history = run_once(seed, small, SPARE_MODELS, finish=finish)
-        if ample.ending == OUT_OF_BUDGET:
-            return replace(ample, ending="broken", broken=Broken("progress: no budget is enough")), ample_history
-        if ample.broken:
-            return ample, ample_history
+        outcome = replace(outcome, ending="broken", broken=Broken(f"progress: {OUT_OF_BUDGET}"))
     return outcome, history
 
 
