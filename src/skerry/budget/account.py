@@ -55,8 +55,8 @@ class Account:
         await until(lambda: self.ledger.reserved > mark, self._moved)
 
     async def until_room(self) -> None:
-        """Work that is not essential waits here, so that it leaves the last reserve alone."""
-        await until(lambda: self.ledger.bulk_room > 0, self._moved)
+        """Calls that are not essential wait here, so that they leave half of the last reserve alone."""
+        await until(lambda: self.ledger.has_calls_to_spare, self._moved)
 
     async def until_covered(self, amount: Callable[[], int]) -> None:
         """Wait until the cell has recorded this many more bytes."""

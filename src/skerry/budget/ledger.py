@@ -83,6 +83,10 @@ class Ledger:
         return self.spent - self.prepaid
 
     @property
+    def has_calls_to_spare(self) -> bool:
+        return self.bulk_room > (-self._plan.last_reserve_bytes // 2 if self._finished else 0)
+
+    @property
     def bulk_room(self) -> int:
         return self._bulk_limit - (self.used if self._finished else self.spent)
 

@@ -135,6 +135,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         aligning = f"a preview and {passes}, in about {span(align.expected_s)} and at most {span(align.duration_s)}"
     commit = f"{span(expected.commit_window_s)}, with a floor of {span(expected.commit_floor_s)}"
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
+    until_told = ", and until its neighbours have the result" if plan.merge.stays_until_told else ""
     deadline, linger = format_duration(plan.duration_s), format_duration(plan.merge.linger_s)
     facts = [
         ("Training", f"{steps}, until the cutoff at {format_duration(plan.cutoff_s)}"),
@@ -146,7 +147,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
         *([("", f"of which the commit takes {commit}")] if plan.align else []),
         ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence in the commit"),
-        ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers"),
+        ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers{until_told}"),
         ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),
         ("Survives", f"{expected.failures_survived} down in each cell"),
         ("", f"{expected.lost_disks_survived} in each cell back with a lost disk at once"),

@@ -79,7 +79,7 @@ class Options:
         request, costs = self._request, self._costs
         layout, gossiping = with_core(request.layout, core_values or None), request.gossip_method != "none"
         sizes = Sizes(layout, bits, self._pieces, gossiping=gossiping, aligning=aligning)
-        budget = self._budget(sizes, layout)
+        budget = self._budget(sizes)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
         commit_s = request.duration_s - closing_s
@@ -87,9 +87,8 @@ class Options:
         held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
-        restarts_bytes = self._restarts_bytes(budget, left_bytes - (request.gossip_bytes or 0))
-        budget = msgspec.structs.replace(budget, merge_bytes=budget.merge_bytes + restarts_bytes)
-        left_bytes -= restarts_bytes
+        budget, extra_bytes = self._with_extras(budget, layout, left_bytes - (request.gossip_bytes or 0))
+        left_bytes -= extra_bytes
         commit_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
         gossip, align = self._share(left_bytes, commit_bytes - upkeep_bytes, commit_s, aligning)
         align_bytes, cutoff_s = (align.allowance_bytes, commit_s - align.duration_s) if align else (0, commit_s)
@@ -102,10 +101,21 @@ class Options:
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
         )
 
-    def _restarts_bytes(self, budget: BudgetPlan, left_bytes: int) -> int:
-        """More slack, for restarts: their cost does not shrink with the contribution, as that of repairs does."""
+    def _with_extras(self, budget: BudgetPlan, layout: Layout, free_bytes: int) -> tuple[BudgetPlan, int]:
+        """Set aside what a run can do without, as far as it has bytes free, and return how much that took.
+
+        The cost of restarts does not shrink with the contribution, as that of repairs does, so they get more slack. The
+        observer gets enough for a snapshot.
+        """
+        free_bytes = max(0, free_bytes)
         restart_bytes = self._costs.catch_up_bytes + budget.tranche_bytes // 2
-        return max(0, min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * left_bytes)))
+        slack_bytes = min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * free_bytes))
+        snapshot_bytes = round(SNAPSHOT_ALLOWANCE * Sizes(layout, SNAPSHOT_BITS, 1).contribution_bytes)
+        lacking_bytes = min(snapshot_bytes, self._budget_bytes // 40) - budget.observer_bytes
+        watching_bytes = max(0, min(lacking_bytes, free_bytes // 4))
+        merge_bytes, observer_bytes = budget.merge_bytes + slack_bytes, budget.observer_bytes + watching_bytes
+        budget = msgspec.structs.replace(budget, merge_bytes=merge_bytes, observer_bytes=observer_bytes)
+        return budget, slack_bytes + watching_bytes
 
     def _closing(self, merge: MergePlan, window_s: float) -> tuple[MergePlan, float]:
         """How long before the run's deadline the commit begins, and the storing deadline that fits into that time.
@@ -148,7 +158,7 @@ class Options:
     def _gossip_bytes(self, gossip: GossipPlan) -> int:
         return gossip_bytes(gossip, self._request.packet_overhead_bytes)
 
-    def _budget(self, sizes: Sizes, layout: Layout) -> BudgetPlan:
+    def _budget(self, sizes: Sizes) -> BudgetPlan:
         costs = self._costs
         fault_free_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
         redial_bytes = costs.neighbours * costs.handshake_bytes
@@ -160,12 +170,11 @@ class Options:
         margin_bytes = costs.resent_bytes(bulk=False) + 2 * costs.catch_up_bytes
         queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
         finishing_bytes = 2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
-        snapshot_bytes = round(SNAPSHOT_ALLOWANCE * Sizes(layout, SNAPSHOT_BITS, 1).contribution_bytes)
         return BudgetPlan(
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
             merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
-            observer_bytes=max(20_000, self._budget_bytes // 200, min(snapshot_bytes, self._budget_bytes // 40)),
+            observer_bytes=max(20_000, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
         )
 

@@ -90,7 +90,8 @@ class Copies:
         else:
             await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
         decision = voter.decided(record.site)
-        if (decision and not await voter.write(record.site)) or (self._piece_store.failure and not copy.is_whole()):
+        cannot_pull = self._piece_store.failure or context.account.ledger.bulk_room <= 0
+        if (decision and not await voter.write(record.site)) or (cannot_pull and len(held) < context.plan.merge.pieces):
             return Kept(willing=False)
         return Kept(True, len(held), copy.is_whole(), decision)
 
