@@ -1,4 +1,4 @@
-"""`events.jsonl`: a site's history over all of its lives, one JSON object a line."""
+"""`events.jsonl`: a site's history over all restarts, one JSON object a line."""
 
 import os
 import threading

@@ -50,8 +50,9 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     def skips(self) -> str | None:
         if not (self.skipped_rows or self.skipped_batches):
             return None
-        counts = f"{self.skipped_rows:,} rows and {self.skipped_batches:,} batches"
-        return f"it has skipped {counts}, such as {self.skip_cause}"
+        counts = {"row(s)": self.skipped_rows, "batch(es)": self.skipped_batches}
+        skipped = " and ".join(f"{count:,} {what}" for what, count in counts.items() if count)
+        return f"it has skipped {skipped}, such as {self.skip_cause}"
 
 
 class Progress(Struct, frozen=True):

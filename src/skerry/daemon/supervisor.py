@@ -76,7 +76,7 @@ class Supervisor:
                 return
 
     async def _train(self, daemon: Daemon) -> Failure | None:
-        """One life of the trainer. A process that hangs is killed, which a thread cannot be."""
+        """One run of the trainer. A process that hangs is killed, which a thread cannot be."""
         job, trainer = asyncio.ensure_future(self.worker("train", daemon.bundle)), daemon.trainer
         timeouts = 0  # counted, not timed, because the whole machine may have been asleep
         try:

@@ -42,7 +42,7 @@ def refuse_near_misses(module: ModuleType, task_name: str) -> None:
     """A misspelt function would be ignored, and a default would train in its place."""
     missing = {stem: hook for hook, stems in HOOKS.items() if not find_hook(module, hook) for stem in stems}
     for name in _unused_functions(module):
-        if name not in (*HOOKS, *ALIASES.values()) and (near := get_close_matches(_stem(name), missing, 1, 0.75)):
+        if name not in (*HOOKS, *ALIASES.values()) and (near := get_close_matches(_stem(name), missing, 1, 0.8)):
             raise BadInput(
                 f"{task_name} defines {name}, which skerry would never call. Rename it to {missing[near[0]]}, "
                 "or begin its name with an underscore if it is meant for something else."

@@ -58,7 +58,7 @@ class Feed:
     """
 
     def __init__(self, *, exact: bool = True) -> None:
-        self.drawn = 0  # over all lives, including batches whose steps were rolled back
+        self.drawn = 0  # over all restarts, including batches whose steps were rolled back
         self.updates = 0  # of the plan's that are over, likewise
         self.skipped = 0  # batches
         self._exact = exact

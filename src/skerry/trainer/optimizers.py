@@ -1,6 +1,6 @@
 """Follows every optimizer that steps the model in a user's own loop, whether or not `join` was told of it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
@@ -25,7 +25,9 @@ class OptimizerWatch:
     An optimizer skips a parameter that has no gradient, so hiding the gradients makes a step do nothing.
     """
 
-    def __init__(self, model: nn.Module) -> None:
+    def __init__(self, model: nn.Module, named: Iterable[Optimizer] = ()) -> None:
+        """A `named` optimizer keeps the same pace even if it trains something else, such as a critic."""
+        self._named = set(named)
         self.screens = False  # whether even a lone batch's gradient is checked, which makes a GPU wait
         self.skipped = False  # a gradient of the current batch was not finite, and was left out
         self._weights = set(model.parameters())
@@ -61,7 +63,7 @@ class OptimizerWatch:
 
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        if self._updates_due is None or self._weights.isdisjoint(parameters):
+        if self._updates_due is None or (optimizer not in self._named and self._weights.isdisjoint(parameters)):
             return
         watched = self._watched.setdefault(optimizer, _Watched(GradientMean(()), self._updates_due - self._ends_update))
         is_due = self._ends_update or self._updates_due > watched.updates_made  # a loop may not step with every batch

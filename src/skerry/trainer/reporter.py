@@ -45,7 +45,7 @@ class Reporter:
         self._report()
 
     def note_skip(self, what: str, cause: Exception | str, rows: int = 0) -> None:
-        """Only the first of a life is described, in the status and, with its whole text, in the site's own log."""
+        """Only the first since a start is described, in the status and, with its whole text, in the site's own log."""
         self._skipped_rows = max(self._skipped_rows, rows)
         if self._skip_cause is None:
             self._skip_cause = f"{what}: {describe_error(cause) if isinstance(cause, Exception) else cause}"

@@ -15,18 +15,16 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerState
-from skerry.data.skipping import SkippedRows
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
-from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.conversion import release
@@ -44,36 +42,36 @@ from skerry.trainer.graphs import GraphWatch
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.pace import Pace
+from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import hold_schedules
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 
-ACCURACY = Metric.named("accuracy")
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
 
 
-class Run:
+class Run(Recording):
     """Made by `skerry.join`. `manifest` is set by `final_model`."""
 
     def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink) -> None:
         self.manifest: Manifest | None = None
         self.gradients: TaskGradients | None = None  # for aligning, in place of the loop's
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
-        self._bundle, self._plan, self._trainee, self._link = bundle, bundle.plan, trainee, link
+        self._bundle, self._link = bundle, link
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
         self._effort = Effort(bundle.plan, trainee.rows)
-        self._reporter = Reporter(bundle.plan, trainee, self._checkpointer, link)
-        self._optimizers, self._graphs = OptimizerWatch(trainee.model), GraphWatch(trainee.model)
+        super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
+        self._optimizers, self._graphs = OptimizerWatch(trainee.model, trainee.optimizers), GraphWatch(trainee.model)
         self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
         self._waits_after_optimizer = False  # since the loop opens its next forward pass before it asks for a batch
-        self._optimizer_stepped = self._is_skipped = self._owes_mixer = False
+        self._optimizer_stepped = self._owes_mixer = False
         self._start_monotonic_s = math.inf
         self._step_began_s: float | None = None  # set while the user's loop holds a batch
         self._check_at_s = 0.0
-        self._stepped = False  # in this life
+        self._stepped = False  # since this program started
         self._checked = False  # the weights are sound, and no step has followed
         self._finished = False
         self._frozen = bundle.salvaged_state_dir is not None
@@ -90,42 +88,13 @@ class Run:
 
     @property
     def steps(self) -> int:
-        """How many steps are in the model, over all of the site's lives. One batch is one step."""
+        """How many steps are in the model, over all restarts. One batch is one step."""
         return self._trainee.steps
 
     @property
     def progress(self) -> float:
         """From 0 at the start to 1 at the cutoff."""
         return 1.0 if self._frozen else self._pace.progress(self._trainee.feed.updates, self._elapsed_s())
-
-    def record_loss(self, loss: Tensor | float) -> None:
-        """Show this step's loss in the site's status and history. Does not wait for the GPU."""
-        self._reporter.losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
-
-    def record_accuracy(self, percent: float | None) -> None:
-        """Show how the site's own model does on held-out rows."""
-        self._reporter.accuracy = percent
-        if (self._plan.training.metric or ACCURACY) == ACCURACY:
-            self.record_score(percent, ACCURACY)
-
-    def record_score(self, value: float | None, metric: Metric | str | None = None) -> None:
-        """Likewise, by any metric. By default that is the one which the fleet file names."""
-        named = Metric.named(metric) if isinstance(metric, str) else metric or self._plan.training.metric
-        self._reporter.metric = named or Metric.named("score")
-        self._reporter.score = None if value is None else float(value)
-
-    def record_problem(self, problem: str | None) -> None:
-        """Show something that went wrong in the site's status. It must quote no row."""
-        self._reporter.problem = self._reporter.problem or problem
-
-    def skip(self, cause: Exception | str = "the loop skipped it") -> None:
-        """Say that the loop has learned nothing from this batch. It is counted in the status, and not as a step."""
-        self._is_skipped = True
-        self._reporter.note_skip(f"batch {self._trainee.feed.drawn:,}", cause)
-
-    def record_skipped_rows(self, skipped: SkippedRows) -> None:
-        if skipped.first is not None:
-            self._reporter.note_skip(f"row {skipped.first[0]}", skipped.first[1], skipped.count)
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
         """Batches from pass after pass over the loader, each when its step is due, until the cutoff.

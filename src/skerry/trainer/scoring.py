@@ -1,4 +1,4 @@
-"""A site's scores on its own held-out rows, which its daemon passes ashore."""
+"""A site's scores on its own held-out rows, which its daemon reports."""
 
 import time
 

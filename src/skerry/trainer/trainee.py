@@ -97,17 +97,21 @@ class Trainee:
             _apply(saved["settings"], self._optimizer)
             set_random_state(saved["random"])
 
+    @property
+    def optimizers(self) -> list[Optimizer]:
+        """Those that the loop named."""
+        return [each for each in (self._optimizer, *self._extra.values()) if isinstance(each, Optimizer)]
+
     def schedulers(self, others: Iterable[Optimizer]) -> list[LRScheduler]:
         """Of every optimizer that the loop named, and of the `others`."""
-        optimizers = [each for each in (self._optimizer, *self._extra.values(), *others) if isinstance(each, Optimizer)]
-        return [scheduler for optimizer in optimizers for scheduler in _find_schedulers(optimizer)]
+        return [scheduler for optimizer in (*self.optimizers, *others) for scheduler in _find_schedulers(optimizer)]
 
     def roll_back(self, checkpoint: Checkpoint | None, others: Iterable[Optimizer] = ()) -> None:
         """The data, the random state and the rates go on, or the same steps would only go wrong in the same way.
 
         `others` are optimizers that have stepped the model. Those that no checkpoint holds start afresh.
         """
-        optimizers = {self._optimizer, *others, *(each for each in self._extra.values() if isinstance(each, Optimizer))}
+        optimizers = {*self.optimizers, *others}
         settings = {optimizer: _settings(optimizer) for optimizer in optimizers}
         self.model.zero_grad()
         for optimizer in optimizers:
