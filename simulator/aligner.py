@@ -1,7 +1,8 @@
 """A stand-in for a trainer that aligns. Its addends weigh as much as real ones, and say whose they are."""
 
 import asyncio
-import itertools
+from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -11,23 +12,42 @@ from skerry.formats.manifest import Correction
 from skerry.formats.plan import AlignSchedule
 from skerry.merge.align.trainer_port import Offer, Replay, Totals, TrainerPort
 
-Term = tuple[int, int, bytes]  # a site, its round, and the lineage that it had applied
+
+class Terms(NamedTuple):
+    """What a sum is made of."""
+
+    round: int
+    lineage: bytes  # that its sites had applied
+    sites: bytes  # a bit for each
 
 
 class MixedBases(Exception):
     pass
 
 
-def terms_of(payload: bytes) -> list[Term]:
-    return msgspec.msgpack.decode(unpadded(payload), type=list[Term]) if payload else []
+def encode(round: int, lineage: bytes, sites: int, size_bytes: float) -> bytes:
+    return padded(msgspec.msgpack.encode((round, lineage, sites.to_bytes(sites.bit_length() // 8 + 1))), size_bytes)
+
+
+def sites_in(payloads: Iterable[bytes], round: int, lineage: bytes) -> int:
+    sites = 0
+    for terms in map(_decode, filter(None, payloads)):
+        if terms[:2] != (round, lineage):
+            raise MixedBases(terms, round, lineage)
+        sites |= int.from_bytes(terms.sites)
+    return sites
 
 
 def add_terms(addends: list[bytes], room_bytes: int, seed: int) -> bytes:
-    """In place of `tensors.addends.add`. The seed stays in the sum, as its rounding does."""
-    terms = [term for addend in addends for term in terms_of(addend)]
-    if len({term[1:] for term in terms}) > 1:
-        raise MixedBases(terms)
-    return padded(msgspec.msgpack.encode(terms), room_bytes - seed % 8) if terms else b""
+    """In place of `tensors.addends.add`. Two sums of the same sites differ, as they do by their rounding."""
+    if not addends:
+        return b""
+    round, lineage, _ = _decode(addends[0])
+    return encode(round, lineage, sites_in(addends, round, lineage), room_bytes - seed % 8)
+
+
+def _decode(payload: bytes) -> Terms:
+    return msgspec.msgpack.decode(unpadded(payload), type=Terms)
 
 
 async def follow(port: TrainerPort, schedule: AlignSchedule, site: int, learner: StandInLearner, emit: Emit) -> None:
@@ -37,17 +57,13 @@ async def follow(port: TrainerPort, schedule: AlignSchedule, site: int, learner:
         size, addends = schedule.sums.each_pass if round else schedule.sums.preview, None
         if wanted:
             await asyncio.sleep(learner.gradient_s)
-            addend = padded(msgspec.msgpack.encode([(site, round, lineage)]), size.addend_bytes / size.slices)
-            addends = [addend] * size.slices
+            addends = [encode(round, lineage, 1 << site, size.addend_bytes / size.slices)] * size.slices
         answer = await port.exchange(Offer(round, lineage, addends))
         if isinstance(answer, Replay):
             emit("replayed", rounds=round)
             round, lineage, wanted = 0, b"", False
         elif isinstance(answer, Totals):
-            slices = [terms_of(total) for total in answer.totals]
-            if any(term[1:] != (round, lineage) for term in itertools.chain(*slices)):
-                raise MixedBases(slices)
-            learner.heard.append(min(len(set(terms)) for terms in slices))
+            learner.heard.append(min(sites_in([total], round, lineage).bit_count() for total in answer.totals))
             round, lineage, wanted = round + 1, answer.lineage, answer.wanted
         else:
             learner.finish_aligning(Correction(lineage.hex(), round - 1, round - 1, None, None) if round else None)

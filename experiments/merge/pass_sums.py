@@ -19,10 +19,10 @@ from simulator.stand_ins import SizeOnlyCodec
 from skerry.budget.meter import Purpose
 from skerry.formats.gossip import GossipPlan
 from skerry.merge.align import log, slice_sum, tree
-from skerry.planning.align_schedule import floor_of, sum_bytes, sum_s
+from skerry.planning.align_schedule import sum_bytes, sum_s
 from skerry.planning.costs import Costs
 
-PASSES = 48
+PASSES = 32
 
 
 def private_suspicion():
@@ -87,10 +87,9 @@ def main(sites, slices, variant, killed, real_size, seed):
         ended = fleet.machines[fleet.events("aligned")[0].site].life.site.align.log.positions[1:]
         times_s = [after.elapsed_s - before.elapsed_s for before, after in itertools.pairwise(ended)]
         sent = [each[Purpose.PASSES] / len(times_s) for each in fleet.network.sent_bytes]
-        floor_s = floor_of(align, costs) - floor_of(replace(align, sums=replace(align.sums, passes=0)), costs)
         click.echo(
             f"{variant}, {sites} sites, {size.slices} slices, {killed:.1%} killed: {len(times_s)} passes in"
-            f" {sum(times_s):.0f} s (floor {floor_s:.0f}, forecast {PASSES * align.pass_s:.0f}), median"
+            f" {sum(times_s):.0f} s (forecast {PASSES * align.pass_s:.0f}), median"
             f" {median(times_s):.2f} s; {median(sent) / 1e3:.1f} kB a pass at the median site and {max(sent) / 1e3:.1f}"
             f" at the busiest, for {(size.addend_bytes + size.total_bytes) / 1e3:.1f} of payload;"
             f" {len(fleet.events('replayed'))} replays"

@@ -60,10 +60,13 @@ def sum_s(size: SumSize, costs: Costs) -> float:
 
 
 def floor_of(schedule: AlignSchedule, costs: Costs) -> float:
-    """The least that the stage can take: a site's bytes, and the hops and gradients that must follow each other."""
-    sums, work_s = schedule.sums, schedule.pass_s - sum_s(schedule.sums.each_pass, costs)
+    """The least that the stage can take: a site's bytes, and the hops that must follow each other.
+
+    Gradients must too, but no plan knows how long they take.
+    """
+    sums = schedule.sums
     hops_s = len(sum_hops(sums.each_pass, costs)) * costs.round_trip_s
-    return stage_bytes(sums, costs) / costs.rate_bytes_s + (sums.passes + 1) * (hops_s + work_s)
+    return stage_bytes(sums, costs) / costs.rate_bytes_s + (sums.passes + 1) * hops_s
 
 
 def schedule_align(
