@@ -35,7 +35,7 @@ Three layouts were weighed by arithmetic, for 17.4M readings of 96 features and 
 | **Sample sort in parts of 32 MB, then an index of starts** | 7.17 GB, measured | 380 MB at 0.3 GB of rows, 480 MB at 6.7 GB | 2 |
 
 Sorting raised the first call from 43 s to 76 s. Filling gaps first made a pass over each column that had one, which is
-slow in records. Touching only the gaps, and skipping parts that have none left, took 1M rows from 13.3 s to 7.2 s.
+slow in records. Touching only the gaps, and skipping parts that have none left, took 17.4M rows from 184 s to 111 s.
 
 Rows with gaps stay in the timeline until the windows are cut. If they left earlier, a sensor that fails every other
 reading would double the median interval, and windows would span its gaps.

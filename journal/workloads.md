@@ -23,15 +23,20 @@ It scored 94.3, and 93.1 at half the width, so it was changed to the plain sines
 AdamW runs then showed a gap of 4.6 points, but the baseline showed none: those runs had measured how fast each size
 learns under a strong weight decay, and not what it can hold. By then aligning had been tuned on the workload, so it
 stays as a test of regional skew and of a long tail. The baseline also stopped the full model after 22,000 steps and the
-halves after 33,000 to 49,000, so 90.9 is probably too low.
+halves after 33,000 to 49,000, so 90.9 is probably too low. Halving both width and depth still gives 91.0 (86.0).
 
 ## SCADA windows
 
 `temperatures`, `signals` and `flags` share one simulated turbine. They test kinds of target, and are not meant to need
 their size: an LSTM of 8 units comes within 0.4 point of the full one on `temperatures`.
 
-| Workload | Score | AdamW, full size | A small model |
-| --- | --- | --- | --- |
-| `temperatures` | 100 × R² | 99.4 | 99.0, with one layer of 8 |
-| `signals` | 100 × R² | 96.8 | 88.3, at a width of 32 |
-| `flags` | Mean F1 | 94.1 | 73.5, at a width of 16 |
+| Workload | Score | The baseline | AdamW, full size | AdamW, a small model |
+| --- | --- | --- | --- | --- |
+| `temperatures` | 100 × R² | 99.43 | 99.4 | 99.0, with one layer of 8 |
+| `signals` | 100 × R² | 97.02 | 96.8 | 88.3, at a width of 32 |
+| `flags` | Mean F1 | 96.5, with a balanced accuracy of 97.59 | 94.1 | 73.5, at a width of 16 |
+
+These have plenty of rows, and so hide overfitting. NASA's C-MAPSS does not: with about six engines at each of 16 sites, a
+starved rehearsal (1,700 of 8,192 updates, 5 models, raw units) ended at an RMSE of 23.7, where centralized training has 14.3.
+The sites' training loss fell to 3, and aligning's withheld rows showed an RMSE of 12. They were drawn at random, and a
+random window shares 29 of its 30 readings with its neighbours, so they probably could not see the overfitting.
