@@ -143,8 +143,8 @@ def test_all_of_a_folders_files_are_read(tmp_path):
     [
         ("notes.txt", b"Ring Anna"),
         ("b.xlsx", b"PK"),
-        ("b.csv.gz", gzip.compress((HEADER + BODY * 99).encode())[:-9]),
-        ("a.csv.gz", gzip.compress((HEADER + BODY).encode())),
+        ("b.csv.gz", gzip.compress((HEADER + BODY * 99).encode(), mtime=0)[:-9]),
+        ("a.csv.gz", gzip.compress((HEADER + BODY).encode(), mtime=0)),
         ("b.csv", b"rpm,temp,wind,fault\n1,2,3,0\n"),
         ("gone.csv", None),
     ],
