@@ -20,6 +20,12 @@ The learning rate is not annealed first. "Now" was the request, and aligning fol
 The signature uses the key of the observer's TLS certificate, so bundles needed no new key, and a run that 0.2.1
 provisioned can be finished too. It covers the plan's digest, so it is worthless in another run.
 
+## Under faults
+
+`python -m simulator --finish --seeds 3100000:3101500`, at 28c3f32: 1,477 runs finished, and 22 rightly waited for a
+contribution whose holders were all gone. In one, a site named no wait for 75 s of a commit under flapping links, minutes
+after the order had reached every site. No run stopped before an ordered cutoff, or obeyed a forged order.
+
 ## When `status` has used up the allowance
 
 A site hangs up on the observer once its allowance is gone, before it knows the request. `status` asks every site, so a
@@ -44,3 +50,5 @@ rehearsal of four sites (`experiments/snapshot/precision.py`):
 Two bits fit only because a quarter of the weights move. A model without a core would have had under half a bit. The planner
 now sizes the allowance for 2 bits, up to 2.5% of the budget, and a site refuses below 1.5 bits. Splitting the download
 among sites would have been cheaper for each, but their models differ, and the patchwork would be nobody's.
+
+At the real size, 2 bits take 3.1 MB of an allowance of 5.6 MB. Rounding them takes the site 4 s, and decoding 7 s.
