@@ -34,10 +34,10 @@ def read_copies(folder):
     """The pieces of each contribution on the disks under `folder`, by (site index, digest)."""
     copies = defaultdict(dict)
     for path in folder.rglob("shelf.db"):
-        with closing(sqlite3.connect(path)) as shelf:
-            if not shelf.execute("select 1 from sqlite_master where name = 'entries'").fetchone():
+        with closing(sqlite3.connect(path)) as piece_db:
+            if not piece_db.execute("select 1 from sqlite_master where name = 'entries'").fetchone():
                 continue
-            for key, value in shelf.execute("select key, value from entries where key like 'copy/%'"):
+            for key, value in piece_db.execute("select key, value from entries where key like 'copy/%'"):
                 _, index, digest, piece = key.replace("#", "/").split("/")
                 copies[int(index), digest][int(piece)] = value
     return copies

@@ -137,7 +137,7 @@ class Checks:
                 assert machine.life
                 status = machine.life.ask(Site.status)
                 if status.phase in ("storing", "summing", "spreading") and not machine.life.process.paused:
-                    seen[machine.life] = state = len(machine.shelf.history), bool(status.waiting)
+                    seen[machine.life] = state = len(machine.piece_db.history), bool(status.waiting)
                     if state == before.get(machine.life) and not status.waiting:
                         self._faults.append(f"waits: {status.site} has been idle for {gap_s:.0f} s, and names no wait")
             if looks:
@@ -182,7 +182,7 @@ class Checks:
         require(
             early_s < self._plan.link.patience_s, f"the run's clock: site-{machine.site} froze {early_s:.0f} s early"
         )
-        written = {key: value for _, entries in machine.shelf.history for key, value in entries.items() if value}
+        written = {key: value for _, entries in machine.piece_db.history for key, value in entries.items() if value}
         pieces = [written[key] for key in self._keys(machine.site, digest) if key in written]
         require(contribution_digest(pieces) == digest, f"saved: site-{machine.site} announced what it had not synced")
         self._pieces[machine.site, digest] = pieces
@@ -290,9 +290,9 @@ class Checks:
     def _is_lost(self, name: str) -> bool:
         """Whether some piece of a decided contribution is on the disk of no running site."""
         decided = next(event.fields for event in self._fleet.events("decided") if event.fields["of"] == name)
-        shelves = [machine.shelf.values for machine in self._fleet.running()]
+        shelves = [machine.piece_db.values for machine in self._fleet.running()]
         keys = self._keys(self._index[name], bytes.fromhex(decided["digest"])) if "digest" in decided else []
-        return not all(any(shelf.get(key) for shelf in shelves) for key in keys)
+        return not all(any(piece_db.get(key) for piece_db in shelves) for key in keys)
 
     def _keys(self, site: int, digest: bytes) -> list[str]:
         return [piece_key(copy_series(site, digest), piece) for piece in range(self._plan.merge.pieces)]

@@ -31,11 +31,11 @@ class Trouble:
         self._note("crash", [site], power_loss=power_loss, disk=disk)
         if disk == "torn" and machine.life:
             machine.life.control_db.tear()
-            machine.life.shelf.tear()
+            machine.life.piece_db.tear()
         fleet.crash(machine, power_loss=power_loss)
         if disk != "intact":
             self._forgetful.add(site)
-            machine.control_db, machine.shelf = self._damaged(machine, disk)
+            machine.control_db, machine.piece_db = self._damaged(machine, disk)
             machine.final = None
         return lambda: fleet.start(machine)
 
@@ -85,7 +85,7 @@ class Trouble:
     def fill_disk(self, site: int) -> Heal:
         self._note("full disk", [site])
         machine = self.fleet.machines[site]
-        platters = machine.control_db, machine.shelf
+        platters = machine.control_db, machine.piece_db
 
         def set_full(full: bool) -> None:
             for platter in platters:
@@ -96,7 +96,7 @@ class Trouble:
 
     def rot_shelf(self, site: int, share: float) -> Heal:
         self._note("rot", [site], share=share)
-        self.fleet.machines[site].shelf.corrupt(self.fleet.now_s, share, self.fleet.random)
+        self.fleet.machines[site].piece_db.corrupt(self.fleet.now_s, share, self.fleet.random)
         return lambda: None
 
     def isolate(self, sites: Iterable[int], from_sites: Iterable[int] | None = None) -> Heal:
@@ -155,7 +155,7 @@ class Trouble:
         time_s = -1.0 if fate == "empty" else now_s
         if fate == "old" and machine.control_db.history:
             time_s = random.choice(machine.control_db.history)[0] - 1e-3
-        platters = machine.control_db.as_of(time_s), machine.shelf.as_of(time_s)
+        platters = machine.control_db.as_of(time_s), machine.piece_db.as_of(time_s)
         if fate == "corrupt":
             for platter in platters:
                 platter.corrupt(now_s, random.choice([0.1, 0.5]), random)

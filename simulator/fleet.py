@@ -59,7 +59,7 @@ class Machine:
     site: int
     link: Link
     control_db: Platter = field(default_factory=Platter)
-    shelf: Platter = field(default_factory=Platter)
+    piece_db: Platter = field(default_factory=Platter)
     clock_error_s: float = 0.0
     trainer_broken: bool = False
     trainer_behind: bool = False  # for good, so that it gossips until its meter says no
@@ -77,16 +77,16 @@ class Life:
         random = Random(fleet.random.getrandbits(64))
         self.process = process = Process(fleet.timeline, origin_s=random.uniform(1e3, 1e5))
         self.transport = SimulatedTransport(fleet.network, machine.site, machine.link, process, self._crash_point)
-        self.control_db, self.shelf = (
+        self.control_db, self.piece_db = (
             SimulatedDisk(platter, process, lambda: random.uniform(*SYNC_S), self._crash_point)
-            for platter in (machine.control_db, machine.shelf)
+            for platter in (machine.control_db, machine.piece_db)
         )
         steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
         learner = StandInLearner(fleet.codec.layout, machine.site, steps, random.uniform(*FREEZE_S), self._publish)
         host = Host(
             self.transport,
             self.control_db,
-            self.shelf,
+            self.piece_db,
             learner,
             self._wall_clock,
             random,
@@ -184,7 +184,7 @@ class Fleet:
     def start(self, machine: Machine) -> None:
         if not machine.life:
             self.network.dark.discard(machine.site)
-            self.platters += [(machine.site, machine.control_db), (machine.site, machine.shelf)]
+            self.platters += [(machine.site, machine.control_db), (machine.site, machine.piece_db)]
             machine.failure = None
             machine.life = Life(self, machine)
 

@@ -91,7 +91,7 @@ def keep_one_copy(record):
 
 
 def forget_at_restart(record):
-    """A next life that finds no shelf, as if the pieces had never been synced.
+    """A restart that finds no database of pieces, as if the pieces had never been synced.
 
     Not at the site that was wiped, whose last life may have held nothing to forget.
     """

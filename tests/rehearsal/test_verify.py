@@ -75,8 +75,8 @@ def destroy(site, declared=True):
 
 
 def drop_a_piece(keeper, of):
-    with closing(sqlite3.connect(keeper.folder / "state" / "shelf.db")) as shelf, shelf:
-        shelf.execute(f"DELETE FROM entries WHERE key LIKE 'copy/{of.index}/%#3'")
+    with closing(sqlite3.connect(keeper.folder / "state" / "shelf.db")) as piece_db, piece_db:
+        piece_db.execute(f"DELETE FROM entries WHERE key LIKE 'copy/{of.index}/%#3'")
 
 
 def keepers_of(run, site):
@@ -257,8 +257,8 @@ def test_an_audit_of_a_few_pieces_ashore(run, tmp_path):
         entry.site: bytes.fromhex(entry.digest) for entry in read_manifest(ashore / "final.safetensors").contributors
     }
     for site in run.sites:
-        with SqliteReader(site.folder / "state" / "shelf.db") as shelf:
-            stored = shelf.get([piece_key(copy_series(site.index, digests[site.name]), piece) for piece in pieces])
+        with SqliteReader(site.folder / "state" / "shelf.db") as piece_db:
+            stored = piece_db.get([piece_key(copy_series(site.index, digests[site.name]), piece) for piece in pieces])
         for piece, content in zip(pieces, stored, strict=True):
             (ashore / "audit" / f"{site.index}-{piece}.piece").write_bytes(content)
     assert (statuses(ashore)["average"], failed(ashore)) == ("passed", set())

@@ -14,13 +14,13 @@ from tests.trainer.sites import daemon_alone
 def daemon_whose_shelf_goes_bad(path):
     async def spoil(daemon):
         await daemon.site.caught_up.wait()
-        _, shelf = daemon._disks
+        _, piece_db = daemon._disks
         entries = {f"filler#{piece}": bytes(100_000) for piece in range(50)}
-        await shelf.put(entries)  # enough for SQLite to move its log into the file
-        await shelf.put({"filler#0": b""})
-        os.truncate(shelf.path, 8192)
+        await piece_db.put(entries)  # enough for SQLite to move its log into the file
+        await piece_db.put({"filler#0": b""})
+        os.truncate(piece_db.path, 8192)
         with suppress(OSError):
-            await shelf.get(list(entries))
+            await piece_db.get(list(entries))
         await asyncio.Event().wait()
 
     run_daemon(Bundle.open(path), spoil)

@@ -89,11 +89,11 @@ class Daemon:
         self._status_writer = StatusWriter(bundle, log, lambda: self.site.clock.elapsed_s())
         self.emit = self._status_writer.emit
         self.trainer = TrainerServer(plan, self.emit, self._status_writer.earlier_trainer, self._on_report)
-        control_db, shelf = (
-            stack.enter_context(closing(SqliteDisk(path))) for path in (folder.control_db, folder.shelf)
+        control_db, piece_db = (
+            stack.enter_context(closing(SqliteDisk(path))) for path in (folder.control_db, folder.piece_db)
         )
-        self._disks = control_db, shelf
-        for damaged in filter(None, (control_db.set_aside, shelf.set_aside)):
+        self._disks = control_db, piece_db
+        for damaged in filter(None, (control_db.set_aside, piece_db.set_aside)):
             self.emit("disk_damaged", set_aside=damaged.name)
         identity = Identity.load(bundle.identity_dir)
         host = Host(
@@ -108,7 +108,7 @@ class Daemon:
                 earlier_runs=earlier_handlers(bundle.path),
             ),
             control_db=control_db,
-            shelf=shelf,
+            piece_db=piece_db,
             learner=FolderLearner(bundle, self.trainer, log.emit),
             wall_clock=wall_clock,
             random=Random(),

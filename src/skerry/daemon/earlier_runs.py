@@ -31,7 +31,7 @@ def earlier_handlers(bundle_path: Path) -> dict[str, Handler]:
     """A handler for each run that this site finished and still has the state of, by the digest of its plan."""
     handlers: dict[str, Handler] = {}
     for final_path in bundle_path.glob(f"{EARLIER_DIR}/*/{FINAL_FILE}"):
-        piece_db = StateFolder(final_path.parent / STATE_DIR).shelf
+        piece_db = StateFolder(final_path.parent / STATE_DIR).piece_db
         with suppress(BadInput):
             if piece_db.exists() and (manifest := read_manifest(final_path)):
                 handlers[manifest.plan] = partial(_receive, piece_db)

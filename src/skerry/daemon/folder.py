@@ -15,7 +15,7 @@ class StateFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.control_db = path / "books.db"
-        self.shelf = path / "shelf.db"
+        self.piece_db = path / "shelf.db"
         self.generations = path / "generations.json"
         self.checkpoints = path / "checkpoints"
         self.corrected = path / "corrected"  # the last checkpoint plus the correction, in the same format

@@ -15,7 +15,7 @@ from skerry.storage.disk import Disk
 class Host:
     transport: Transport
     control_db: Disk  # small, urgent writes: votes and the ledger
-    shelf: Disk  # pieces of contributions and sums
+    piece_db: Disk  # pieces of contributions and sums
     learner: Learner
     wall_clock: Callable[[], float]  # Unix time; may be wrong, and may jump
     random: Random

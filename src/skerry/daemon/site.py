@@ -47,7 +47,7 @@ class Site:
         self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
         self._merge = Merge(
-            self._context, self._voter, self._member, self.clock, host.shelf, host.learner, host.offload
+            self._context, self._voter, self._member, self.clock, host.piece_db, host.learner, host.offload
         )
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)
         self._linger = Linger(self._context, host.control_db)

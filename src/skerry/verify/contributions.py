@@ -90,6 +90,9 @@ class _Cell:
     def _whole_copies(self, series: str) -> Iterator[tuple[str, list[bytes]]]:
         keys = [piece_key(series, piece) for piece in range(self.plan.merge.pieces)]
         for name in (self.plan.sites[member].name for member in self.members):
-            with suppress(OSError), SqliteReader(StateFolder(self.sites_folder / name / STATE_DIR).shelf) as database:
+            with (
+                suppress(OSError),
+                SqliteReader(StateFolder(self.sites_folder / name / STATE_DIR).piece_db) as database,
+            ):
                 if len(database.keys(piece_key(series, 0)[:-1])) == len(keys) and all(copy := database.get(keys)):
                     yield name, [piece for piece in copy if piece]
