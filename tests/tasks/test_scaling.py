@@ -11,7 +11,7 @@ from torch.nn import functional as F
 
 from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks.conversion import convert, scalers_of
-from skerry.tasks.model import describe, layout_of, restore, state_of
+from skerry.tasks.model import describe, layout_of, load_state, restore, state_of
 from skerry.tasks.tracing.layout import traced
 from skerry.tensors.scales import fold, is_identity, unfold
 from skerry.verify.units import as_averaged
@@ -205,3 +205,15 @@ def test_a_layer_that_build_model_loads_keeps_its_units(tmp_path, then, scaled):
         f"    model = nn.Sequential(nn.Linear(4, 8), nn.Linear(8, 1))\n    {then}\n    return model\n"
     )
     assert len(describe(tmp_path / "task.py", 0)[0].scalings) == scaled
+
+
+def test_a_restarted_site_balances_its_targets_although_checks_ran_the_model_first():
+    trained, restarted = train(converted(mlp()), steps=20).train(), converted(mlp())
+    x, y = rows(64, 0)
+    for _ in range(3):
+        F.mse_loss(restarted(x), y)
+    load_state(restarted, state_of(trained))
+    for model in (trained, restarted):
+        model.zero_grad()
+        F.mse_loss(model(x), y).backward()
+    assert torch.allclose(restarted[3].bias.grad, trained[3].bias.grad)

@@ -118,7 +118,7 @@ class OutputScaler(Scaler):
 
     def attach(self, module: nn.Module, nesting: Nesting) -> None:
         self.slopes: tuple[float, float] | None = None
-        self._nesting, self._unmatched_batches, self._has_target = nesting, 0, False
+        self._nesting, self._trained_batches, self._has_target = nesting, 0, False
         module.register_forward_hook(self._after)
 
     def see_targets(self, targets: Tensor, units: Tensor, outputs: Tensor) -> Tensor:
@@ -140,14 +140,18 @@ class OutputScaler(Scaler):
             return raw
         if is_compiling:  # where no hook can be registered
             return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
-        is_watched = self._unmatched_batches < WATCHED_BATCHES if not self._has_target else self.batch_mass > 0
+        is_watched = self._trained_batches < WATCHED_BATCHES or (self._has_target and self.batch_mass > 0)
         if is_watched or not self._is_identity:
             raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
         if not is_watched:
             return raw
-        self._unmatched_batches += 1
+        raw.register_hook(self._count_batch)
         units = torch.arange(self.scaling.size, device=raw.device).view(shape).expand_as(raw).contiguous()
         return Output.watched(raw, self, units, self._nesting)
+
+    def _count_batch(self, _: Tensor) -> None:
+        """A forward pass alone, as in a check before training, shows nothing of the loss's slopes."""
+        self._trained_batches += 1
 
     def _balanced(self, shape: tuple[int, ...], gradient: Tensor) -> Tensor:
         """A gradient that the loss itself takes, and goes on computing with, must stay in raw units."""
