@@ -1,6 +1,6 @@
 # The core: train together only what gossip can carry
 
-**Decision:** until the last 3% of a run, each wide hidden layer trains only its first units (`gossip/core.py`). The core
+**Decision:** each wide hidden layer trains only its first units (`learning/core.py`). The core
 has one weight for every 30 bytes of gossip: 23% of the reference model at a budget of 5 models.
 
 Figures are merged accuracy on `turbine`, seed 0, from single runs in `experiments/learning/results.txt`. Differences under
@@ -41,7 +41,7 @@ the wide model, which gossip carries whole, unless shown.
 
 We expected the untrained units to be noise that must be silenced, which would have needed the model's true graph and
 could ruin a model if we read that wrong. They do no harm. So nothing is removed, and a guess from the layers' widths and
-order is enough. We had hoped for the random subspace, which needs no guess at all, but a unit that cannot move by itself
+order seemed enough. [It was not](tracing.md). We had hoped for the random subspace, which needs no guess at all, but a unit that cannot move by itself
 learns poor features. Taking turns loses even with a free average at each change.
 
 ## How large
@@ -59,9 +59,10 @@ quarter; now 32 lose 0.2 and 0.7. No layer is cut below 128 units.
 
 ## The last stretch buys no accuracy
 
-Letting every weight train in the last 0, 3% and 12% of the run gave 92.4, 92.4 and 92.3. We keep 3% because of the rule
+Letting every weight train in the last 0, 3% and 12% of the run gave 92.4, 92.4 and 92.3. At first we kept 3% because of the rule
 that the merge carries most of the bytes. Weights that never moved cost the merge nothing, so it would shrink to a fraction
 of gossip. Without that rule, merging the core alone would be the better design: the same accuracy in a far shorter window.
+The stretch also wrecked models on raw readings, so it is gone.
 
 ## Elsewhere
 

@@ -145,7 +145,7 @@ class OutputScaler(Scaler):
             raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
         if not is_watched:
             return raw
-        raw.register_hook(self._count_batch)
+        raw.register_hook(self._count_batch)  # type: ignore[no-untyped-call]
         units = torch.arange(self.scaling.size, device=raw.device).view(shape).expand_as(raw).contiguous()
         return Output.watched(raw, self, units, self._nesting)
 

@@ -1,0 +1,66 @@
+# Raw units
+
+**Decision:** first and last layers train in standardised coordinates, by means and spreads that sites pool through
+gossip. The commit carries those coordinates, and the scales are folded in once, after the average.
+
+## The problem
+
+A classifier on rpm, °C and Hz scored 23 to 49 where standardised rows give 96. No site can standardise for the fleet,
+and the final file has to take raw readings in the user's own class, which has no place for a scaler.
+
+## Designs
+
+100 × R², averaged over targets, from single runs of `experiments/structure/raw_units.py` with 16 uneven sites, seed 1, a
+commit of 6 bits and no aligning. The made-up readings range from 0 ± 0.002 to 3,000 ± 900, and include 50 ± 0.05.
+
+| Model | Standard rows | Unscaled | Each site's own scales | **The fleet's** | The fleet's, committed raw |
+| --- | --- | --- | --- | --- | --- |
+| Perceptron | 98.5 | -5e8 | 97.8 | **98.5** | -272 |
+| Convolution | 98.5 | -2e8 | 97.9 | **98.6** | -39,000 |
+| LSTM | 98.8 | -72,000 | 97.6 | **98.9** | -25 |
+| Autoencoder | 95.7 | -1e8 | 95.9 | **95.7** | -4e7 |
+| C-MAPSS, an LSTM of 48 units | 83.8 | -0.2 | 82.7 | **86.4** | |
+| A year of one turbine's power | 91.3 | 83.0 | 90.2 | **91.2** | |
+
+C-MAPSS's gain over standard rows is one run on 20 held-out engines, and we take it for chance. On seed 2, the perceptron
+on raw rows was within 0.3 of standard ones under plain SGD, in a user's own loop, at 64 sites, and with 5% of turns lost
+and a fifth each of the sites down, cut off and wiped.
+
+- **Committing raw weights** is the obvious way to keep the final model a plain average, and rounding destroys it: an
+  error in a weight is multiplied by a mean of 1,000 spreads. Sending those layers exactly would have to be planned for
+  every run, since the plan sees no rows, and a first layer can be most of a model. Folding is linear, so folding the
+  average once equals averaging the folded contributions, and costs no bytes.
+- **Scaling the rows** would change what a user's loss sees, and needs the same fold. Scaling at the layer also follows
+  slices and concatenations, and needs no access to the data.
+- **Agreeing on scales before training** would make cut-off sites wait. With weights in standardised coordinates, scales
+  may move under them, so sites start from their own and converge.
+
+## Layers that cannot subtract a mean
+
+A padded convolution sees raw zeros at its edges, 1,000 spreads from the mean. A layer without a bias has nowhere to fold
+a mean. Both shrink their inputs along the mean's direction, which is linear, but loses most of one feature.
+
+| | Padded | No bias, before a BatchNorm |
+| --- | --- | --- |
+| Shrinking alone | 91.0 | 91.0 |
+| Taps that never meet the padding read in full | **98.6** | |
+| The norm's running mean stands in for the bias | | **98.6** |
+| Standard rows | 98.5 | 98.6 |
+
+## Targets
+
+A batch does not say what the outputs are compared with, so for the first steps the outputs are a tensor subclass that
+reports what it meets in a loss. Each output's gradient is then divided by what its spread adds, or kW would drown the rest.
+
+That failed on real nodes and in no simulation: 90.4 against 99.3, with sites killed and restarted. The check before
+training had used up the forward passes in which a restarted site watches its loss, so its gradients were a million times
+too large and spoiled the fleet's shared norms. Only backward passes count now.
+
+## Costs
+
+Rows that are about standard change nothing, bit for bit, and send nothing. The limits are smooth, so that two sites near
+one cannot take different sides. Measuring makes a step of a 1M-weight perceptron 4 to 6 ms longer, for a tenth of the run.
+Scales take 12 bytes a feature in a greeting while they move, and in one of eight afterwards.
+
+At first the initial digest left the scales out, and a test that damages the initial file got two final models. It now
+skips only scales that change nothing.
