@@ -7,7 +7,6 @@ from torch import nn
 
 from skerry.learning.core import Core
 from skerry.learning.gossip.mixer import Mixer
-from skerry.learning.optimizer import FleetSGD
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.class_prior import ClassPrior
 from tests.learning.fleet import mlp, plan_for, play_round
@@ -130,35 +129,6 @@ def test_a_prior_of_very_many_classes_tells_no_pairs_and_skips_ignored_labels():
     prior = ClassPrior(torch.ones(50_000), 50_000, 4, 0.5)
     assert len(prior.encode(1e9, np.random.default_rng(0))) < 5 * 50_000
     assert prior.shift(torch.tensor([7, -100])).isfinite().all()
-
-
-def steps_taken(sizes):
-    """The lengths of the default optimizer's steps, for gradients of these sizes."""
-    model = nn.Linear(4, 4, bias=False)
-    nn.init.ones_(model.weight)
-    optimizer, lengths = FleetSGD(model), []
-    for size in sizes:
-        before, model.weight.grad = model.weight.detach().clone(), torch.full((4, 4), size)
-        optimizer.step()
-        lengths.append(float((model.weight.detach() - before).norm()))
-    return optimizer, lengths
-
-
-def test_the_rate_falls_only_when_a_few_gradients_dwarf_the_rest():
-    typical = steps_taken([1.0] * 1000)[1][-1]
-    assert np.mean(steps_taken([1.5, 0.5] * 500)[1][-100:]) == pytest.approx(typical, rel=0.01)
-    assert max(steps_taken(([10.0] + [0.01] * 9) * 100)[1][-100:]) < 0.7 * typical
-
-
-def test_a_site_slows_down_on_hearing_of_uneven_steps_and_still_after_a_restart():
-    (calm, lengths), (uneven, _) = steps_taken([1.0] * 1000), steps_taken(([10.0] + [0.01] * 9) * 100)
-    calm.merge(uneven.encode(1000, np.random.default_rng(0)), 0.5)
-    model = nn.Linear(4, 4, bias=False)
-    nn.init.ones_(model.weight)
-    resumed, model.weight.grad = FleetSGD(model), torch.ones(4, 4)
-    resumed.load_state_dict(calm.state_dict())
-    resumed.step()
-    assert float((model.weight.detach() - 1).norm()) < 0.5 * lengths[-1]
 
 
 def test_rows_of_an_embedding_that_nobody_uses_fade():

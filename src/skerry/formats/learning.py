@@ -11,7 +11,6 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
     damped_directions: int = 24  # of each matrix's inputs
     damping: float = 0.01  # a direction that holds this share of the gradients is halved
     longest_step: float = 3.0  # in typical steps
-    calm: float = 1.5  # past this mean square of the steps' lengths, the rate falls in proportion
     step_momentum: float = 0.8
     vector_scale: float = 0.004  # stands in for the spectral norm in each bias or gain
     table_boost: float = 0.25  # of an embedding table's steps
@@ -23,13 +22,13 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The recipe
     warm_up_steps: int = 50
     tail: float = 0.3  # the last share of the run, over which the rate falls to nothing
-    long_run_steps: int = 8192  # past this many, the default rate falls with the square root of their number
     largest_gradient: float = 4.0  # for a task's own optimizer, in recent typical ones
     class_prior: bool = True
     strangers_blend: float = 0.5  # of the classes that a row's own never meets, into its site's mix
     fleet_batchnorm: bool = True
 
     # Gossip
+    fleet_second_moments: bool = True  # of a user's Adam
     inertia: float = 0.5  # a site resists a pull in proportion to its rows to this power
     drift_correction: float = 14.0  # the share of past pulls that is repeated in each round, times the run's rounds
     momentum: float = 0.5
@@ -46,4 +45,5 @@ VERSION_1_LEARNING = LearningSettings(  # what a plan without settings means
     normalised_decay=0.006,
     decay_until=0.0,
     tail=0.15,
+    fleet_second_moments=False,
 )

@@ -57,6 +57,17 @@ def unpack(data: bytes, shapes: Sequence[tuple[int, ...]]) -> list[Values]:
     return [part * step for part, step in zip(split(symbols.astype(np.float32), shapes), steps, strict=True)]
 
 
+def pack_centred(arrays: Sequence[Values], fineness: float) -> bytes:
+    """For values that lie far from zero: each array is rounded in proportion to its spread."""
+    middles = np.array([each.mean() for each in arrays], np.float32)
+    return middles.tobytes() + pack([each - middle for each, middle in zip(arrays, middles, strict=True)], fineness)
+
+
+def unpack_centred(data: bytes, shapes: Sequence[tuple[int, ...]]) -> list[Values]:
+    middles = floats(data[: 4 * len(shapes)], len(shapes), most=1e30)
+    return [middle + spread for middle, spread in zip(middles, unpack(data[middles.nbytes :], shapes), strict=True)]
+
+
 def floats(data: bytes, count: int, most: float = 3e38) -> Values:
     if len(data) != 4 * count or not (np.abs(values := np.frombuffer(data, np.float32)) <= most).all():
         raise BadTurn("the turn holds the wrong number of values, or one that is not finite")

@@ -16,8 +16,8 @@ from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.core import Core
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.structure import followed_by, tables_of
+from skerry.learning.transforms.clip import Clip
 from skerry.learning.transforms.decay import Decay
-from skerry.learning.transforms.limits import Clip, SlowWhenUneven
 from skerry.learning.transforms.momentum import Momentum
 from skerry.learning.transforms.normalise import Normalise
 from skerry.learning.transforms.preconditioner import Preconditioner
@@ -92,7 +92,6 @@ class FleetSGD(torch.optim.Optimizer):
                 Preconditioner(inputs, state_of, settings.damped_directions, settings.damping),
             ),
             (True, Normalise(self._weights, state_of)),
-            (settings.calm, SlowWhenUneven(lambda: state_of(self._weights[0]), settings.calm)),
             (settings.longest_step, Clip(settings.longest_step)),
             (settings.step_momentum, Momentum(state_of, settings.step_momentum)),
             (True, Scale(self._scales)),

@@ -3,7 +3,6 @@
 Those are the `optimizer`, the class `prior` in the loss, and the statistics of `norms`. A user's own loop uses none.
 """
 
-import math
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -51,8 +50,8 @@ class Recipe:
             else FleetSGD(model, pretrained=pretrained, settings=settings)
         )
         self._rates = [float(group["lr"]) for group in self.optimizer.param_groups]
-        self._steps, self._first_progress, self._typical_norm = 0, 0.0, 0.0
-        self._norms = FleetNorms(model if settings.fleet_batchnorm else nn.Identity())
+        self._steps, self._typical_norm = 0, 0.0
+        self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
 
     def step(self, batch: Any, progress: float) -> float:
@@ -88,15 +87,16 @@ class Recipe:
         """All but the optimizer's state."""
         means, meetings = (self._prior.means, self._prior.meetings) if self._prior else (None, None)
         return {
-            "numbers": [self._steps, self._first_progress, self._typical_norm],
+            "numbers": [self._steps, self._typical_norm],
             "means": means,
             "meetings": meetings,
-            "norms": self._norms.state_dict(),
+            "norms": self._norms.state_dict() if self._norms else [],
         }
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._steps, self._first_progress, self._typical_norm = state["numbers"]
-        self._norms.load_state_dict(state["norms"])
+        self._steps, *_, self._typical_norm = state["numbers"]  # version 1 has a third number between them
+        if self._norms:
+            self._norms.load_state_dict(state["norms"])
         if state["means"] is not None and self._label_counts is not None:
             self._prior = self._new_prior(self._label_counts, len(state["means"]) - 2)
             self._prior.means, self._prior.meetings = state["means"], state["meetings"]
@@ -109,11 +109,6 @@ class Recipe:
         share = min(1.0, self._steps / max(settings.warm_up_steps, 1))
         if settings.tail:
             share = min(share, max(0.0, 1 - progress) / settings.tail)
-        if self._steps == 1:
-            self._first_progress = progress
-        elif isinstance(self.optimizer, FleetSGD) and settings.long_run_steps:
-            pace = max(0.0, progress - self._first_progress) / (self._steps - 1)
-            share *= math.sqrt(min(1.0, pace * settings.long_run_steps))
         return share
 
     def _clip(self) -> bool:

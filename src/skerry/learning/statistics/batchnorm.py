@@ -19,6 +19,7 @@ from msgspec.msgpack import encode
 from torch import Tensor, nn
 
 from skerry.learning import coding
+from skerry.learning.statistics.shared import choose_within
 from skerry.learning.structure import Layer, followed_by
 from skerry.tasks.batchnorm import BatchNorm, is_standard
 
@@ -42,12 +43,8 @@ class FleetNorms:
         ]
 
     def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
-        """Narrow layers are sent every time, and wide ones as often as the rest of the room allows."""
-        chances = {}
-        for place, norm in enumerate(sorted(self._norms, key=lambda norm: norm.encoded_bytes)):
-            chances[norm] = min(1.0, room_bytes / (len(self._norms) - place) / norm.encoded_bytes)
-            room_bytes -= chances[norm] * norm.encoded_bytes
-        return encode([norm.encode() if random.random() < chances[norm] else b"" for norm in self._norms])
+        chosen = choose_within(room_bytes, [norm.encoded_bytes for norm in self._norms], random)
+        return encode([norm.encode() if is_sent else b"" for norm, is_sent in zip(self._norms, chosen, strict=True)])
 
     def merge(self, encoded: bytes, pull: float) -> None:
         for norm, theirs in zip(self._norms, coding.decode(encoded, list[bytes]), strict=False):
@@ -82,20 +79,13 @@ class FleetNorm:
         norm.forward = self._forward  # type: ignore[method-assign]
 
     def encode(self) -> bytes:
-        if not self._steps:
-            return b""
-        means = [each.cpu().numpy() for each in self._shared()]
-        middles = np.array([each.mean() for each in means], np.float32)
-        spreads = [each - middle for each, middle in zip(means, middles, strict=True)]
-        return middles.tobytes() + coding.pack(spreads, FINENESS)
+        return coding.pack_centred([each.cpu().numpy() for each in self._shared()], FINENESS) if self._steps else b""
 
     def merge(self, encoded: bytes, pull: float) -> None:
         if not (encoded and self._steps):
             return
-        shapes = [tuple(each.shape) for each in self._shared()]
-        middles = coding.floats(encoded[: 4 * len(shapes)], len(shapes), most=1e30)
-        means = zip(middles, coding.unpack(encoded[middles.nbytes :], shapes), strict=True)
-        inputs, logs, *slopes = (torch.from_numpy(middle + spread).to(self._inputs) for middle, spread in means)
+        means = coding.unpack_centred(encoded, [tuple(each.shape) for each in self._shared()])
+        inputs, logs, *slopes = (torch.from_numpy(each).to(self._inputs) for each in means)
         self._inputs, self._slopes = self._inputs.lerp(inputs, pull), self._slopes.lerp(torch.stack(slopes), pull)
         self._variance = _blend(self._variance, logs.exp(), pull).lerp(self._own_variance, LEAK)
 

@@ -1,6 +1,6 @@
 """The interface of a shared statistic, and how several travel together."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Protocol, runtime_checkable
 
 import numpy as np
@@ -29,3 +29,12 @@ def merge_all(parts: Iterable[object], encoded: bytes, pull: float) -> None:
     for part, theirs in zip(parts, decode(encoded, list[bytes]), strict=False):
         if theirs and isinstance(part, SharedStatistic):
             part.merge(theirs, pull)
+
+
+def choose_within(room_bytes: float, sizes_bytes: Sequence[float], random: np.random.Generator) -> list[bool]:
+    """Which parts to send now. Small ones go every time, and the others as often as the rest of the room allows."""
+    chances = [0.0] * len(sizes_bytes)
+    for done, place in enumerate(sorted(range(len(chances)), key=sizes_bytes.__getitem__)):
+        chances[place] = min(1.0, room_bytes / (len(chances) - done) / sizes_bytes[place])
+        room_bytes -= chances[place] * sizes_bytes[place]
+    return [random.random() < chance for chance in chances]
