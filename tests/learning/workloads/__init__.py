@@ -1,0 +1,1 @@
+"""Small versions of several kinds of workload, as task files."""
