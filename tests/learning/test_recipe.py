@@ -5,6 +5,7 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.core import Core
 from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.recipe import Recipe
@@ -95,8 +96,8 @@ def test_the_default_loss_falls_for_each_form_of_output(model, features, labels,
     assert losses[-1] < 0.9 * losses[0]
 
 
-def pooled(counts):
-    priors = [ClassPrior(torch.tensor(each), len(each), len(counts), 0.5) for each in counts]
+def pooled(counts, settings=DEFAULT_LEARNING):
+    priors = [ClassPrior(torch.tensor(each), len(each), len(counts), settings) for each in counts]
     random = np.random.default_rng(0)
     for _ in range(40 * len(priors)):
         a, b = random.choice(priors, 2, replace=False)
@@ -107,9 +108,37 @@ def pooled(counts):
 
 
 def test_an_imbalance_that_all_sites_share_stays_in_the_model():
-    shift = pooled([[900, 100, 0], [900, 0, 100]] * 8)[0].shift(torch.tensor([0]))[0]
+    shift = pooled([[900, 100, 0], [900, 0, 100]] * 8, LearningSettings(imbalance_blend=0))[0].shift(torch.tensor([0]))[
+        0
+    ]
     assert float(shift[1] - shift[0]) == pytest.approx(np.log(2), abs=0.1)
     assert shift[2] < shift[0] - 4
+
+
+def test_a_site_without_a_class_that_is_rare_everywhere_still_competes_with_it():
+    shift = pooled([[900, 100, 0], [900, 0, 100]] * 8)[0].shift(torch.tensor([0]))[0]
+    assert shift[0] - 2 < shift[2] < shift[0] < shift[1]
+
+
+def test_the_default_loss_leaves_a_class_alone_that_the_site_lacks():
+    model = nn.Linear(20, 4)
+    recipe = Recipe(model, torch.tensor([500, 500]), sites=2)
+    peer = Recipe(nn.Linear(20, 4), torch.tensor([250, 250, 750, 750]), sites=2)
+    for each in recipe, peer:
+        each.loss(rows([0, 1], 8))
+    recipe.merge(peer.encode(1e4, np.random.default_rng(0)), 0.5)
+    nn.init.zeros_(model.weight)
+    recipe.loss(rows([0, 1], 64)).backward()
+    assert model.bias.grad[2:].abs().max() < 0.02
+
+
+@pytest.mark.parametrize(("fleet_rows", "decays"), [(10_000, True), (10_000_000, False)])
+def test_a_classifier_s_weights_decay_only_in_a_fleet_with_few_rows(fleet_rows, decays):
+    model = nn.Linear(20, 2)
+    recipe, before = Recipe(model, torch.tensor([50, 50]), sites=fleet_rows // 100), model.weight.detach().norm()
+    for step in range(300):
+        recipe.step((torch.zeros(2, 20), torch.tensor([0, 1])), step / 1000)
+    assert float(model.weight.detach().norm() / before) == pytest.approx(0.72 if decays else 1, abs=0.05)
 
 
 def test_an_imbalance_that_chance_explains_is_taken_out():
@@ -126,7 +155,7 @@ def test_a_row_competes_with_the_classes_that_its_own_never_meets_and_with_no_ot
 
 
 def test_a_prior_of_very_many_classes_tells_no_pairs_and_skips_ignored_labels():
-    prior = ClassPrior(torch.ones(50_000), 50_000, 4, 0.5)
+    prior = ClassPrior(torch.ones(50_000), 50_000, 4, DEFAULT_LEARNING)
     assert len(prior.encode(1e9, np.random.default_rng(0))) < 5 * 50_000
     assert prior.shift(torch.tensor([7, -100])).isfinite().all()
 

@@ -8,16 +8,17 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     # The default optimizer
     rate: float = 0.6  # the length of a typical step over all matrices, each against its initial spectral norm
-    damped_directions: int = 24  # of each matrix's inputs
-    damping: float = 0.01  # a direction that holds this share of the gradients is halved
+    damped_directions: int = 12  # of each matrix's inputs
+    damping: float = 0.02  # a direction that holds this share of the gradients is halved
     longest_step: float = 3.0  # in typical steps
     step_momentum: float = 0.8
     vector_scale: float = 0.004  # stands in for the spectral norm in each bias or gain
-    table_boost: float = 0.25  # of an embedding table's steps
+    table_boost: float = 0.45  # of an embedding table's steps
     table_decay: float = 0.006
     normalised_boost: float = 2.0  # of the steps of a layer whose output is normalised
     normalised_decay: float = 0.012
     decay_until: float = 0.6  # of the run, by when both decays have fallen to nothing; 0 keeps them up
+    small_fleet_decay: float = 20.0  # of a classifier's matrices, times the fleet's number of labels
 
     # The recipe
     warm_up_steps: int = 50
@@ -25,6 +26,7 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
     largest_gradient: float = 4.0  # for a task's own optimizer, in recent typical ones
     class_prior: bool = True
     strangers_blend: float = 0.5  # of the classes that a row's own never meets, into its site's mix
+    imbalance_blend: float = 0.5  # of the fleet's mix into the site's, where that mix is uneven beyond chance
     fleet_batchnorm: bool = True
 
     # Gossip
@@ -38,12 +40,13 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
 DEFAULT_LEARNING = LearningSettings()
 VERSION_1_LEARNING = LearningSettings(  # what a plan without settings means
     rate=0.52,
-    damped_directions=12,
-    damping=0.02,
     step_momentum=0.0,
+    table_boost=0.25,
     table_decay=0.003,
     normalised_decay=0.006,
     decay_until=0.0,
+    small_fleet_decay=0.0,
     tail=0.15,
+    imbalance_blend=0.0,
     fleet_second_moments=False,
 )

@@ -17,7 +17,7 @@ from skerry.learning.core import Core
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.structure import followed_by, tables_of
 from skerry.learning.transforms.clip import Clip
-from skerry.learning.transforms.decay import Decay
+from skerry.learning.transforms.decay import EarlyDecay, SmallFleetDecay
 from skerry.learning.transforms.momentum import Momentum
 from skerry.learning.transforms.normalise import Normalise
 from skerry.learning.transforms.preconditioner import Preconditioner
@@ -53,7 +53,7 @@ class FleetSGD(torch.optim.Optimizer):
         self.step_if_finite()
 
     @torch.no_grad()
-    def step_if_finite(self, progress: float = 0.0) -> bool:
+    def step_if_finite(self, progress: float = 0.0, fleet_labels: float = math.inf) -> bool:
         gradients = {
             p: self._core.of(p, p.grad.to_dense()).float().contiguous() for p in self._weights if p.grad is not None
         }
@@ -65,7 +65,7 @@ class FleetSGD(torch.optim.Optimizer):
         updates = [Update(*each) for each in zip(gradients, gradients.values(), squares, strict=True)]
         for update in updates:
             self._state_of(update.weight)["steps"] += 1
-        step = Step(updates, self.param_groups[0]["lr"], progress)
+        step = Step(updates, self.param_groups[0]["lr"], progress, fleet_labels)
         for transform in self._chain:
             transform.apply(step)
         for update in updates:
@@ -86,6 +86,7 @@ class FleetSGD(torch.optim.Optimizer):
         boosts |= dict.fromkeys(self._normalised, settings.normalised_boost)
         decays = dict.fromkeys([] if self._pretrained else self._tables, settings.table_decay)
         decays |= dict.fromkeys(self._normalised, settings.normalised_decay)
+        dense = set(self._matrices) - set(self._tables)
         switched: list[tuple[float, Transform]] = [
             (
                 settings.damped_directions,
@@ -96,7 +97,8 @@ class FleetSGD(torch.optim.Optimizer):
             (settings.step_momentum, Momentum(state_of, settings.step_momentum)),
             (True, Scale(self._scales)),
             (True, Scale(boosts)),
-            (True, Decay(decays, settings.decay_until, core.of if self._pretrained else Tensor.detach)),
+            (True, EarlyDecay(decays, settings.decay_until, core.of if self._pretrained else Tensor.detach)),
+            (not self._pretrained, SmallFleetDecay(dense, settings.small_fleet_decay, core.of)),
         ]
         return [transform for is_on, transform in switched if is_on]
 

@@ -3,6 +3,7 @@
 Those are the `optimizer`, the class `prior` in the loss, and the statistics of `norms`. A user's own loop uses none.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -71,7 +72,7 @@ class Recipe:
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share
         if isinstance(self.optimizer, FleetSGD):
-            is_finite = self.optimizer.step_if_finite(progress)
+            is_finite = self.optimizer.step_if_finite(progress, self._prior.fleet_labels if self._prior else math.inf)
         elif is_finite := self._clip():
             self.optimizer.step()
         self.optimizer.zero_grad()
@@ -102,7 +103,7 @@ class Recipe:
             self._prior.means, self._prior.meetings = state["means"], state["meetings"]
 
     def _new_prior(self, label_counts: Tensor, classes: int) -> ClassPrior:
-        return ClassPrior(label_counts, classes, self._sites, self._settings.strangers_blend)
+        return ClassPrior(label_counts, classes, self._sites, self._settings)
 
     def _rate_share(self, progress: float) -> float:
         settings = self._settings

@@ -21,6 +21,7 @@ TENSOR_BYTES = 32
 SCALE_BYTES = 12  # for each scaled feature, while sites have yet to agree on its mean and spread
 
 MOST_ROUNDS = 1024
+USUAL_ROUNDS, AMPLE_ROUND_BYTES = 256, 24_000  # a run without `steps` has more rounds only once each is that large
 STEPS_A_ROUND = 8
 FEW_ROUNDS = 128  # a run of few steps has up to twice as many rounds for its steps, to come near this
 LEAST_ROUND_BYTES = 4000  # below this, headers and scales take too large a share
@@ -65,7 +66,7 @@ def plan_gossip(
     waiting_s = training_s - 2 * allowance_bytes / up_bytes_s
     rounds = min(
         MOST_ROUNDS,
-        MOST_ROUNDS if steps is None else max(steps // STEPS_A_ROUND, min(2 * steps // STEPS_A_ROUND, FEW_ROUNDS)),
+        _useful_rounds(steps, allowance_bytes),
         int(waiting_s / (MESSAGES * round_trip_s + LEAST_ROUND_S)),
         int(allowance_bytes / (least_bytes * wire_share + fixed_bytes)),
     )
@@ -111,6 +112,12 @@ def partner_in(cells: Sequence[Sequence[int]], seed: int, round: int, site: int)
 def leads(round: int, site: int, peer: int) -> bool:
     """Whether this site opens the exchange. The two roles send different amounts, so they alternate."""
     return (site < peer) == (round % 2 == 0)
+
+
+def _useful_rounds(steps: int | None, allowance_bytes: int) -> int:
+    if steps is None:
+        return max(USUAL_ROUNDS, allowance_bytes // AMPLE_ROUND_BYTES)
+    return max(steps // STEPS_A_ROUND, min(2 * steps // STEPS_A_ROUND, FEW_ROUNDS))
 
 
 def _match(members: Sequence[int], member: int, seed: str) -> int | None:

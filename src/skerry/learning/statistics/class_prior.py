@@ -3,6 +3,8 @@
 That alone would leave a model that thinks all classes equally likely, which is wrong where most rows everywhere are
 "healthy". So sites average their mixes by gossip, and take out only how their own differs from the fleet's. A fleet of
 few sites has an uneven mix by chance, and as much of the unevenness as chance explains is taken out as well.
+Where classes are rare everywhere, more of the fleet's mix is blended into the site's, so that the sites without a rare
+class still teach what it is not.
 
 It would also leave nobody to tell apart two classes that never meet at one site. So sites average how often each pair
 meets, and a row competes with the strangers of its class even where the site has none of them. It competes with no
@@ -14,6 +16,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from skerry.formats.learning import LearningSettings
 from skerry.learning import coding
 
 BLEND = 0.005  # of the fleet's mix into the site's
@@ -29,13 +32,17 @@ class ClassPrior:
     `meetings` does so for each pair of classes, a class with itself included: their rows multiplied, over all rows.
     """
 
-    def __init__(self, label_counts: Tensor, classes: int, sites: int, strangers_blend: float) -> None:
+    def __init__(self, label_counts: Tensor, classes: int, sites: int, settings: LearningSettings) -> None:
         self._counts = counts = np.zeros(classes, np.float32)
         counts[: len(label_counts)] = label_counts.cpu().numpy()
-        self._sites, self._strangers_blend = sites, strangers_blend
+        self._sites, self._settings = sites, settings
         self._pairs = first, second = np.triu_indices(classes if classes <= MOST_PAIRED_CLASSES else 0)
         self.means: coding.Values = np.append(counts, [counts @ counts, counts.sum() ** 2]).astype(np.float32)
         self.meetings: coding.Values = counts[first] * counts[second] / max(counts.sum(), 1)
+
+    @property
+    def fleet_labels(self) -> float:
+        return self._mean_rows() * self._sites
 
     def encode(self, room_bytes: float, random: np.random.Generator) -> bytes:
         luck = random.random()
@@ -54,21 +61,21 @@ class ClassPrior:
         present = classes.cpu().numpy()
         counts = self.means[:-2].astype(np.float64)
         fleet = (counts + 1 / self._sites) / (counts.sum() + len(counts) / self._sites)
-        own = self._counts + (BLEND * self._counts.sum() + 1) * fleet
-        strangers = self._strangers_blend * self._counts[present, None] * self._strangeness(present, fleet)
-        target = self._target(fleet)
+        real = self._real_imbalance(fleet)
+        blend = BLEND + self._settings.imbalance_blend * real**2
+        own = self._counts + (blend * self._counts.sum() + 1) * fleet
+        strangers = self._settings.strangers_blend * self._counts[present, None] * self._strangeness(present, fleet)
+        target = fleet**real / (fleet**real).sum()  # the mix that the model is to expect
         parts = (own / target, strangers, fleet / target)
         return torch.addcmul(*(torch.from_numpy(part).float().to(labels.device) for part in parts)).log()[places]
 
-    def _target(self, fleet: coding.Values) -> coding.Values:
-        """The mix that the model is to expect."""
+    def _real_imbalance(self, fleet: coding.Values) -> float:
+        """The share of the fleet's unevenness that chance does not explain."""
         squared_counts, squared_rows = self.means[-2:].tolist()
         alike = float(fleet @ fleet)
         uneven = alike - 1 / len(fleet)
         by_chance = max(0, squared_counts - squared_rows * alike) / self._mean_rows() ** 2 / self._sites
-        kept = max(0, 1 - CHANCE * by_chance / uneven) if uneven > 0 else 0
-        target: coding.Values = fleet**kept / (fleet**kept).sum()
-        return target
+        return max(0.0, float(1 - CHANCE * by_chance / uneven)) if uneven > 0 else 0.0
 
     def _strangeness(self, present: NDArray[np.int64], fleet: coding.Values) -> coding.Values:
         """From 0 to 1, for each of the classes `present` against every class."""

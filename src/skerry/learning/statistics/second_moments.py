@@ -23,6 +23,7 @@ BITS = coding.ROUNDED_BITS + 2
 TENSOR_BYTES = 12
 LEAST = 1e-4  # of a tensor's mean, added to each row so that its logarithm is finite
 LOUDEST = 10.0  # against the site's own mean of a tensor, so that one site's spike cannot stall the fleet
+MOST_GROWTH = 1e12
 
 Rows = Annotated[int, Meta(ge=1, le=2**28)]
 
@@ -64,9 +65,9 @@ def _row_means(moments: Tensor) -> Tensor:
 
 
 def _average(moments: Tensor, theirs: Tensor) -> None:
-    """A row that falls keeps its pattern. One that rises does so evenly, since the site may know nothing of it."""
+    """Each row keeps its own pattern, and takes the mean of the two sites' sizes."""
     ours = _row_means(moments)
     theirs = theirs.to(ours)
     theirs *= (LOUDEST * ours.mean() / theirs.mean()).clamp(max=1)
-    change, shape = (theirs - ours) / 2, (-1, *[1] * (moments.ndim - 1))
-    moments.mul_((1 + change.clamp(max=0) / ours.clamp_min(1e-37)).view(shape)).add_(change.clamp_min(0).view(shape))
+    factors = (1 + theirs / ours) / 2
+    moments.mul_(factors.nan_to_num(1, 1).clamp(max=MOST_GROWTH).view(-1, *[1] * (moments.ndim - 1)))

@@ -24,6 +24,7 @@ class Step:
     updates: list[Update]
     rate: float
     progress: float  # of the run
+    fleet_labels: float  # how many class labels all sites have together; infinite if that is not known
     length: float = 1.0  # against a typical step of the fleet
 
 
