@@ -23,6 +23,7 @@ from enum import Enum, auto
 # What must be left for whatever goes wrong next, in contributions:
 ORPHAN_RESERVE = 0.5  # once the orphans have been sent
 SPARE_WORK_RESERVE = 1.25  # once pieces have been sent that the merge could do without
+SHORT_CELL_SHARE = 1.25  # times its share, which a site keeps when no peer can make up for what goes to waste
 
 
 class Claim(Enum):
@@ -57,11 +58,11 @@ def held_back_bytes(claim: Claim, debts: Debts, contribution_bytes: int, *, cell
         case Claim.LAST_COPY:
             return 0
         case Claim.OWN:
-            return debts.last_copies + (debts.share if cell_is_short else 0)
+            return debts.last_copies + (SHORT_CELL_SHARE * debts.share if cell_is_short else 0)
         case Claim.RESCUE | Claim.SHARE:  # half a rescue is worth nothing, so it needs room for the whole
             return debts.last_copies + debts.own + debts.rescues + reserve_bytes
         case Claim.STAND_IN:
-            return debts.total
+            return debts.total + ((SHORT_CELL_SHARE - 1) * debts.share if cell_is_short else 0)
         case Claim.RELAY | Claim.RESTORE:
             return debts.total + debts.restarts + SPARE_WORK_RESERVE * contribution_bytes
 

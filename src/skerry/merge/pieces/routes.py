@@ -8,7 +8,7 @@ from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record
 
 FEWEST_SLICE_BATCHES = 3
-FEWEST_KEEPING_BATCHES = 8
+FEWEST_KEEPING_BATCHES = 16
 LEAST_BATCH_BYTES = 24_000  # below this, the calls themselves cost over 3%
 
 
