@@ -91,7 +91,7 @@ def let_an_empty_disk_reset_the_meter(patch):
 
 
 def ignore_the_budget(patch):
-    wrap(patch, Ledger, "__init__", lambda original, ledger, plan, budget: original(ledger, plan, 2 * budget))
+    wrap(patch, Ledger, "__init__", lambda original, ledger, plan, cap, lead: original(ledger, plan, 2 * cap, lead))
 
 
 def never_redo_a_dead_members_work(patch):

@@ -147,11 +147,11 @@ class Ledger:
             is_due = min(self.spent, self._control_limit) > self.witnessed + self._plan.margin_bytes // 4
             return min(self.spent, self._control_limit) if is_due else None
         size = max(self._least_tranche, min(self._plan.tranche_bytes, self.spent - self._inherited))
-        forfeitable = int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room
+        forfeitable = max(4 * self._step, int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room)
         if self._committing and self.is_inherited:  # one restart makes the next likely
-            forfeitable = 0
+            forfeitable = 3 * self._step
         waiting_bytes = max(0, min(waiting_bytes, self._bulk_limit - self.spent))
-        return self._next_mark(self.witnessed, min(size, max(forfeitable, 3 * self._step)), waiting_bytes)
+        return self._next_mark(self.witnessed, min(size, forfeitable), waiting_bytes)
 
     def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:
         needed = self.spent + waiting_bytes

@@ -14,6 +14,8 @@ from skerry.net.health import CellState, Health
 from skerry.net.peers import Peers
 from skerry.waiting import Background, Backoff, now
 
+LOW_SHARE = 0.4  # of the commit's bytes; about what is left of them after a commit without faults
+
 
 @dataclass(frozen=True)
 class Context:
@@ -47,7 +49,9 @@ class Context:
 
     def defers_repairs(self) -> bool:
         """Whether to give absent members time to return, before redoing their work."""
-        return self.cell_state() is not CellState.STEADY
+        is_low = self.account.ledger.bulk_room < LOW_SHARE * self.plan.budget.merge_bytes
+        state = self.cell_state()
+        return state is CellState.FLAPPING or (is_low and state is CellState.DEGRADED)
 
     async def until_settled(self) -> None:
         """Wait before bulk that only this site needs, if it keeps losing its disk. Its peers pay for each attempt."""

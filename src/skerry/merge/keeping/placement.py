@@ -52,6 +52,7 @@ class Placement:
         context = self._context
         retries, wait_s = context.backoff(1), context.plan.merge.grace_s
         asked: tuple[int, ...] = ()
+        waits_until = -math.inf
         pauses = context.backoff(0.05, growth=1.5)
         while True:
             if context.peers.standing.finished:  # there is no hurry, and a keeper that flaps must not drain the site
@@ -71,8 +72,11 @@ class Placement:
                 continue  # the choice may have changed, and changed back
             if len(keepers) == KEEPERS or self._is_enough():
                 return keepers
-            if await self._choice_differs(keepers, timeout_s=wait_s):
-                continue  # the next wait is no longer, or a keeper that flaps would put off its substitute for ever
+            if now() > waits_until + wait_s:  # or else the wait goes on: a keeper that flaps must not renew it
+                waits_until = now() + wait_s
+            if await self._choice_differs(keepers, timeout_s=waits_until - now()):
+                continue
+            waits_until = -math.inf
             if not context.reaches_quorum():
                 await until(context.reaches_quorum, context.peers.changed)
                 retries.reset()
