@@ -139,7 +139,7 @@ def test_restarts_do_not_hide_a_slow_keeper():
 
 
 def test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_end():
-    with story(12, cell_size=4) as (fleet, _):
+    with story(12, cell_size=4, precision=12.4) as (fleet, _):
         run_to(fleet, "cutoff")
         assert fleet.run_until(lambda: len(fleet.events("stored")) == 12, within_s=HOUR_S)
         merge = fleet.plan.merge
