@@ -46,14 +46,15 @@ def test_the_manifest_says_which_correction_each_contribution_carries(sites):
     assert sites[2].status.site.align.passes == correction.passes
 
 
-def test_a_contribution_is_the_sites_own_model_plus_the_shared_correction(sites):
-    added = []
-    for site in sites[0], sites[2]:
-        own, corrected = checkpoint(site, "checkpoints").weights, checkpoint(site, "corrected").weights
-        trained = [tensor.name for tensor in site.bundle.plan.layout.tensors if tensor.trainable]
-        added.append(np.concatenate([(corrected[name] - own[name]).ravel() for name in trained]))
-    np.testing.assert_allclose(*added, atol=1e-5)
-    assert added[0].any() == (sites[0].manifest.corrections[0].best_pass > 0)
+def test_sites_in_the_preview_contribute_the_best_pass(sites):
+    trained = [tensor.name for tensor in sites[0].bundle.plan.layout.tensors if tensor.trainable]
+    own, first, second = (
+        np.concatenate([checkpoint(site, kind).weights[name].ravel() for name in trained])
+        for site, kind in ((sites[0], "checkpoints"), (sites[0], "corrected"), (sites[2], "corrected"))
+    )
+    has_gained = sites[0].manifest.corrections[0].best_pass > 0
+    assert np.allclose(first, second, atol=1e-5) == has_gained
+    assert np.array_equal(first, own) != has_gained
 
 
 def test_the_final_model_is_the_average_of_the_contributions_and_passes_are_no_steps(sites):

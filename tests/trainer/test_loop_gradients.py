@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+from unittest.mock import MagicMock
 
 import pytest
 import torch
@@ -79,7 +80,9 @@ def test_a_pass_gets_the_true_gradient_and_moves_nothing(body, fused):
     before = copy.deepcopy((model.state_dict(), optimizer.state_dict(), scheduler.state_dict()))
     aligner = Recorder(model, wanted_rows=32)
     for number, batch in enumerate(
-        LoopGradients(model, itertools.cycle(BATCHES), [scheduler], GraphWatch(model)).add_to(aligner, lambda: True)
+        LoopGradients(model, itertools.cycle(BATCHES), [scheduler], GraphWatch(model), MagicMock()).add_to(
+            aligner, lambda: True
+        )
     ):
         body(model, optimizer, batch, number)
         scheduler.step()
@@ -97,6 +100,8 @@ def test_a_pass_gets_the_true_gradient_and_moves_nothing(body, fused):
 def test_a_slow_loop_gives_one_batch_when_time_is_up():
     model = new_model()
     optimizer, aligner = torch.optim.SGD(model.parameters()), Recorder(model, wanted_rows=1000)
-    for batch in LoopGradients(model, itertools.cycle(BATCHES), [], GraphWatch(model)).add_to(aligner, lambda: False):
+    for batch in LoopGradients(model, itertools.cycle(BATCHES), [], GraphWatch(model), MagicMock()).add_to(
+        aligner, lambda: False
+    ):
         plain(model, optimizer, batch, 0)
     assert [rows for rows, _ in aligner.added] == [8]

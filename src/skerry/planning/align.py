@@ -6,9 +6,10 @@ from skerry.formats.align import AlignPlan, SumSize, preview_parts
 from skerry.formats.layout import Layout
 from skerry.planning.core import with_core
 
-USUAL_PASSES, LEAST_PASSES = 384, 16
+LEAST_PASSES, USUAL_PASSES, MOST_PASSES = 16, 256, 1024
+USUAL_MODELS = 1.5  # past this payload, passes grow in number as they grow in size
 LEAST_PASS_BYTES = 1024
-PREVIEW_BITS, PREVIEW_SHARE = 7, 0.25
+LEAST_PREVIEW_BITS, MOST_PREVIEW_BITS, PREVIEW_SHARE = 3, 8, 0.2
 GOSSIP_SHARE = 0.45
 
 
@@ -23,11 +24,12 @@ def plan_align(
     exact, rounded = preview_parts(layout)
     trained = sum(tensor.size for tensor in layout.tensors if tensor.trainable)
     exact_bytes = 4 * (len(rounded) + sum(tensor.size for tensor in exact))
-    moved_bytes = with_core(layout, moved_values).trained * PREVIEW_BITS // 8
-    preview_bytes = LEAST_PASS_BYTES + exact_bytes + min(moved_bytes, int(PREVIEW_SHARE * payload_bytes / 2))
+    moved = with_core(layout, moved_values).trained
+    bits = max(LEAST_PREVIEW_BITS, min(MOST_PREVIEW_BITS, 4 * PREVIEW_SHARE * payload_bytes / moved))
+    preview_bytes = LEAST_PASS_BYTES + exact_bytes + int(moved * bits / 8)
     left_bytes = payload_bytes // 2 - preview_bytes
-    widest = max(t.shape[0] + t.size // t.shape[0] if t.shape else 1 for t in rounded if t.trainable)
-    passes = min(most_passes, USUAL_PASSES, left_bytes // max(LEAST_PASS_BYTES, widest))
+    wanted = round(USUAL_PASSES * math.sqrt(max(1.0, payload_bytes / (USUAL_MODELS * layout.model_bytes))))
+    passes = min(most_passes, wanted, MOST_PASSES, left_bytes // LEAST_PASS_BYTES)
     if passes < LEAST_PASSES:
         return None
     pass_bytes = min(left_bytes // passes, LEAST_PASS_BYTES + trained)
@@ -36,7 +38,7 @@ def plan_align(
 
 def commit_bits(sites: int) -> float:
     """The fewest bits for each value of a contribution that cost no accuracy."""
-    return math.log2(1 + 28 / math.sqrt(sites))
+    return math.log2(1 + 56 / math.sqrt(sites))
 
 
 def gossip_share(sites: int) -> float:

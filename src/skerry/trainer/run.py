@@ -25,6 +25,7 @@ from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
+from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.conversion import release
@@ -39,13 +40,13 @@ from skerry.trainer.effort import Effort
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
 from skerry.trainer.graphs import GraphWatch
-from skerry.trainer.initial import initial_weights
+from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import hold_schedules
-from skerry.trainer.scoring import score_final_model
+from skerry.trainer.scoring import score_final_model, site_info
 from skerry.trainer.trainee import Trainee
 
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
@@ -129,7 +130,8 @@ class Run(Recording):
         self._freeze()
         if self._follower.is_due and not self.gradients:
             schedulers = self._trainee.schedulers(self._optimizers.optimizers)
-            yield from self._align(LoopGradients(self._trainee.model, batches, schedulers, self._graphs))
+            shift = ClassShift(lambda: site_task(self._bundle), self._trainee.model, site_info(self._bundle))
+            yield from self._align(LoopGradients(self._trainee.model, batches, schedulers, self._graphs, shift))
         yield from self._align(self.gradients)
 
     @contextmanager

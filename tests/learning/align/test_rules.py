@@ -36,14 +36,21 @@ def test_withheld_rows_are_few_and_apart_from_the_training_rows():
     training, withheld = ([int(row[0]) for row in part] for part in split_rows(data, site=3, sites=16, seed=1))
     assert len(withheld) == 40
     assert sorted(training + withheld) == list(range(1000))
-    assert len(withheld_rows(16_000_000, site=0, sites=600, seed=1)) == 32
+    assert len(withheld_rows(16_000_000, site=0, sites=600, seed=1)[0]) == 32
+
+
+def test_withheld_windows_share_no_reading_with_those_that_are_trained_on():
+    withheld, untrained = withheld_rows(5000, site=0, sites=16, seed=1, window=30)
+    trained = np.setdiff1d(np.arange(5000), untrained)
+    assert len(withheld) >= 32 and len(trained) > 4500
+    assert np.abs(trained[:, None] - withheld).min() == 30
 
 
 def test_small_sites_withhold_their_share_by_chance():
-    counts = [len(withheld_rows(5, site=site, sites=1000, seed=1)) for site in range(1000)]
+    counts = [len(withheld_rows(5, site=site, sites=1000, seed=1)[0]) for site in range(1000)]
     assert max(counts) == 1
     assert 150 < sum(counts) < 250
-    assert not any(len(withheld_rows(1, site=site, sites=1000, seed=1)) for site in range(200))
+    assert not any(len(withheld_rows(1, site=site, sites=1000, seed=1)[0]) for site in range(200))
 
 
 def test_a_later_pass_wins_a_near_tie_but_the_loss_cannot_creep_up():
@@ -70,6 +77,7 @@ def test_sketches_soon_find_a_gradient_of_low_rank():
     for _ in range(3):
         sketch = directions.sketch(2)
         parts = sketch.project(remainder)
-        sketch.add_to(remainder, parts, -1.0)
+        left, right = sketch.factors(parts)
+        remainder -= left.T @ right
         directions.follow(parts)
     assert remainder.norm() < before / 50

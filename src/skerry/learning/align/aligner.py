@@ -6,7 +6,7 @@ that sites share is a function of the totals alone, so a site that is behind onl
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import torch
@@ -21,7 +21,6 @@ from skerry.learning.align.shared import SharedModel
 from skerry.learning.align.sketch import TINY
 from skerry.learning.align.slices import deal, gather
 from skerry.tasks.model import state_of
-from skerry.tensors.addends import Values
 from skerry.tensors.state import State
 
 WithheldLoss = Callable[[], tuple[float, int]]  # the summed loss of the site's withheld rows, and their number
@@ -48,12 +47,13 @@ class Aligner:
         rows: int,
         seed: int,
         sound: bool = True,
+        pretrained: bool = False,
         shared: SharedModel | None = None,
     ) -> None:
         self.round = 0
         self._plan, self._rows = plan, rows
-        self._shared = shared or SharedModel(plan, model, initial, seed, AlignSettings())
-        self._own, self._sound = dict(state_of(model) if sound else initial), sound
+        self._shared = shared or SharedModel(plan, model, initial, seed, AlignSettings(), pretrained=pretrained)
+        self._own = state_of(model) if sound else None
         self._remainders: Remainders | None = None
         self._gradients: dict[str, Tensor] = {}
         self._gradient_rows, self._loss_sum = 0, 0.0
@@ -96,7 +96,7 @@ class Aligner:
     def addends(self, withheld_loss: WithheldLoss | None = None) -> list[bytes] | None:
         """One for each slice of this round, or None to sit it out. Call it at most once a round."""
         if not self.round:
-            return self._shared.preview.addends(self._own, self._rows) if self._sound else None
+            return self._shared.preview.addends(self._own, self._rows) if self._own else None
         if self._remainders is None or not self._gradient_rows:
             return None
         shared, size = self._shared, self._plan.each_pass
@@ -116,37 +116,32 @@ class Aligner:
             shared.apply(totals, progress)
         if not self.round and shared.descent:
             self._remainders = Remainders(shared.descent, shared.settings.kept)
-            self._keep_difference(shared.best)
         self.round, self._gradients, self._gradient_rows, self._loss_sum = shared.round, {}, 0, 0.0
 
-    def corrected(self) -> State:
-        """The site's own model, plus the best pass less the preview."""
-        state = dict(self._own)
-        self._shared.norms.watch(False)
-        for name, best in self._shared.best.items():
-            combine = np.multiply if self._is_variance(name) else np.add
-            state[name] = np.asarray(combine(state[name], self._values(name, best)), self._shared.dtypes[name])
-        teachers = self._shared.teachers if self._shared.judge.best_pass else {}
-        state |= {copy: state[name].astype(self._shared.dtypes[copy]) for copy, name in teachers.items()}
+    def corrected(self, *, in_preview: bool) -> State:
+        """The site's contribution. If no pass did any good, that is its own model.
+
+        Where the preview holds the site's model, the best pass has counted it already, and is the contribution. Another
+        site adds the correction, which is the best pass less the preview, to its own model.
+        """
+        shared = self._shared
+        shared.norms.watch(False)
+        if self._own and not shared.judge.best_pass:
+            return self._own
+        with shared.evaluating(best=True):
+            state = dict(state_of(shared.model))
+        if in_preview or not self._own:
+            return state
+        for name, preview in shared.start.items():
+            own, best = self._own[name].astype(np.float32), state[name].astype(np.float32)
+            with np.errstate(invalid="ignore"):
+                # A variance is corrected by a factor, so that it stays positive.
+                moved = best * (own + TINY) / (preview + TINY) if name.endswith("running_var") else best + own - preview
+            state[name] = np.where(own == preview, best, moved).astype(state[name].dtype)
         return state
 
     def report(self) -> AlignReport:
         return self._shared.report()
-
-    def _keep_difference(self, preview: Mapping[str, Tensor]) -> None:
-        """From here on, `_own` holds the site's weights less the preview. That spares a copy of the preview."""
-        if not self._sound:
-            self._own = dict(state_of(self._shared.model))
-        for name, values in preview.items():
-            own, shared = self._own[name], self._values(name, values)
-            self._own[name] = (own + TINY) / (shared + TINY) if self._is_variance(name) else own - shared
-
-    def _is_variance(self, name: str) -> bool:
-        """Those are corrected by a factor, so that they stay positive whichever sites the commit averages."""
-        return name in self._shared.norms.statistics and name.endswith("running_var")
-
-    def _values(self, name: str, matrix: Tensor) -> Values:
-        return matrix.cpu().numpy().reshape(self._own[name].shape)
 
     def _losses(self, withheld_loss: WithheldLoss | None) -> Losses:
         shared, losses = self._shared, Losses()

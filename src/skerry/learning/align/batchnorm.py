@@ -67,10 +67,9 @@ class NormSurvey:
         return False
 
 
-@torch.no_grad()
 def _see(seen: Seen, index: int, norm: nn.modules.batchnorm._BatchNorm, arguments: tuple[Tensor, ...]) -> None:
-    if arguments and norm.running_mean is not None and norm.running_var is not None:
-        values = arguments[0].float().movedim(1, -1).flatten(0, -2) - norm.running_mean
+    if torch.is_grad_enabled() and arguments and norm.running_mean is not None and norm.running_var is not None:
+        values = arguments[0].detach().float().movedim(1, -1).flatten(0, -2) - norm.running_mean
         variance = norm.running_var + norm.eps
         moments = [values.mean(0) / variance.sqrt(), (values.square().mean(0) - norm.running_var) / variance]
         seen.setdefault(index, []).append(torch.stack(moments))

@@ -33,9 +33,9 @@ class Judge:
         return steps % JUDGE_EVERY == 0 or progress >= CLOSING
 
     @property
-    def overfit(self) -> float:
+    def overfit(self) -> float | None:
         """From 0, while training rows score no better than withheld ones, to 1, once they are known by heart."""
-        return max(0.0, 1 - self._training / self._withheld) if self._withheld > 0 and self._training > 0 else 0.0
+        return max(0.0, 1 - self._training / self._withheld) if self._withheld > 0 and self._training > 0 else None
 
     def keeps(self, steps: int, fleet: Losses) -> bool:
         """Whether the weights after this many steps are the best so far. With nothing to judge by, the last are."""

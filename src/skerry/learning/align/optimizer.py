@@ -1,8 +1,8 @@
 """The step that every site takes on one tensor, given the fleet's sketched gradient.
 
-It is RMSProp in coordinates that damp the few directions along which recent gradients were largest, as Shampoo does.
-Those are learned from the totals, and cost no bytes. There is no momentum: the sites' remainders already delay each
-gradient, and adding more delay does harm.
+It is Adafactor (Shazeer and Stern 2018), in coordinates that damp the few directions along which recent gradients were
+largest, as Shampoo does. Those are learned from the totals, and cost no bytes. All of this works on the gradient's two
+thin factors. A sketch of low rank gets no momentum: the sites' remainders delay each gradient enough already.
 """
 
 import torch
@@ -15,37 +15,38 @@ DIRECTIONS = 24  # that are damped, on each side of a matrix
 PROBES = 4  # random sums of each gradient's rows or columns that go into their covariance
 REFRESH_STEPS = 8
 COVARIANCE_MEMORY = 0.95
+FLOOR = 0.01  # of the mean square, added to each row's and column's
 
 
 class Optimizer:
     def __init__(self, shape: Shape, settings: AlignSettings, seed: int, device: torch.device) -> None:
         self._settings, self._steps = settings, 0
-        self._squares = torch.zeros(shape, device=device)
+        self._squares = [torch.zeros(side, device=device) for side in shape]  # means over each row, and each column
         self._momentum: Tensor | None = None
         is_matrix, random = min(shape) > 1, torch.Generator().manual_seed(seed)
         self._sides = [_Side(side, settings.damping, random, device) for side in shape] if is_matrix else []
 
-    def direction(self, gradient: Tensor, share_sent: float) -> Tensor:
-        """The step's values are of size 1 or less. It overwrites the gradient, of which that share was sent."""
+    def direction(self, left: Tensor, right: Tensor, share_sent: float) -> Tensor:
+        """For the gradient `left.T @ right`, of which that share was sent. The step's values are of size 1 or less."""
         self._steps, memory = self._steps + 1, self._settings.memory
-        for side, view in zip(self._sides, (gradient, gradient.T), strict=False):
-            side.observe(view, is_due=self._steps < REFRESH_STEPS or self._steps % REFRESH_STEPS == 0)
-        self._damp(gradient)
-        share = (1 - memory) / (1 - memory**self._steps)
-        self._squares.mul_(1 - share).addcmul_(gradient, gradient, value=share)
-        if self._sides and (fresh := 1 / (share_sent * self._settings.delay + TINY)) < 1:
-            self._momentum = gradient.clone() if self._momentum is None else self._momentum.lerp_(gradient, fresh)
-            gradient.copy_(self._momentum)
-        else:
+        for side, factors in zip(self._sides, ((left, right), (right, left)), strict=False):
+            side.observe(*factors, is_due=self._steps < REFRESH_STEPS or self._steps % REFRESH_STEPS == 0)
+        left, right = self._damp(left, right)
+        for squares, own, other in zip(self._squares, (left, right), (right, left), strict=True):
+            now = ((other @ other.T @ own) * own).sum(0).clamp_min(0) / other.shape[1]
+            squares.lerp_(now, (1 - memory) / (1 - memory**self._steps))
+        (rows, columns), mean = self._squares, self._squares[0].mean() + TINY
+        left, right = self._damp(left * (rows + FLOOR * mean).rsqrt(), right * (columns / mean + FLOOR).rsqrt())
+        if not self._sides or share_sent * self._settings.delay <= 1:
             self._momentum = None
-        gradient.mul_((self._squares + (self._settings.floor * self._squares.mean() + TINY)).rsqrt_())
-        return self._damp(gradient)
+            return left.T @ right
+        step, fresh = left.T @ right, 1 / (share_sent * self._settings.delay)
+        self._momentum = step if self._momentum is None else self._momentum.lerp_(step, fresh)
+        return self._momentum.clone()
 
-    def _damp(self, matrix: Tensor) -> Tensor:
-        if self._sides:
-            left, right = (side.damped for side in self._sides)
-            matrix.addmm_(left.T, left @ matrix, alpha=-1).addmm_(matrix @ right.T, right, alpha=-1)
-        return matrix
+    def _damp(self, *factors: Tensor) -> list[Tensor]:
+        pairs = zip(factors, (side.damped for side in self._sides), strict=False)
+        return [torch.addmm(factor, factor @ damped.T, damped, alpha=-1) for factor, damped in pairs] or list(factors)
 
 
 class _Side:
@@ -60,9 +61,9 @@ class _Side:
         self._factor = self.damped = torch.zeros(0, length, device=device)  # the damping is 1 less its Gram matrix
         self._samples: list[Tensor] = []
 
-    def observe(self, gradient: Tensor, *, is_due: bool) -> None:
-        probes = torch.rand(PROBES, gradient.shape[1], generator=self._random) - 0.5
-        sample = probes.to(gradient) @ gradient.T
+    def observe(self, own: Tensor, other: Tensor, *, is_due: bool) -> None:
+        probes = torch.rand(PROBES, other.shape[1], generator=self._random) - 0.5
+        sample = probes.to(other) @ other.T @ own
         self._samples.append(sample / (sample.norm() + TINY))
         if is_due:
             self._refresh()

@@ -12,27 +12,25 @@ CLIP = 4.0  # the largest gradient, in the site's recent typical ones
 class Remainders:
     def __init__(self, descent: Descent, kept: float) -> None:
         self._descent, self._kept, self._typical_norm = descent, kept, 0.0
-        self._unsent = {name: torch.zeros_like(track.weights) for name, track in descent.tracks.items()}
+        self._unsent = [block.weights.new_zeros(block.shape) for block in descent.blocks]
 
     def values(self, gradients: dict[str, Tensor], rows: int) -> Values:
         """Adds gradients that are summed over this many rows, and gives the site's values for this pass."""
         parts, factor = [], self._clipping(gradients, rows) / rows
-        for name, track in self._descent.tracks.items():
-            unsent = self._unsent[name].mul_(self._kept)
-            if (gradient := gradients.pop(name, None)) is not None:
-                unsent.add_(gradient.view_as(unsent), alpha=factor)
-            parts += track.sketch.project(unsent) if track.sketch else []
-            if track.last_step is not None:
-                slope = unsent.new_zeros(()) if gradient is None else gradient.view(-1).dot(track.last_step.view(-1))
-                parts.append(slope.view(1) * factor)
+        for block, unsent in zip(self._descent.blocks, self._unsent, strict=True):
+            gradient = block.of(gradients[block.name]) if block.name in gradients else torch.zeros_like(unsent)
+            unsent.mul_(self._kept).add_(gradient, alpha=factor)
+            parts += block.sketch.project(unsent) if block.sketch else []
+            if block.last_step is not None:
+                parts.append(factor * gradient.flatten().dot(block.last_step.flatten()).view(1))
         values: Values = torch.cat(parts).cpu().numpy() / self._descent.units
         return values
 
     def remove(self, sent: Values) -> None:
-        for name, parts in self._descent.split(sent).items():
-            if sketch := self._descent.tracks[name].sketch:
-                unsent = self._unsent[name]
-                sketch.add_to(unsent, [torch.from_numpy(part).to(unsent.device) for part in parts.values()], -1.0)
+        for block, unsent, parts in zip(self._descent.blocks, self._unsent, self._descent.split(sent), strict=True):
+            if block.sketch:
+                left, right = block.sketch.factors([torch.from_numpy(part).to(unsent) for part in parts.values()])
+                unsent.addmm_(left.T, right, alpha=-1)
 
     def _clipping(self, gradients: dict[str, Tensor], rows: int) -> float:
         """One huge gradient would otherwise fill the site's addends for a hundred passes."""

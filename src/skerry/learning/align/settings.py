@@ -7,21 +7,17 @@ class AlignSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """journal/aligning.md says what each gains by itself."""
 
     bits: float = 3.0  # for each value of a pass
-    fleet_rows: int = 2048  # in a pass, over all sites
-    kept: float = 0.99  # of a remainder, from one pass to the next
-    rate: float = 0.03  # of a tensor's first steps, against the spread of its weights
-    vector_rate: float = 1.0
-    rate_gain: float = 0.1  # the share by which a usual slope changes a rate
-    overshoot: float = 0.65  # rates rise until the mean slope after a step is this far uphill, in usual slopes
+    fleet_rows: int = 8192  # in a pass, over all sites
+    kept: float = 0.98  # of a remainder, from one pass to the next
+    adapt: float = 0.93  # the share of a pass that goes to tensors by what they gain
+    rate: float = 0.02  # of a tensor's first steps, against the spread of its weights
+    rate_gain: float = 0.12  # the share by which a usual slope changes a rate
+    overshoot: float = 0.82  # rates settle where this much of the slope after a step, on average, is uphill
     calm: float = 0.4  # how much less overshoot a fleet seeks that knows its training rows by heart
+    least_boost: float = 0.08  # of a tensor's first rate
     most_boost: float = 60.0
-    delay: float = 4.0
-    late_gain: float = 0.5
-    even: float = 10.0
-    least_boost: float = 0.2
     damping: float = 0.01  # a direction that holds this share of a matrix's gradients begins to be damped
     memory: float = 0.7  # of the squares that scale a step
-    floor: float = 0.01  # of their mean, added to each
-    decay: float = 3.0  # the most that matrices fade over all passes, as a logarithm
+    delay: float = 8.0  # passes over which a matrix's steps are averaged, unless its remainder does that already
+    decay: float = 2.0  # the most that matrices fade over all passes, as a logarithm
     tail: float = 0.4  # the last share of the passes, over which the rate falls to nothing
-    adapt: float = 0.97  # the share of a pass that goes to tensors by what they gain

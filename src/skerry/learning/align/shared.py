@@ -19,6 +19,7 @@ from skerry.tensors.state import State
 
 WARM_UP_STEPS = 8
 SURVEY_SHARE = 0.2  # of the passes, at most
+FEW_ROWS_A_WEIGHT = 0.15
 PATIENCE = 0.6  # aligning stops once this share of the passes has gone by without a better one
 
 
@@ -27,20 +28,30 @@ class SharedModel:
 
     The first passes only survey the fleet: its mix of classes, and BatchNorm's statistics. The others take steps.
 
-    A module with buffers stays in eval mode, so its buffers stay as the commit will reproduce them, and the passes tune
-    the very function that is shipped. All other modules are in training mode, so dropout stays on.
+    A module with buffers stays in eval mode, so that its buffers stay fixed, and the passes tune the very function
+    that is shipped. All other modules are in training mode, so dropout stays on.
     """
 
-    def __init__(self, plan: AlignPlan, model: nn.Module, initial: State, seed: int, settings: AlignSettings) -> None:
+    def __init__(
+        self,
+        plan: AlignPlan,
+        model: nn.Module,
+        initial: State,
+        seed: int,
+        settings: AlignSettings,
+        *,
+        pretrained: bool = False,
+    ) -> None:
+        self._is_pretrained = pretrained  # its weights hold what no site's rows would teach it again
         self.model, self.settings, self._plan, self._seed = model, settings, plan, seed
         layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
         self.parameters = {t.name: self._tensors[t.name] for t in layout.tensors if t.trainable and t.size}
         self._copies = layout.structure.copies if layout.structure else ()
         self.teachers: dict[str, str] = {}  # moving averages of trained tensors, which follow those in the passes
-        self.dtypes = {t.name: t.dtype for t in layout.tensors}
         self.preview, self.judge = Preview(layout, initial, plan.preview), Judge()
         self.round, self.done, self.fleet_rows, self._progress = 0, False, 0.0, 0.0
         self.descent: Descent | None = None
+        self.start: State = {}  # the preview
         self.best: dict[str, Tensor] = {}
         self.norms, self.is_surveying, self._steps = NormSurvey(model), False, 0
         self.adjusts: bool | None = None  # until the fleet has pooled its evidence
@@ -82,14 +93,13 @@ class SharedModel:
 
     @property
     def _weights(self) -> dict[str, Tensor]:
-        if not self.descent:
-            return {}
-        return {name: track.weights for name, track in self.descent.tracks.items()} | self.norms.statistics
+        return self.descent.weights | self.norms.statistics if self.descent else {}
 
     def _begin(self, totals: Sequence[bytes]) -> None:
         if (found := self.preview.average(totals)) is None:
             return
         average, self.fleet_rows = found
+        self.start = average
         self._load({name: torch.from_numpy(values) for name, values in average.items()})
         start, device = {name: average[name] for name in self.parameters}, next(iter(self.parameters.values())).device
         self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, self._seed, device)
@@ -113,11 +123,24 @@ class SharedModel:
                 self.best[name].copy_(weights)
         self._steps += 1
         pace = max(0.0, min(1.0, self._steps / WARM_UP_STEPS, (1 - progress) / self.settings.tail))
-        descent.step(means.rounded, pace, self.judge.overfit)
-        # Weights fade as far as training rows are known by heart. Fixed statistics cannot follow a fading layer.
-        matrices = [track.weights for track in descent.tracks.values() if min(track.shape) > 1 and track.typical_norm]
-        for weights in matrices[-1:] if self.norms.size else matrices:
-            weights.mul_(1 - self.settings.decay * self.judge.overfit**2 * pace / self._plan.passes)
+        overfit = self._overfit
+        descent.step(means.rounded, pace, overfit)
+        if not self._is_pretrained:
+            self._fade(descent, self.settings.decay * overfit**2 * pace / self._plan.passes)
+
+    @property
+    def _overfit(self) -> float:
+        """From 0 to 1. Where no losses tell, it is guessed from how few rows there are for each weight."""
+        if (measured := self.judge.overfit) is not None:
+            return measured
+        return 1 / (1 + self.fleet_rows / sum(map(torch.numel, self.parameters.values())) / FEW_ROWS_A_WEIGHT)
+
+    def _fade(self, descent: Descent, share: float) -> None:
+        """Weight decay. Fixed statistics cannot follow a fading layer, so with BatchNorm only the last one fades."""
+        matrices = [block for block in descent.blocks if min(block.shape) > 1 and block.typical_norm]
+        for block in matrices:
+            if not self.norms.size or block.name == matrices[-1].name:
+                block.weights.mul_(1 - share)
 
     def _resume(self, *, load: bool = True) -> None:
         self._load(self._weights if load else {})

@@ -33,8 +33,10 @@ class Whole:
     def project(self, matrix: Tensor) -> list[Tensor]:
         return [matrix.flatten()]
 
-    def add_to(self, matrix: Tensor, parts: Sequence[Tensor], times: float = 1.0) -> Tensor:
-        return matrix.add_(parts[0].view(self.shape), alpha=times)
+    def factors(self, parts: Sequence[Tensor]) -> tuple[Tensor, Tensor]:
+        matrix = parts[0].view(self.shape)
+        identity = torch.eye(min(self.shape), device=matrix.device)
+        return (identity, matrix) if self.shape[0] < self.shape[1] else (matrix.T, identity)
 
 
 @dataclass(frozen=True)
@@ -53,9 +55,10 @@ class LowRank:
         along_left = torch.addmm(self.left @ matrix, self.left @ along_right.T, self.right, alpha=-1)
         return [along_right.flatten(), along_left.flatten()]
 
-    def add_to(self, matrix: Tensor, parts: Sequence[Tensor], times: float = 1.0) -> Tensor:
-        lefts = torch.cat([parts[0].view_as(self.left), self.left])
-        return matrix.addmm_(lefts.T, torch.cat([self.right, parts[1].view_as(self.right)]), alpha=times)
+    def factors(self, parts: Sequence[Tensor]) -> tuple[Tensor, Tensor]:
+        """The matrix that these values stand for is the first, transposed, times the second."""
+        along_right, along_left = parts[0].view_as(self.left), parts[1].view_as(self.right)
+        return torch.cat([along_right, self.left]), torch.cat([self.right, along_left])
 
 
 Sketch = Whole | LowRank
@@ -104,7 +107,7 @@ class RankScheduler:
             due, index = heapq.heappop(queue)
             rows, columns = self._shapes[index]
             values = min(rows + columns, rows * columns - ranks[index] * (rows + columns))
-            if 0 < values <= room or room == self._values:
+            if 0 < values <= room:
                 ranks[index], room, self._due[index] = ranks[index] + 1, room - values, due + total / worths[index]
                 heapq.heappush(queue, (self._due[index], index))
         unfilled = zip(self._due, ranks, self._shapes, strict=True)

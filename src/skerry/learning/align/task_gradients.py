@@ -9,12 +9,12 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from skerry.data.batches import Data, for_model, in_order, label_counts, row_count, shuffled
+from skerry.data.batches import Data, for_model, in_order, row_count, shuffled
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.class_mix import ClassMix
+from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.withheld import split_rows
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.objective import Objective, class_axis
+from skerry.tasks.objective import Objective
 
 
 class TaskGradients:
@@ -28,13 +28,13 @@ class TaskGradients:
         self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
         self.training_rows, self._withheld = split_rows(data, site=site.index, sites=site.count, seed=site.seed)
         self._batches: Iterator[Any] | None = None
-        self._rows, self._adjusts = 0, False
+        self._rows, self._shift = 0, ClassShift(lambda: task, model, site, data)
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:
         """This round's gradients: one batch, and more while the aligner wants them and there is time."""
         if not (wanted := min(aligner.wanted_rows, row_count(self.training_rows))):
             return
-        aligner.class_mix, self._adjusts = self._class_mix, aligner.adjusts
+        self._shift.tell(aligner)
         count = math.ceil(wanted / self._batch_rows)
         if self._batches is None or self._rows != wanted // count:
             self._rows, seed = wanted // count, (self._site.seed, self._site.index, aligner.round)
@@ -64,23 +64,7 @@ class TaskGradients:
     def _objective(self) -> Objective:
         return Objective.of(self._task.loss, self._model, self._data)
 
-    @cached_property
-    def _class_mix(self) -> ClassMix | None:
-        """Only labels are read of `site_heldout`, and nothing of `heldout`, which the model is scored on."""
-        with suppress(Exception):
-            is_plain_classifier = self._objective.recipe_loss is None
-            if is_plain_classifier and self._task.has_site_heldout and (rows := self._task.site_heldout(self._site)):
-                training, heldout = label_counts(self._data), label_counts(rows)
-                if training is not None and heldout is not None and training.any() and heldout.any():
-                    return ClassMix(training.numpy(), heldout.numpy())
-        return None
-
     def _loss(self, batch: Any) -> Tensor:
-        batch = for_model(batch, self._model)
-        if not (self._adjusts and self._class_mix):
-            return self._objective.loss(self._model, batch)
-        *features, labels = batch
-        outputs = self._model(*features).float()
-        outputs = outputs.movedim(class_axis(outputs, labels) or 1, -1)
-        shift = torch.from_numpy(self._class_mix.shift(outputs.shape[-1])).to(outputs)
-        return self._objective.of_outputs(outputs + shift, labels)
+        objective = self._objective
+        with self._shift.applied():
+            return objective.loss(self._model, for_model(batch, self._model))

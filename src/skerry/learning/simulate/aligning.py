@@ -7,7 +7,6 @@ from functools import partial
 
 import torch
 from msgspec.structs import replace
-from torch import Tensor
 
 from skerry.formats.align import AlignPlan, AlignReport, SumSize
 from skerry.learning.align.aligner import Aligner
@@ -17,7 +16,7 @@ from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.trial import Setup
 from skerry.planning.align import plan_align
-from skerry.tasks.model import layout_of, load_state, state_of, tensors_of
+from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tensors.addends import add
 from skerry.tensors.state import State
 
@@ -72,13 +71,6 @@ def align(fleet: Fleet) -> dict[str, float]:
     return figures | {name: loss for name, loss in losses.items() if loss is not None}
 
 
-def aligned_state(shard: Shard) -> dict[str, Tensor]:
-    """The best pass itself. The final model differs from it by the preview's rounding, and by the sites that died."""
-    shared = shard.notes["shared"]
-    with shared.evaluating(best=True):
-        return {name: values.clone() for name, values in tensors_of(shared.model).items()}
-
-
 def _plan(setup: Setup) -> AlignPlan | None:
     layout, settings = layout_of(setup.initial), setup.trial.align
     payload_bytes, moved_values = int(settings.models * layout.model_bytes), setup.gossip.core_values or None
@@ -114,5 +106,5 @@ def _apply(shard: Shard, totals: list[bytes], progress: float) -> tuple[bool, Al
 
 def _finish(shard: Shard, dead: set[int]) -> None:
     for index, site in shard.notes.pop("aligning").items():
-        load_state(shard.sites[index].model, site.aligner.corrected())
+        load_state(shard.sites[index].model, site.aligner.corrected(in_preview=not shard.setup.trial.align.own_models))
         shard.sites[index].rows *= index not in dead

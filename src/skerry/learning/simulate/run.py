@@ -9,7 +9,7 @@ from torch import Tensor
 
 from skerry.data.batches import Data
 from skerry.errors import BadInput
-from skerry.learning.simulate.aligning import align, aligned_state
+from skerry.learning.simulate.aligning import align
 from skerry.learning.simulate.committing import commit
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
@@ -36,7 +36,6 @@ def run(trial: Trial) -> Figures:
         if trial.align.models:
             plain, aligning = {f"plain_{name}": value for name, value in merged.items()}, align(fleet)
             merged = scores(setup, average(fleet), heldout) | plain | aligning
-            merged |= scores(setup, fleet.each_shard(aligned_state)[0], heldout, "aligned_") if aligning else {}
         for bits in trial.align.commit_bits.split("/") if trial.align.commit_bits else ():
             merged |= scores(setup, commit(fleet, float(bits)), heldout, f"bits_{bits}_")
     return merged | own | gossip | {"s": round(time.monotonic() - began_s)}

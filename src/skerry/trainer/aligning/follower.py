@@ -40,6 +40,7 @@ class Follower:
         self._aligner: Aligner | None = None
         self._label: Label | None = None  # of the site's own last model, if that is fit to contribute
         self._round, self._lineage, self._wanted = 0, b"", True
+        self._in_preview = False
 
     @property
     def is_due(self) -> bool:
@@ -57,8 +58,9 @@ class Follower:
                 addends = aligner.addends(gradients.withheld_loss if gradients else None)
             report = aligner.report() if self._round else None
             match self._exchange(Offer(self._round, self._lineage, addends, aligner.done, report)):
-                case Totals(totals, progress, lineage, wanted):
+                case Totals(totals, progress, lineage, wanted, in_preview):
                     aligner.apply(totals, progress)
+                    self._in_preview = in_preview
                     if self._label and not self._round and (preview := decode(totals[-1])):
                         # Sites that agree on the typical weight round onto one grid, which keeps their sum small.
                         self._label = replace(self._label, typical_weight=preview.weight / len(self._bundle.plan.sites))
@@ -74,7 +76,7 @@ class Follower:
         aligner, self._aligner, self._schedule = self._aligner, None, None
         if not (aligner and self._label and self._round):
             return
-        state, report = aligner.corrected(), aligner.report()
+        state, report = aligner.corrected(in_preview=self._in_preview), aligner.report()
         if all(
             np.isfinite(state[tensor.name]).all() for tensor in self._bundle.plan.layout.tensors if tensor.trainable
         ):
@@ -100,6 +102,7 @@ class Follower:
             rows=self._trainee.rows,
             seed=plan.seed,
             sound=self._label is not None,
+            pretrained=plan.parent is not None,
         )
 
 

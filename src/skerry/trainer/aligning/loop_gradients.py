@@ -16,6 +16,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from skerry.learning.align.aligner import Aligner
+from skerry.learning.align.class_shift import ClassShift
 from skerry.trainer.effort import rows_in
 from skerry.trainer.graphs import GraphWatch
 
@@ -26,9 +27,14 @@ class LoopGradients:
     withheld_loss = None
 
     def __init__(
-        self, model: nn.Module, batches: Iterator[Any], schedulers: Iterable[LRScheduler], graphs: GraphWatch
+        self,
+        model: nn.Module,
+        batches: Iterator[Any],
+        schedulers: Iterable[LRScheduler],
+        graphs: GraphWatch,
+        shift: ClassShift,
     ) -> None:
-        self._graphs = graphs
+        self._graphs, self._shift = graphs, shift
         self._model, self._schedulers = model, set(schedulers)
         self._batches = (batch for batch in batches if not isinstance(batch, Exception))
         self._parameters = set(model.parameters())
@@ -39,7 +45,8 @@ class LoopGradients:
         """A loop that adds up several batches for one step is followed to that step."""
         wanted_rows, rows, batches = aligner.wanted_rows, 0, 0
         is_stale = self._graphs.allow_abandoned()  # a forward pass from before the weights moved is still open
-        with self._diverted():
+        self._shift.tell(aligner)
+        with self._diverted(), self._shift.applied():
             for batch in self._batches:
                 yield batch
                 rows, batches = rows + rows_in(batch), batches + 1

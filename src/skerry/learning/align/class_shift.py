@@ -1,0 +1,55 @@
+"""Adjusts a classifier's loss during the passes, by a hook on its outputs, so that a user's own loop gets it too."""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cached_property
+
+import torch
+from torch import Tensor, nn
+
+from skerry.data.batches import Data, for_model, label_counts, shuffled
+from skerry.learning.align.aligner import Aligner
+from skerry.learning.align.class_mix import ClassMix
+from skerry.tasks.loading import SiteInfo, Task
+from skerry.tasks.objective import class_axis
+
+
+class ClassShift:
+    """It does nothing unless the task has a `site_heldout`, of which it reads only the labels, and no loss of its own.
+
+    `task` loads the task when it is first needed. Without `data`, the site's rows are the task's.
+    """
+
+    def __init__(self, task: Callable[[], Task], model: nn.Module, site: SiteInfo, data: Data | None = None) -> None:
+        self._task, self._model, self._data, self._site = task, model, data, site
+        self._axis, self._is_wanted = 1, False
+
+    def tell(self, aligner: Aligner) -> None:
+        """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
+        aligner.class_mix, self._is_wanted = self._mix, aligner.adjusts
+
+    @contextmanager
+    def applied(self) -> Iterator[None]:
+        with ExitStack() as undo:
+            if self._is_wanted and self._mix:
+                undo.enter_context(self._model.register_forward_hook(self._shifted))
+            yield
+
+    def _shifted(self, model: nn.Module, arguments: object, outputs: Tensor) -> Tensor:
+        assert self._mix is not None
+        shift = torch.from_numpy(self._mix.shift(outputs.shape[self._axis])).to(outputs)
+        return outputs + shift.view(-1, *[1] * (outputs.ndim - 1 - self._axis))
+
+    @cached_property
+    def _mix(self) -> ClassMix | None:
+        with suppress(Exception), torch.no_grad():  # aligning is best effort, and the plain loss is always there
+            if (task := self._task()).loss is not None or not task.has_site_heldout:
+                return None
+            data = task.site_data(self._site) if self._data is None else self._data
+            *features, labels = for_model(next(shuffled(data, 2, [0])), self._model)
+            axis, heldout = class_axis(self._model(*features), labels), task.site_heldout(self._site)
+            if axis is not None and heldout is not None:
+                self._axis, own, wanted = axis, label_counts(data), label_counts(heldout)
+                if own is not None and wanted is not None and own.any() and wanted.any():
+                    return ClassMix(own.numpy(), wanted.numpy())
+        return None

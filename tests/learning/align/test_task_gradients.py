@@ -1,0 +1,47 @@
+import msgspec
+import torch
+
+from skerry.learning.simulate.run import run
+from skerry.learning.simulate.trial import Trial
+
+TASK = """
+import torch
+
+def rows(count, seed, mix, site):
+    random = torch.Generator().manual_seed(seed)
+    labels = torch.multinomial(mix, count, True, generator=random)
+    signal = torch.eye(4)[labels] + 0.7 * torch.randn(count, 4, generator=random)
+    return torch.cat([signal, torch.eye(4)[[site] * count]], 1), labels  # the features give the site away
+
+def usual(site):
+    return 1 + 30 * torch.eye(4)[site] + 10 * torch.eye(4)[0]
+
+def build_model():
+    return torch.nn.Linear(8, 4)
+
+def site_data(site):
+    return rows(2000, site.index, usual(site.index), site.index)
+
+def site_heldout(site):
+    features, labels = rows(400, 10 + site.index, {mix}, site.index)
+    return features * {scramble}, labels
+
+def heldout():
+    parts = [rows(1000, 20 + site, torch.ones(4), site) for site in range(4)]
+    return torch.cat([part[0] for part in parts]), torch.cat([part[1] for part in parts])
+"""
+
+
+def figures(path, mix, scramble=1, **settings):
+    path.write_text(TASK.format(mix=mix, scramble=scramble))
+    align = {"models": 2000, "most_passes": 60, "settings": {"fleet_rows": 1024}}
+    torch.set_num_threads(1)
+    found = run(msgspec.convert({"task": str(path), "sites": 4, "steps": 50, "align": align, **settings}, Trial))
+    return found["accuracy"], found["best_pass"], found.get("loss_after")
+
+
+def test_the_loss_is_adjusted_only_if_a_sites_own_held_out_labels_ask_for_it(tmp_path):
+    any_class = figures(tmp_path / "any.py", "torch.ones(4)")
+    usual_classes = figures(tmp_path / "usual.py", "usual(site.index)")
+    assert any_class[0] > usual_classes[0] + 10
+    assert figures(tmp_path / "scrambled.py", "torch.ones(4)", scramble=-3) == any_class
