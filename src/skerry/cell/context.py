@@ -51,7 +51,7 @@ class Context:
         """Whether to give absent members time to return, before redoing their work."""
         is_low = self.account.ledger.bulk_room < LOW_SHARE * self.plan.budget.merge_bytes
         state = self.cell_state()
-        return state is CellState.FLAPPING or (is_low and state is CellState.DEGRADED)
+        return state is CellState.FLAPPING or (state is CellState.DEGRADED and (is_low or self.health.has_restarts()))
 
     async def until_settled(self) -> None:
         """Wait before bulk that only this site needs, if it keeps losing its disk. Its peers pay for each attempt."""

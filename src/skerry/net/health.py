@@ -71,6 +71,10 @@ class Health:
         absent = sum(site in self.down_since or self._reported.get(site) is Pace.LATE for site in self._members)
         return absent > max(1, len(self._members) // 4)
 
+    def has_restarts(self) -> bool:
+        """Whether some member has come back since the cutoff, so that others may be about to."""
+        return any(self._reported.get(site) is Pace.LATE for site in self._members)
+
     def mark_down(self, site: int, since_s: float) -> None:
         """A call that timed out shows that the site has been silent since the call began."""
         self.down_since[site] = min(since_s, self.down_since.get(site, since_s))
