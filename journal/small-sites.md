@@ -22,4 +22,7 @@ We had expected a sharp limit at a few rows, and there is none. For gossip, whic
 without gossip shows single rows of far larger sites. A limit of 100 or more would silence half of a fleet like `echoes`,
 and still promise nothing. So the limit stays at the bend, the docs say what is left, and `least_rows` raises it.
 
+On 24 real nodes with `echoes` and 512 steps, 6 sites fell under the limit. The fleet scored 49.9 without them and 45.5
+with them, on a machine so busy that the second run took only 437 steps. So we saw no cost, but could not have seen a small one.
+
 A larger site also takes no turn until its steps have covered 16 rows, which matters only with tiny batches.

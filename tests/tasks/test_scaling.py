@@ -68,6 +68,7 @@ def with_an_embedding(m, x):
 
 MODELS = {
     "linear": mlp,
+    "detached inputs": lambda: Net(lambda m, x: m.rest(x.detach()), rest=mlp()),
     "one layer": lambda: nn.Sequential(nn.Flatten(), L(24, 2)),
     "no biases": lambda: nn.Sequential(nn.Flatten(), L(24, 16, bias=False), nn.BatchNorm1d(16), L(16, 2)),
     "convolution": lambda: convolving(nn.Conv1d(4, 16, 3)),

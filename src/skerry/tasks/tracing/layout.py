@@ -102,5 +102,5 @@ def _record(
             if training:
                 calls[name] = call
     if not calls or (needs_loss and "loss" not in calls):
-        raise errors[0]
+        raise min(errors, key=lambda error: isinstance(error, TypeError))  # which may only mean a wrong way to call it
     return list(calls.values()), passes

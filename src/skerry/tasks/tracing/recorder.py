@@ -36,6 +36,7 @@ class Port:
     weight: nn.Parameter | None = None  # set only if the layer's columns or rows can be cut
     module: nn.Module | None = None  # whose `forward` made the call
     table: bool = False
+    is_first: bool = False  # no layer ran before, so it is made of the inputs, even if they were detached
 
 
 class Recorder(TorchFunctionMode):
@@ -70,11 +71,11 @@ class Recorder(TorchFunctionMode):
         self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
     ) -> Any:
         kwargs = kwargs or {}
-        result = func(*args, **kwargs)
+        result, is_first = func(*args, **kwargs), bool(self.inputs) and not self.writes
         if func in DENSE and len(args) > 1 and isinstance(weight := args[1], nn.Parameter) and weight.ndim > 1:
             axis = 1 - weight.ndim
             cuttable = weight if args[0].shape[axis] == weight.shape[1] else None  # a grouped convolution is not
-            self.reads.append(Port(args[0].clone(), axis, cuttable, self._modules[-1]))
+            self.reads.append(Port(args[0].clone(), axis, cuttable, self._modules[-1], is_first=is_first))
             return self._write(result, axis, cuttable)
         if func in TABLES:
             is_free = isinstance(args[1], nn.Parameter) and not kwargs.get("sparse")
@@ -83,7 +84,7 @@ class Recorder(TorchFunctionMode):
             module = self._modules[-1]
             own = set(module.parameters()) if module is not None and func not in DENSE else set()
             first, *others = (tensor.clone() for tensor in floats_in((args, kwargs)) if tensor not in own)
-            self.reads += [Port(first, module=module), *map(Port, others)]
+            self.reads += [Port(first, module=module, is_first=is_first), *map(Port, others)]
             return tree_map_only(Tensor, self._write, result)
         if func in NORMS:
             return self._pass_through(func, args[0], floats_in((args[1:], kwargs)), result)

@@ -123,7 +123,7 @@ class Wiring:
         }
         of_inputs, of_weights = plain[len(leaves) : -len(self._trained)], plain[-len(self._trained) :]
         parameters = {weight for weight, slope in zip(self._trained, of_weights, strict=True) if slope is not None}
-        return Sources(writes, any(slope is not None for slope in of_inputs), parameters)
+        return Sources(writes, read.is_first or any(slope is not None for slope in of_inputs), parameters)
 
     def _noise(self, like: Tensor) -> Tensor:
         return 1 + torch.rand(like.shape, generator=self._random)
