@@ -196,7 +196,7 @@ class SliceName(NamedTuple):
 
     round: Count
     slice: Count
-    lineage: bytes  # of the rounds before it: see `merge.align.log`
+    lineage: bytes | None  # of the rounds before it: see `merge.align.log`. None asks for a round of any lineage
 
 
 class Addend(Message, frozen=True, tag=20):

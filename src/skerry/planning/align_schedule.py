@@ -109,8 +109,9 @@ def schedule_align(
 def _sliced(size: SumSize, costs: Costs) -> SumSize:
     """Each slice fills whole packets. More slices climb their trees sooner, but cost more headers and processing."""
     rooms = (packets * SEGMENT_BYTES - MESSAGE_BYTES - SPARE_BYTES for packets in PACKETS_A_SLICE)
-    counts = [min(math.ceil(size.total_bytes / room), SUBSTITUTES * costs.columns) or 1 for room in rooms]
-    seats = costs.columns  # past one slice each, all seats relay equally many
+    seats = costs.columns  # past one slice each, all seats relay equally many, of two packets or more
+    most = min(max(seats, size.total_bytes // (2 * SEGMENT_BYTES)), SUBSTITUTES * seats)
+    counts = [min(math.ceil(size.total_bytes / room), most) or 1 for room in rooms]
     cuts = [replace(size, slices=count if count < seats else seats * round(count / seats)) for count in counts]
 
     def troubled_s(cut: SumSize) -> float:

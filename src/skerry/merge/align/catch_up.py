@@ -35,41 +35,44 @@ class CatchUp:
     def note(self, peer: int, name: SliceName, reply: AlignReply) -> None:
         """Learn from any reply where the peer stands. One round ahead is no more than the usual race."""
         log = self._log
-        if not log.has_lineage(name.round, name.lineage) or name.round != len(log):
+        if name.round < len(log) or not (name.lineage is None or log.has_lineage(name.round, name.lineage)):
             return
         if reply.forked:
             is_tied = reply.rounds == len(log) and now() - self.round_began > self._context.patience_s
             if reply.rounds <= len(log) and not (is_tied and reply.lineage > log.end.lineage):
                 return
             self._forked_at = name.round
-        elif reply.rounds < len(log) + 2:
+        elif reply.rounds < len(log) + (1 if self.is_due else 2):
             return
         if reply.forked or reply.rounds > self._target or not self.is_due:
             self._leader, self._target = peer, reply.rounds
         self.changed.fire()
 
     async def run(self) -> None:
-        """Until the log is as long as the leader's, or the leader fails."""
-        log = self._log
+        """Until the log is as long as the leader's, or the leader fails. The next round is fetched meanwhile."""
+        log, following = self._log, None
         while self._leader is not None and (len(log) < self._target or self._forked_at is not None):
             if self._forked_at is not None:
                 log.truncate(self._forked_at - 1)
-                self._forked_at = None
-            round, lineage = len(log), log.end.lineage
-            names = [SliceName(round, slice, lineage) for slice in range(self._slices(round))]
-            totals = await asyncio.gather(*map(self._fetch, names))
-            if all(totals):
+                self._forked_at, following = None, None
+            fetching = following or self._fetch_round(len(log), log.end.lineage)
+            is_settled = len(log) + 2 < self._target  # only a log's last round can be taken back
+            following = self._fetch_round(len(log) + 1, None) if is_settled else None
+            if all(totals := await fetching):
                 log.append([total for total in totals if total])
             elif self._forked_at is None:
                 break
         self._leader = None
 
+    def _fetch_round(self, round: int, lineage: bytes | None) -> asyncio.Future[list[Total | None]]:
+        return asyncio.gather(*(self._fetch(SliceName(round, slice, lineage)) for slice in range(self._slices(round))))
+
     async def _fetch(self, name: SliceName) -> Total | None:
         """From any member that is far enough, so that no one budget pays for it all."""
-        context, target = self._context, self._target
+        context, least_rounds = self._context, min(self._target, name.round + 2)
         members = [site for site in context.members if site != context.me and site not in self._log.end.absent]
         for peer in context.random.sample(members, min(1, len(members))):
-            reply = await self._ask(peer, PollTotal(name, target)) if context.peers.is_up(peer) else None
+            reply = await self._ask(peer, PollTotal(name, least_rounds)) if context.peers.is_up(peer) else None
             if reply and reply.total:
                 return reply.total
         reply = None if self._leader is None else await self._ask(self._leader, PollTotal(name))

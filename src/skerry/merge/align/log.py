@@ -54,8 +54,8 @@ class Log:
     def is_complete(self) -> bool:
         return self.end.progress >= 1
 
-    def has_lineage(self, round: int, lineage: bytes) -> bool:
-        return round <= len(self) and self.positions[round].lineage == lineage
+    def has_lineage(self, round: int, lineage: bytes | None) -> bool:
+        return round <= len(self) and lineage in (None, self.positions[round].lineage)
 
     async def open(self) -> None:
         while (entry := await self._entry(len(self))) is not None:

@@ -63,6 +63,12 @@ class SliceSum:
         self._round.silent.discard(sender)
         self._changed.fire()
 
+    def withdraw(self, sender: int, addend: Addend) -> None:
+        """The sender has turned to another parent, so it must not count towards a majority here as well."""
+        if self._addends.get(sender) is addend:
+            del self._addends[sender]
+            self._unwilling.add(sender)
+
     def sends_past(self, peer: int) -> bool:
         """Whether this site has passed over an ancestor, which then need not wait for it."""
         passed = takewhile(lambda site: site != self._sent_to, self._tree.ancestors(self._me))
@@ -79,17 +85,22 @@ class SliceSum:
         return self.total
 
     async def _climb(self) -> None:
-        signals = self._signals
+        context, signals, was_stalled = self._round.context, self._signals, False
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
             self._has_news = self._resend = False
             parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
             addend = await self._combined(is_total=parent is None)
             if parent is not None:
                 await race(self._send(parent, addend), until(partial(self._must_send_again, parent), *signals))
-            elif addend.sites >= majority(len(self._round.context.plan.sites)):
+            elif addend.sites < majority(len(context.plan.sites)):
+                was_stalled = True
+                if not self._has_news:
+                    await change(*signals)
+            elif was_stalled:  # each side of a healed partition has a root, and both may gain a majority at once
+                was_stalled = False
+                await asyncio.sleep(context.patience_s)
+            else:
                 self._settle(self._round.finish(addend))
-            elif not self._has_news:
-                await change(*signals)
             if self.total:
                 return
 

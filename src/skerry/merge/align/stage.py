@@ -116,7 +116,10 @@ class Align:
             )
             if each := self._sum_of(name):
                 each.receive(peer, request)
-                await until(lambda: each.total or each not in self._sums, each.settled, self._changed)
+                try:
+                    await until(lambda: each.total or each not in self._sums, each.settled, self._changed)
+                finally:
+                    each.withdraw(peer, request)
         return await self._reply(peer, name, True)
 
     async def _reply(self, peer: int, name: SliceName, with_total: bool) -> AlignReply:
@@ -125,7 +128,7 @@ class Align:
         if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
             totals = await log.totals(name.round) or []
             total = totals[name.slice] if name.slice < len(totals) else None
-        if total and self._room_bytes() > len(total.payload) + self._schedule.pass_bytes / 2:  # for refusals
+        if total and self._room_bytes() > len(total.payload) + self._schedule.pass_bytes / 8:  # for refusals
             return AlignReply(len(log), total)
         forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
@@ -141,6 +144,10 @@ class Align:
 
     async def _take_rounds(self) -> None:
         log, catch_up = self.log, self._catch_up
+        if self._clock.elapsed_s() > self._clock.cutoff_s + self._context.patience_s:  # so the fleet is probably ahead
+            peers = [site for site in self._context.members if site != self._context.me]
+            for peer in self._context.random.sample(peers, 2):
+                self._context.tasks.spawn(self._ask(peer, PollTotal(SliceName(len(log), 0, log.end.lineage))))
         while not log.is_complete and self._context.account.affords(1, Purpose.PASSES, bulk=False):
             catch_up.round_began = now()
             await race(self._take_round(), until(lambda: catch_up.is_due, catch_up.changed))

@@ -91,6 +91,8 @@ class Tree:
         """An absent site's work is spread over its cell. Few members take its seat, as each must dial other cells."""
         present = [member for member in members if member not in self._absent]
         order = rotated(present, self._round + self._slice * len(present) // self._slices)
+        if len(order) <= self._fan_in + 1:  # a star: should its head die, each of its slices gets another substitute
+            order[1:] = rotated(order[1:], self._slice)
         if len(self._topology.cells) == 1 or not present:
             return order
         heirs = [member for member in rotated(members, self._seat) if member not in self._absent][:SUBSTITUTES]
