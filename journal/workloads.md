@@ -23,7 +23,10 @@ It scored 94.3, and 93.1 at half the width, so it was changed to the plain sines
 AdamW runs then showed a gap of 4.6 points, but the baseline showed none: those runs had measured how fast each size
 learns under a strong weight decay, and not what it can hold. By then aligning had been tuned on the workload, so it
 stays as a test of regional skew and of a long tail. The baseline also stopped the full model after 22,000 steps and the
-halves after 33,000 to 49,000, so 90.9 is probably too low. Halving both width and depth still gives 91.0 (86.0).
+halves after 33,000 to 49,000, so 90.9 is probably too low. Halving both width and depth still gives 91.0 (86.0), and a quarter of the width 88.6 (83.8).
+
+The gaps of `echoes` and `modes` rest on the same kind of short run, and may shrink too. Their baselines take over an hour
+on two cores, and have not yet been compared by size.
 
 ## SCADA windows
 
