@@ -166,7 +166,7 @@ def test_passes_that_only_do_harm_are_dropped_and_stop_early():
     rows = [(x, torch.cat([(y[:WITHHELD] + 1) % SITES, y[WITHHELD:]])) for x, y in one_class_each()]
     fleet = Fleet(classifier(), rows).run()
     assert fleet.sites[0].report().best_pass == 0
-    assert fleet.sites[0].report().passes < 0.7 * fleet.plan.passes
+    assert fleet.sites[0].report().passes < 0.8 * fleet.plan.passes
     assert all(
         np.allclose(values, fleet.own[1][name], atol=1e-6)
         for name, values in fleet.sites[1].corrected(in_preview=True).items()

@@ -61,6 +61,11 @@ def test_a_later_pass_wins_a_near_tie_but_the_loss_cannot_creep_up():
     assert (judge.best_pass, judge.loss_before) == (2, 2.0)
 
 
+@pytest.mark.parametrize(("training_loss", "is_kept"), [(0.9, True), (0.01, False)])
+def test_a_small_gain_is_doubted_where_training_rows_are_known_by_heart(training_loss, is_kept):
+    assert Judge().keeps(8, Losses(1, 0.95, 0.05, 1, training_loss)) == is_kept
+
+
 def test_ranks_follow_worths_and_fill_each_pass():
     shapes = [(100, 100), (100, 100), (1000, 50), (30, 1)]
     scheduler = RankScheduler(shapes, 2000)

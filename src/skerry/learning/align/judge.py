@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 JUDGE_EVERY = 8
 ENOUGH = 0.95  # of the largest gain: withheld rows are few, so a later pass that comes this near is taken as better
+DOUBT = 0.15  # of the loss: less than this gain may be mere caution, in a model that knows its training rows by heart
 CLOSING = 0.97  # from this progress on, every pass is judged
 
 
@@ -26,6 +27,7 @@ class Judge:
         self.best_pass = 0
         self.loss_before: float | None = None
         self.gain = self._most_gain = 0.0
+        self.is_harmed = False  # whether the last pass that was judged is no better than the preview
         self._withheld, self._training = 0.0, 0.0
 
     @staticmethod
@@ -47,8 +49,10 @@ class Judge:
         self._withheld, gain = fleet.withheld / fleet.has_withheld, self.gain + fleet.gain / fleet.has_withheld
         if self.loss_before is None:
             self.loss_before = self._withheld + gain
-        self._most_gain = max(self._most_gain, gain)
-        if gain <= ENOUGH * self._most_gain:
+        self._most_gain, self.is_harmed = max(self._most_gain, gain), gain <= 0
+        overfit = self.overfit or 0.0
+        least_gain = DOUBT * abs(self.loss_before) * overfit * overfit * overfit
+        if gain <= max(least_gain, ENOUGH * self._most_gain):
             return False
         self.best_pass, self.gain = steps, gain
         return True

@@ -12,12 +12,13 @@ class AlignSettings(Struct, frozen=True, forbid_unknown_fields=True):
     adapt: float = 0.93  # the share of a pass that goes to tensors by what they gain
     rate: float = 0.02  # of a tensor's first steps, against the spread of its weights
     rate_gain: float = 0.12  # the share by which a usual slope changes a rate
-    overshoot: float = 0.82  # rates settle where this much of the slope after a step, on average, is uphill
-    calm: float = 0.4  # how much less overshoot a fleet seeks that knows its training rows by heart
+    overshoot: float = 0.85  # rates settle where this much of the slope after a step, on average, is uphill
+    calm: float = 0.25  # how much less overshoot a fleet seeks that knows its training rows by heart
     least_boost: float = 0.08  # of a tensor's first rate
+    stir: float = 0.7  # added to that in a fleet that knows its training rows by heart, so that decay can do its work
     most_boost: float = 60.0
-    damping: float = 0.01  # a direction that holds this share of a matrix's gradients begins to be damped
+    damping: float = 0.003  # a direction that holds this share of a matrix's gradients begins to be damped
     memory: float = 0.7  # of the squares that scale a step
     delay: float = 8.0  # passes over which a matrix's steps are averaged, unless its remainder does that already
-    decay: float = 2.0  # the most that matrices fade over all passes, as a logarithm
+    decay: float = 6.0  # the most that matrices fade over all passes, as a logarithm
     tail: float = 0.4  # the last share of the passes, over which the rate falls to nothing

@@ -20,7 +20,7 @@ from skerry.tensors.state import State
 WARM_UP_STEPS = 8
 SURVEY_SHARE = 0.2  # of the passes, at most
 FEW_ROWS_A_WEIGHT = 0.15
-PATIENCE = 0.6  # aligning stops once this share of the passes has gone by without a better one
+PATIENCE = 0.75  # aligning stops once passes do harm, and this share of them has gone by without a better one
 
 
 class SharedModel:
@@ -71,7 +71,7 @@ class SharedModel:
         else:
             self._step(self.descent, totals, progress)
         self.round, self._progress = self.round + 1, progress
-        is_futile = self.round - self.judge.best_pass > PATIENCE * self._plan.passes + 1
+        is_futile = self.judge.is_harmed and self.round - self.judge.best_pass > PATIENCE * self._plan.passes + 1
         self.done = not self.descent or is_futile or progress >= 1 or self.round > self._plan.passes
         self.norms.watch(self.is_surveying and not self.done)
         self._resume()
@@ -126,7 +126,7 @@ class SharedModel:
         overfit = self._overfit
         descent.step(means.rounded, pace, overfit)
         if not self._is_pretrained:
-            self._fade(descent, self.settings.decay * overfit**2 * pace / self._plan.passes)
+            self._fade(descent, self.settings.decay * overfit * overfit * pace / self._plan.passes)
 
     @property
     def _overfit(self) -> float:
