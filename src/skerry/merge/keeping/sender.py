@@ -71,7 +71,10 @@ class Sender:
             debts = self._debts()
             if context.account.ledger.bulk_room < debts.total - debts.rescues:
                 context.emit("short")
-                peers.share_standing(replace(peers.standing, short=True, slow=True, late=False), Purpose.STORE)
+                standing = replace(peers.standing, short=True)
+                if not context.health.has_many_absent():  # or its peers are no better off, and moving work wastes bytes
+                    standing = replace(standing, slow=True, late=False)
+                peers.share_standing(standing, Purpose.STORE)
 
     def affords(self, claim: Claim, payload_bytes: float) -> bool:
         """Whether the policy would now let the site send this much."""
