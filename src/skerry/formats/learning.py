@@ -30,7 +30,6 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
     fleet_batchnorm: bool = True
 
     # Gossip
-    fleet_second_moments: bool = True  # of a user's Adam
     inertia: float = 0.5  # a site resists a pull in proportion to its rows to this power
     drift_correction: float = 14.0  # the share of past pulls that is repeated in each round, times the run's rounds
     momentum: float = 0.5
@@ -48,5 +47,4 @@ VERSION_1_LEARNING = LearningSettings(  # what a plan without settings means
     small_fleet_decay=0.0,
     tail=0.15,
     imbalance_blend=0.0,
-    fleet_second_moments=False,
 )

@@ -31,7 +31,6 @@ from skerry.learning.gossip.methods.protocol import Turns
 from skerry.learning.gossip.outer_step import OuterStep
 from skerry.learning.statistics.buffers import FleetBuffers
 from skerry.learning.statistics.scales import FleetScales
-from skerry.learning.statistics.second_moments import SecondMoments
 from skerry.learning.statistics.shared import SharedStatistic
 from skerry.planning.gossip import CATCH_UP_PARTS
 
@@ -92,8 +91,6 @@ class Mixer:
         self.scales = FleetScales(model, rows)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
-        if settings.fleet_second_moments:
-            self._statistics.append(SecondMoments(optimizer, self.core))
         self._blocks = blocks_of(model, self.core) if gossip.rounds else []
         self._drift = Drift(self._blocks)
         self._method = METHODS[gossip.method](gossip, self._blocks, self._drift)

@@ -3,6 +3,8 @@
 Adam divides each step by the size of the site's recent gradients. A site that never sees a class has tiny gradients in
 that class's row, which Adam blows up until they outweigh those of the few sites that do see it. So sites average Adam's
 second moments, as one mean for each row of a matrix. This serves any optimizer that keeps them under Adam's name.
+
+Aligning takes away its gain, so it does not ship: see journal/own-optimizers.md. Commit d7afafc has it in the mixer.
 """
 
 import itertools
