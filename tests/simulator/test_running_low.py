@@ -123,7 +123,7 @@ def test_connections_that_break_all_through_the_merge_waste_little():
 
 
 def test_the_last_of_a_group_rescues_its_dead_mates_and_still_places_its_own():
-    with story(11, rate_bytes_s=125_000, round_trip_s=0.05) as (fleet, trouble):
+    with story(11, rate_bytes_s=125_000, round_trip_s=0.05, precision=12.4) as (fleet, trouble):
         assert fleet.run_until(lambda: len(fleet.events("holding", 0)) == 2, within_s=HOUR_S)
         for site in fleet.topology.keepers(0)[:4]:
             trouble.crash(site, power_loss=True)
@@ -217,6 +217,8 @@ def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_fr
         fleet.run_for(5)
         trouble.crash(0, power_loss=True)
         flicker(fleet, trouble)
+        for peer in (6, 7, 10):  # which returns site 4 sees of that depends on the calls that it has under way
+            fleet.machines[4].life.ask(lambda site, peer=peer: (site.peers._lost(peer), site.peers._found(peer)))
         assert fleet.run_until(lambda: len(fleet.events("manifest")) == 11, within_s=HOUR_S)
         fleet.run_for(5)
         wait = Waiting("members that may return before it redoes their sums", ("site-0",))

@@ -38,6 +38,17 @@ def test_the_others_name_the_site_that_is_still_storing_and_it_names_its_disk():
         assert 0 in contributors(fleet)
 
 
+def test_undecided_members_are_named_as_soon_as_a_quorum_is_back():
+    with story(8) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        heal = trouble.isolate(range(4))
+        fleet.run_for(3 * fleet.plan.merge.store_s)
+        heal()
+        while not fleet.events("decided", 0):
+            assert status(fleet, 0).waiting
+            fleet.run_for(0.1)
+
+
 def test_a_sound_site_whose_keepers_fail_one_after_another_is_waited_for_in_a_short_run():
     with story(16, **SHORT_RUN) as (fleet, trouble):
         run_to(fleet, "cutoff")

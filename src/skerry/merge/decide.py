@@ -36,7 +36,8 @@ class Decide:
         """`has_frozen` says whether this site has its contribution on its disk."""
         self._has_frozen = has_frozen
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
-        self._waited_s = 0.0
+        self._began_at = float("inf")
+        self._waited_s = 0.0  # since the cell last had a quorum
         self._deadline_s = self._own_fault_deadline_s = float("inf")
         self._ticked = Signal()
 
@@ -45,7 +46,7 @@ class Decide:
 
     def awaited(self) -> list[int]:
         """The undecided sites that answer, once they should have stored."""
-        is_due = self._waited_s > self._context.plan.merge.store_s
+        is_due = now() > self._began_at + self._context.plan.merge.store_s
         return list(filter(self._context.peers.is_up, self.undecided())) if is_due else []
 
     async def decision(self, site: int) -> Decision:
@@ -57,6 +58,7 @@ class Decide:
     async def keep_time(self) -> None:
         """Counts ticks instead of reading a clock, so that time spent paused counts for nothing."""
         context, merge = self._context, self._context.plan.merge
+        self._began_at = now()
         while undecided := self.undecided():
             if not context.reaches_quorum():
                 self._waited_s = 0
