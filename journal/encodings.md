@@ -1,5 +1,8 @@
 # How a contribution is encoded
 
+This is format version 1. [Version 2](commit-codec.md) keeps its exact sums on a shared grid, and changes the rest. The
+script `encodings_of_a_run.py` is at `45970f6`.
+
 A site sends about four contributions and one final model in the merge, so their sizes set the merge window. Chosen:
 weighted changes, rounded at random onto a power-of-two grid and entropy coded, with the exact sum as the final message.
 At 3 bits a whole merge is 0.60 to 0.87 M, and cost at most 0.13 point in fleets of 12 sites or more.

@@ -45,7 +45,7 @@ ten packets.
 
 ## Why there are still two downlink schedulers
 
-Passes are pushed and use neither, so the schedulers now serve only the commit, a tenth of a site's bytes. We did not try to join
+Passes are pushed and use neither, so the schedulers now serve only the commit, an eighth of a site's bytes. We did not try to join
 them. The [figures](long-links.md) that separate them stand: on a long link with a short queue, grants alone take 1.4 to 1.5
 times the floor, and paces 1.12 to 1.17. With a deep queue or a starved processor, paces lose 1 to 15%. Paces are also set four
 times a round trip, which at 0.1 s would be 40 wake-ups a second. Paces have not been measured on a short link.
