@@ -1,5 +1,54 @@
 # How the planner splits the budget
 
+Gossip, the preview, the passes and the commit compete for the same bytes. Each figure here is held-out accuracy from one run of
+`python -m skerry.learning.simulate`. Gossip is in models on the wire, and aligning in models of payload.
+
+## Gossip against aligning
+
+| Gossip, aligning | `provinces`, 16 sites | `turbine`, 16 sites |
+| --- | --- | --- |
+| None, 2.15 | 66.6 | |
+| 0.5, 1.7 | 67.2 | |
+| 1.1, 1.15 | 65.9 | |
+| 0.7, 2.3 | | 79.5 |
+| 1.5, 1.6 | | 79.5 |
+
+The choice is flat on both. Even on `provinces`, whose plain average scores 3, gossip is worth about as much as passes: with
+1.7 of aligning, 1.1 of gossip gave 71.7 where 0.5 gave 67.2. Models with BatchNorm depend on it far more, as the table at the end
+shows. So gossip gets 45% of what the two share, which also keeps the merge above half.
+
+## Within aligning
+
+| Aligning, on `provinces` with 6 sites | 0.6 | 1.3 | 3 | 10 |
+| --- | --- | --- | --- | --- |
+| Passes | 173 | 256 | 362 | 256 |
+| Accuracy | 61.1 | 74.3 | 78.9 | 80.8 |
+
+At 1.3 models, 384 passes of lower rank scored as 256 did (72.8 and 72.3 against about 72.5), and 128 lost 5 points on 48 sites. Each
+pass costs round trips, so there are 256 up to 1.5 models, and past that their number and their size grow alike.
+
+The preview gets a fifth of aligning, and from 3 to 8 bits for each weight that trained. My first version sized it by the core
+that gossip asked for, which a narrow model does not have. That gave it 1.5 bits, and the final model scored 6 where the passes
+had reached 67.
+
+## The commit's bits
+
+Points lost against an exact average, after aligning.
+
+| Bits | 1.5 | 2 | 2.3 | 3 | 3.6 | 4 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `provinces`, 48 sites | 4.7 | | 1.3 | 0.3 | | 0.1 |
+| `provinces`, 16 sites | | 8.3 | | 3.0 | 2.1 | |
+| `places`, 16 sites | | 0.1 to 0.3 | | 0.1 | | |
+| `vibration`, 16 sites | | 0 to 0.3 | | 0 | | |
+
+Models that need all of their weights are the touchy ones. The error of the average falls with the root of the number of sites,
+so the planner takes log2(1 + 56 / √sites) bits: 3.9 at 16 sites, 2.7 at 96 and 1.7 at 600. Half of that 56 is enough for the other
+workloads. One more bit costs about 0.25 M with its slack, which is worth 0.7 points of `provinces` in passes, so 16 sites still
+lose a point or so there by choice.
+
+## Before aligning
+
 Accuracy comes from gossip, yet the merge must carry more than half of the bytes. So the cheapest merge is not the best
 one: it would cap gossip just below itself, and leave most of the budget unspent.
 
@@ -16,7 +65,7 @@ These are `skerry plan`'s figures at 500 kbit/s. The bits beyond the third buy n
 The rest of the 5 models is 0.71 M held back for repairs, 0.23 M of reserves and 0.10 M of upkeep. The last two hardly
 grow with the model, so at 50M parameters gossip gets 1.97 M.
 
-## What the first real runs corrected
+### What the first real runs corrected
 
 | First guess | Measured | Now |
 | --- | --- | --- |
