@@ -33,7 +33,7 @@ plan = replace(plan, preview=slices[0], each_pass=slices[1])
 for parameter in model.parameters():
     parameter.data += 0.01 * torch.randn_like(parameter)
 rows, labels = torch.randn(64, FEATURES).to(options.device), torch.randint(CLASSES, (64,)).to(options.device)
-aligner, spent_s = Aligner(plan, model, initial, site=0, sites=600, rows=64, seed=0), Counter()
+aligner, spent_s = Aligner(plan, model, initial, rows=64, seed=0), Counter()
 
 
 def timed(name, function, *arguments):

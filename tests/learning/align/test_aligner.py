@@ -42,11 +42,11 @@ class Fleet:
         for parameter in (p for model in self.models for p in model.parameters() if p.requires_grad):
             parameter.data += noise * torch.randn_like(parameter)
         self.own = [state_of(model) for model in self.models]
-        self.sites = [self.aligner(model, site) for site, model in enumerate(self.models)]
+        self.sites = [self.aligner(model) for model in self.models]
         self.log = []
 
-    def aligner(self, model, site, **options):
-        return Aligner(self.plan, model, state_of(self.start), site=site, sites=SITES, rows=ROWS, seed=1, **options)
+    def aligner(self, model, **options):
+        return Aligner(self.plan, model, state_of(self.start), rows=ROWS, seed=1, **options)
 
     def addends(self, site, withheld=True):
         aligner, model, (x, y) = self.sites[site], self.models[site], self.rows[site]
@@ -114,7 +114,7 @@ def test_a_restarted_site_gets_the_same_correction_from_the_totals_alone():
     fleet = Fleet(classifier(nn.BatchNorm1d(64))).run()
     model = copy.deepcopy(fleet.start)
     load_state(model, fleet.own[2])
-    again = fleet.aligner(model, 2)
+    again = fleet.aligner(model)
     for totals, progress in fleet.log:
         again.apply(totals, progress)
     assert again.report() == fleet.sites[2].report()
@@ -126,7 +126,7 @@ def test_a_restarted_site_gets_the_same_correction_from_the_totals_alone():
 
 def test_a_processor_that_rounds_differently_stays_with_the_fleet(monkeypatch):
     fleet = Fleet(classifier(nn.BatchNorm1d(64))).run()
-    again = fleet.aligner(copy.deepcopy(fleet.start), 2, sound=False)
+    again = fleet.aligner(copy.deepcopy(fleet.start), sound=False)
     for name in ("addmm_", "__matmul__"):
         exact = getattr(torch.Tensor, name)
 
@@ -138,7 +138,7 @@ def test_a_processor_that_rounds_differently_stays_with_the_fleet(monkeypatch):
     for totals, progress in fleet.log:
         again.apply(totals, progress)
     monkeypatch.undo()
-    theirs = fleet.aligner(copy.deepcopy(fleet.start), 2, sound=False)
+    theirs = fleet.aligner(copy.deepcopy(fleet.start), sound=False)
     for totals, progress in fleet.log:
         theirs.apply(totals, progress)
     gaps = [
@@ -188,6 +188,12 @@ def test_without_withheld_rows_the_last_pass_is_kept():
     assert fleet.sites[0].report().loss_before is None
 
 
+def test_autocast_around_the_whole_loop_does_not_reach_the_aligner():
+    with torch.autocast("cpu", cache_enabled=False):
+        fleet = Fleet(classifier()).run()
+    assert fleet.worst_accuracy() > 0.95
+
+
 def test_slices_may_miss_sites_or_be_empty():
     def holds(round, slice, site):
         return not round or ((round + slice) % 7 and (round + 3 * slice + site) % 11)
@@ -229,7 +235,7 @@ def test_weights_that_only_faded_cost_nothing_in_the_preview():
     fleet = Fleet(nn.Linear(200, 100), noise=0)
     fleet.models[0].weight.data *= 0.37
     fleet.models[0].weight.data[:10] += torch.randn(10, 200)
-    (addend,) = fleet.aligner(fleet.models[0], 0).addends()
+    (addend,) = fleet.aligner(fleet.models[0]).addends()
     assert np.count_nonzero(decode(addend).rounded) <= 2000
 
 

@@ -45,3 +45,29 @@ def test_the_loss_is_adjusted_only_if_a_sites_own_held_out_labels_ask_for_it(tmp
     usual_classes = figures(tmp_path / "usual.py", "usual(site.index)")
     assert any_class[0] > usual_classes[0] + 10
     assert figures(tmp_path / "scrambled.py", "torch.ones(4)", scramble=-3) == any_class
+
+
+RAW_UNITS = """
+import torch
+
+def rows(count, seed):
+    readings = torch.randn(count, 6, generator=torch.Generator().manual_seed(seed))
+    return 1500 + 200 * readings, 3000 + 500 * readings[:, :3].tanh().sum(1, keepdim=True)
+
+def build_model():
+    return torch.nn.Sequential(torch.nn.Linear(6, 32), torch.nn.ReLU(), torch.nn.Linear(32, 1))
+
+def site_data(site):
+    return rows(2000, 1 + site.index)
+
+def heldout():
+    return rows(2000, 0)
+"""
+
+
+def test_passes_use_the_fleets_scales_for_raw_units(tmp_path):
+    (path := tmp_path / "raw.py").write_text(RAW_UNITS)
+    align = {"models": 200, "most_passes": 40, "settings": {"fleet_rows": 1024}}
+    found = run(msgspec.convert({"task": str(path), "sites": 3, "steps": 200, "gossip": 50, "align": align}, Trial))
+    assert found["loss_before"] < 2 * found["plain_rmse"] ** 2
+    assert found["r2"] > found["plain_r2"] > 80

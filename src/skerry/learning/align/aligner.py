@@ -6,7 +6,8 @@ that sites share is a function of the totals alone, so a site that is behind onl
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 import torch
@@ -29,6 +30,13 @@ LEAST_ROWS, MOST_ROWS = 16, 2048  # of one site in one pass
 LARGEST_LOSS = 1e20  # stands for any that is not finite
 
 
+@contextmanager
+def _plain_arithmetic() -> Iterator[None]:
+    """A user's loop may have turned on autocast around everything."""
+    with torch.no_grad(), torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
+        yield
+
+
 class Aligner:
     """Build it while `model` holds the site's own last weights. From the first `apply` it holds the shared ones.
 
@@ -42,8 +50,6 @@ class Aligner:
         model: nn.Module,
         initial: State,
         *,
-        site: int,
-        sites: int,
         rows: int,
         seed: int,
         sound: bool = True,
@@ -77,7 +83,7 @@ class Aligner:
         share = math.ceil(self._shared.settings.fleet_rows * self._rows / self._shared.fleet_rows)
         return min(self._rows, MOST_ROWS, max(LEAST_ROWS, share))
 
-    @torch.no_grad()
+    @_plain_arithmetic()
     def add_gradient(self, rows: int, loss: float = math.nan) -> bool:
         """Take the gradient of a batch's mean `loss` out of `.grad`. Returns False if it was refused as unsound."""
         gradients = {}
@@ -92,7 +98,7 @@ class Aligner:
         self._gradient_rows, self._loss_sum = self._gradient_rows + rows, self._loss_sum + rows * loss
         return True
 
-    @torch.no_grad()
+    @_plain_arithmetic()
     def addends(self, withheld_loss: WithheldLoss | None = None) -> list[bytes] | None:
         """One for each slice of this round, or None to sit it out. Call it at most once a round."""
         if not self.round:
@@ -108,7 +114,7 @@ class Aligner:
         self._remainders.remove(gather(addends, len(values)).rounded)
         return addends
 
-    @torch.no_grad()
+    @_plain_arithmetic()
     def apply(self, totals: Sequence[bytes], progress: float) -> None:
         """Finish this round. `progress` is the agreed share of aligning that is then over."""
         shared = self._shared

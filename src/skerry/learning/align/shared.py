@@ -100,7 +100,9 @@ class SharedModel:
             return
         average, self.fleet_rows = found
         self.start = average
-        self._load({name: torch.from_numpy(values) for name, values in average.items()})
+        for name, values in average.items():
+            if name not in self.parameters:
+                self._tensors[name].copy_(torch.from_numpy(values))  # with a new version, which a scaler watches for
         start, device = {name: average[name] for name in self.parameters}, next(iter(self.parameters.values())).device
         self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, self._seed, device)
         self.norms, self.is_surveying = NormSurvey(self.model), True

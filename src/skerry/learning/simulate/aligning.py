@@ -31,8 +31,6 @@ class AligningSite:
             plan,
             site.model,
             initial,
-            site=site.index,
-            sites=trial.sites,
             rows=site.rows,
             seed=trial.seed,
             sound=site.mixer.may_contribute,

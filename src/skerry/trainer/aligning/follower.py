@@ -97,8 +97,6 @@ class Follower:
             schedule.sums,
             model,
             initial_weights(self._bundle),
-            site=self._bundle.index,
-            sites=len(plan.sites),
             rows=self._trainee.rows,
             seed=plan.seed,
             sound=self._label is not None,
