@@ -1,7 +1,7 @@
 # BatchNorm under skew
 
 **Decision:** a task's sites train each BatchNorm on the *fleet's* statistics, forwards and backwards, and keep them in
-terms of the layer before (`training/recipe/norms.py`). The final file loads into the user's own model.
+terms of the layer before (`learning/statistics/batchnorm.py`). The final file loads into the user's own model.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The default loss
 
 **Decision:** cross-entropy that takes out how a site's mix of classes differs from the fleet's, except between classes
-that meet at no site (`training/recipe/prior.py`).
+that meet at no site (`learning/statistics/class_prior.py`).
 
 Figures are single runs of `experiments/workloads/trial.py` unless noted, with 16 sites and whole models exchanged for
 free, so that bytes play no part.
@@ -68,7 +68,7 @@ Our smallest reference fleet had been 16 sites, on one seed. With 6 sites on rea
 | Centralized, with it | 70.2 | 73.1 |
 
 So free gossip would close a fifth to two fifths of the gap. The adjustment is worth 6 to 14 points on these pooled rows,
-which suggests that the rest lies in classes that the whole fleet rarely sees. We have not confirmed that, and changed nothing.
+which suggests that the rest lies in classes that the whole fleet rarely sees. That proved right, and [weight decay](optimizer.md#few-rows-more-steps-made-a-worse-model) is half of a cure.
 
 ## `places` is still far off
 

@@ -1,7 +1,7 @@
 # The default optimizer
 
-**Decision:** SGD whose preconditioner and scale come from *other* sites (`training/recipe/optimizer.py`), with slow momentum
-on a site's net movement (`gossip/steering.py`), beside [a loss](loss.md) and
+**Decision:** SGD whose preconditioner and scale come from *other* sites (`learning/optimizer.py`), with slow momentum
+on a site's net movement (`learning/gossip/outer_step.py`), beside [a loss](loss.md) and
 [a BatchNorm](batchnorm.md) that also learn from the fleet.
 
 Every figure is merged held-out accuracy from one run, nearly all of seed 0, on CPUs. Differences under 0.3 are noise,
@@ -158,6 +158,70 @@ built that regime in `stacked.py`: 128 sites, 256 and 192 units, ranks of 5, 4 a
 Nothing moved it by more than the noise, so the guess was wrong and the defaults stayed. What helped in the end was
 to train fewer weights: see [the core](core.md).
 
+## Momentum and decay, again
+
+These trials are from the [one simulator](learning-simulator.md), on regression and flags as well: 16 sites, 1,024 steps,
+seed 1, plain averages. Raw lines are in `experiments/learning/rules.txt`. The rules above for uneven steps and for long
+runs [have since gone](rules.md).
+
+A matrix factorization reached an R² of 35, where Adam reached 98.5. We guessed that the tables' steps were too short, and
+they were, but the decay did more harm: it went on to the last step, and held the model far from its fit. On `signals`, an
+autoencoder, successive gradients pointed against each other (a cosine of -0.16, against +0.10 two steps apart). So a few
+steep directions were swinging, and filled the norm that every step is divided by.
+
+| One change from 0.2.1 | Factorization | `signals` | `flags`, balanced | `tiny` | `bearing` | `logs`, balanced |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 34.6 | 89.5 | 86.8 | 80.1 | 47.8 | 81.1 |
+| **Decay falls to nothing at 60% of the run** | **98.9** | | | | | 84.5 |
+| Tables at the full rate | 97.2 | | | | | 53.4 |
+| The rate falls over the last 70% | 18.0 | 88.0 | 84.8 | 76.8 | 57.0 | 71.5 |
+| Twice the rate, falling over 40% | 34.0 | 89.0 | 84.5 | 79.7 | 42.5 | 53.6 |
+| **The same with momentum of 0.8** | 34.1 | **92.9** | **88.2** | 79.3 | 45.3 | 59.7 |
+| 32 directions, and a fifth of the damping | 17.1 | 92.6 | 87.4 | 77.9 | 44.5 | |
+| Damping on the side of the outputs too | 34.6 | 92.8 | 86.5 | 79.0 | 42.5 | 82.3 |
+| The fleet's scale for each column, for free | 33.9 | 92.1 | 86.8 | 79.9 | 48.3 | 80.8 |
+| The fleet's scale for each row, for free | 28.1 | 91.7 | 87.2 | 80.5 | | 47.1 |
+| Outer momentum of 0.75 | 45.1 | 90.5 | 87.1 | 79.7 | 43.9 | 72.0 |
+
+Four changes cure the swinging, and momentum is the one that costs no bytes. On top of it, 32 directions added 0.6 on
+`signals`, while 24 directions cost `turbine` about 0.4, so there are still 12. The new defaults are a rate of 0.6 that falls
+over the last 30%, momentum of 0.8, decay until 60%, and tables at 0.45 of the rate (`logs` 81.6 at 0.4, against 74.6).
+
+With the next section's decay, full `vibration` at 2,048 steps went from 70.8 to 78.3, and from 78.5 to 80.6 once aligned.
+The older figures there are of the older constants without the two deleted rules.
+
+## Few rows: more steps made a worse model
+
+With 6 sites, `tiny` scored 64.0 after 1,024 steps and 60.7 after 4,096. A lower rate or a larger batch made it worse
+still (79.3 to 74.9 at 16 sites, for a batch of 256). So the noise of SGD was the only regulariser. Once a model knows its
+rows by heart, the class prior has nothing to act on, and the classes that the whole fleet rarely sees are lost.
+
+| `tiny`, 6 sites, 4,096 steps | Seed 106 (centralized 68.8) | Seed 107 |
+| --- | --- | --- |
+| No change | 60.7 | 61.5 |
+| A penalty on the outputs | 59.1 | 58.3 |
+| Labels smoothed towards the site's mix, by 0.15 | 65.5 | 64.0 |
+| The class prior 1.4 times as strong | 61.4 | 64.6 |
+| Noise on the inputs, which suits few kinds of input | 64.9 | 66.7 |
+| Decay of the matrices that have grown | 65.3 | 66.4 |
+| Decay of all matrices by 0.0007, and by **0.002** | 63.5, **66.4** | 65.6, **67.5** |
+
+No one decay serves. An early one of about 0.001 cost `signals` 5.6 points, and decay of grown matrices cost 96 sites 0.7 and the factorization
+10. So, like a prior, the decay is 20 over the number of labels in the fleet, and only classifiers have it. At 50, one
+seed of `tiny` lost 2.3 points. Full `turbine` went from 63.4 to 67.0 with 6 sites, and from 89.0 to 90.2 with 16.
+
+## More compute
+
+| R², 6 sites, the same exchanges | 2,048 steps of 32 | 8,192 steps | Sites at 819 to 8,192 | 2,048 steps of 512 |
+| --- | --- | --- | --- | --- |
+| `signals`, 256 rounds | 96.1 | 96.0 | 96.2 | 96.2 |
+| A narrow `temperatures`, 44 rounds | 97.7 | 97.1 | 97.8 | 97.4 |
+| The same, aligned | 99.3 | 99.3 | | |
+
+So 186 steps a round cost the plain average 0.6 point, and aligning gives it back. A third of the rate did not prevent it.
+Where a run is short of steps, more of them beat larger batches: `signals` went from 92.6 at 1,024 steps to 96.6 with eight
+times the steps, and to 93.7 with 16 times the batch.
+
 ## Open
 
 - A task's own optimizer gets momentum and correction, but no preconditioner. On `tiny` (24 sites, 1,024 steps) the
@@ -165,3 +229,5 @@ to train fewer weights: see [the core](core.md).
   That run is short of steps, not unstable, and more momentum is no cure: 0.8 in place of 0.5 gained AdamW 1.6 points, and
   cost SGD 0.6.
 - The rate's best value probably rises with the fleet's size and falls with the budget. It is one constant.
+- With few rows, more gossip can cost a little: `tiny` at 16 sites scored 90.3 on 8 models and 89.5 on 32. We think that
+  drift is one more kind of noise, and have not tested that.

@@ -39,6 +39,12 @@ One round in 8 steps left a 400-step run with 50 rounds, too few for the test of
 Such runs now get up to one in 4, until they have 128. A run that is short of time gets as many rounds as its round trips
 allow, each larger.
 
+We expected small models to want more and smaller rounds. They want the opposite. On 1.6 models, `tiny` scored 68.0, 72.5,
+**74.0** and 72.9 with rounds of at least 1, 2, **4** and 8 kB. A model of 1,000 weights scored the same with 41 rounds as with 69.
+
+Rounds past one in 8 steps bought nothing either: 1,024 rounds scored 88.9 on `tiny`, against 89.5 for 256. So a run without
+`steps` has 256 rounds, and more only once each has 24 kB.
+
 ## Partners
 
 A site has open connections to its cell and to its counterpart in each other cell, and a handshake costs a tenth of an

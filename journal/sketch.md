@@ -1,7 +1,7 @@
 # What an exchange sends
 
 **Decision:** one power iteration on the two sites' difference, in four turns. Measurements are sent modulo 11 steps,
-and directions are entropy-coded (`gossip/sketch.py`, `gossip/coding.py`). Figures are single runs of seed 0, from
+and directions are entropy-coded (`learning/gossip/methods/`, `learning/coding.py`). Figures are single runs of seed 0, from
 `experiments/learning/results.txt`; differences under 0.3 are noise.
 
 ## Rounding the difference without knowing it
@@ -62,3 +62,33 @@ its drift, over the square root of what a rank costs.
 
 Inertia gains little here. We kept it for fleets where giants meet sites with a handful of rows, which we did not
 measure.
+
+## Is there a better exchange?
+
+A model without a core is short of bytes: four times the gossip took `bearing` from 55 to 67, a narrow `echoes` from 45 to
+53, and `tiny` with very uneven sites from 80 to 84. So we measured, in the [one simulator](learning-simulator.md), how much
+of the squared difference between two sites one exchange removes.
+
+| Matrix, and mean rank | Removed | A perfect basis from one iteration | The best basis of that rank | Share of the values sent |
+| --- | --- | --- | --- | --- |
+| `turbine`, 178 by 178, rank 40 | 0.42 | 0.56 | 0.74 | 0.45 |
+| `bearing`, 64 by 384, rank 6.5 | 0.14 | 0.19 | 0.34 | 0.12 |
+| `echoes`, 64 by 192, rank 5 | 0.11 | 0.14 | 0.27 | 0.11 |
+
+Exchanges soon remove the large directions, and what is left is nearly flat. There a sketch removes about the share that it
+pays for, and even a perfect basis would only double that. Nothing that we tried came nearer:
+
+| Change | `bearing`, seeds 1 and 2 | Uneven `tiny`, 64 sites |
+| --- | --- | --- |
+| None | 56.4, 55.0 | 81.3 |
+| 4.9 bits a value in place of 6.1, for more rank; 4.1 bits | 57.5, 53.2; 53.9 | 80.8; 79.2 |
+| Overshooting the midpoint by 30% | 57.9, 51.8 | 81.8 |
+| Twice the drift correction | 55.8 | 81.5 |
+| Ranks by drift alone; by drift over cost | 53.8; 56.1 | 81.6; 81.5 |
+| Four times the batch | 56.6 | 81.2 |
+
+At 1.6 models, then, a model that needs all of its weights is mixed only some ten times in a run. Its sites end 0.8 to 0.9
+apart, and aligning must do the rest. That is why `echoes` stays far from its baseline.
+
+We did not build primal averaging or a trailing average of the weights. The outer momentum is of the first kind, and more
+of it did not help. The falling rate and the average over sites already do what the second would.
