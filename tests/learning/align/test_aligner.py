@@ -188,6 +188,15 @@ def test_without_withheld_rows_the_last_pass_is_kept():
     assert fleet.sites[0].report().loss_before is None
 
 
+def test_without_withheld_rows_passes_go_through_the_rows_only_a_few_times():
+    wanted = {True: [], False: []}
+    for withheld, rows in wanted.items():
+        fleet = Fleet(classifier())
+        fleet.after_backward = lambda site, fleet=fleet, rows=rows: rows.append(fleet.sites[site].wanted_rows)
+        fleet.run(withheld)
+    assert sum(wanted[False]) < 7 * SITES * ROWS < sum(wanted[True]) / 5
+
+
 def test_autocast_around_the_whole_loop_does_not_reach_the_aligner():
     with torch.autocast("cpu", cache_enabled=False):
         fleet = Fleet(classifier()).run()

@@ -80,7 +80,7 @@ class Aligner:
         """For this round's gradient. Fewer will do when time is short."""
         if not self.round or self.done:
             return 0
-        share = math.ceil(self._shared.settings.fleet_rows * self._rows / self._shared.fleet_rows)
+        share = math.ceil(self._shared.pass_rows * self._rows / self._shared.fleet_rows)
         return min(self._rows, MOST_ROWS, max(LEAST_ROWS, share))
 
     @_plain_arithmetic()

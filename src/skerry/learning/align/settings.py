@@ -8,6 +8,7 @@ class AlignSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     bits: float = 3.0  # for each value of a pass
     fleet_rows: int = 8192  # in a pass, over all sites
+    blind_epochs: float = 4.0  # how often the passes may go through the rows, where no withheld ones can stop them
     kept: float = 0.98  # of a remainder, from one pass to the next
     adapt: float = 0.93  # the share of a pass that goes to tensors by what they gain
     rate: float = 0.02  # of a tensor's first steps, against the spread of its weights
@@ -16,7 +17,7 @@ class AlignSettings(Struct, frozen=True, forbid_unknown_fields=True):
     calm: float = 0.25  # how much less overshoot a fleet seeks that knows its training rows by heart
     least_boost: float = 0.08  # of a tensor's first rate
     stir: float = 0.7  # added to that in a fleet that knows its training rows by heart, so that decay can do its work
-    most_boost: float = 60.0
+    most_boost: float = 150.0
     damping: float = 0.005  # a direction that holds this share of a matrix's gradients begins to be damped
     memory: float = 0.7  # of the squares that scale a step
     delay: float = 8.0  # passes over which a matrix's steps are averaged, unless its remainder does that already

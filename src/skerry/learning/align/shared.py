@@ -20,6 +20,8 @@ from skerry.tensors.state import State
 WARM_UP_STEPS = 8
 SURVEY_SHARE = 0.2  # of the passes, at most
 FEW_ROWS_A_WEIGHT = 0.15
+MOST_GUESSED = 0.5  # of the measure of overfitting: with no losses, nothing would notice too much decay
+KNOWN_BY_HEART = 0.6
 PATIENCE = 0.75  # aligning stops once passes do harm, and this share of them has gone by without a better one
 
 
@@ -60,6 +62,14 @@ class SharedModel:
     def is_judged(self) -> bool:
         """Whether this round carries withheld losses."""
         return self.judge.is_due(self._steps, self._progress)
+
+    @property
+    def pass_rows(self) -> float:
+        """Over all sites. A fleet that overfits gains nothing from many, and one that cannot tell must not risk it."""
+        rows = self.settings.fleet_rows
+        if self._steps and self.judge.loss_before is None:
+            return min(rows, self.settings.blind_epochs * self.fleet_rows / self._plan.passes)
+        return rows / 4 if (self.judge.overfit or 0) > KNOWN_BY_HEART else rows
 
     def apply(self, totals: Sequence[bytes], progress: float) -> None:
         if self.done:
@@ -135,7 +145,9 @@ class SharedModel:
         """From 0 to 1. Where no losses tell, it is guessed from how few rows there are for each weight."""
         if (measured := self.judge.overfit) is not None:
             return measured
-        return 1 / (1 + self.fleet_rows / sum(map(torch.numel, self.parameters.values())) / FEW_ROWS_A_WEIGHT)
+        return MOST_GUESSED / (
+            1 + self.fleet_rows / sum(map(torch.numel, self.parameters.values())) / FEW_ROWS_A_WEIGHT
+        )
 
     def _fade(self, descent: Descent, share: float) -> None:
         """Weight decay. Fixed statistics cannot follow a fading layer, so with BatchNorm only the last one fades."""
