@@ -154,12 +154,14 @@ def test_the_scale_of_the_loss_does_not_matter(scale):
     assert Fleet(classifier(), loss=lambda *args: scale * classification(*args)).run().worst_accuracy() > 0.95
 
 
-def test_the_rate_rises_where_weights_have_far_to_go():
+def test_the_rate_rises_where_weights_have_far_to_go_but_not_far_without_withheld_rows():
     torch.manual_seed(0)
     truth, inputs = 2 * torch.randn(20, 4), torch.randn(SITES, ROWS, 20)
-    fleet = Fleet(nn.Linear(20, 4), [(x, x @ truth) for x in inputs], lambda m, x, y: mse_loss(m(x), y), passes=150)
-    report = fleet.run().sites[0].report()
-    assert report.loss_after < report.loss_before / 5
+    start, rows, losses = nn.Linear(20, 4), [(x, x @ truth) for x in inputs], {}
+    for withheld in True, False:
+        fleet = Fleet(start, rows, lambda m, x, y: mse_loss(m(x), y), passes=150).run(withheld)
+        losses[withheld] = mse_loss(fleet.final()(inputs), inputs @ truth).item()
+    assert losses[True] < mse_loss(start(inputs), inputs @ truth).item() / 5 < losses[False]
 
 
 def test_passes_that_only_do_harm_are_dropped_and_stop_early():

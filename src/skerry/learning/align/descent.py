@@ -58,7 +58,7 @@ class Block:
         """The block's place in a tensor like its own."""
         return tensor.view(self._whole_shape)[self._place]
 
-    def adapt_rate(self, slope: float, overfit: float) -> None:
+    def adapt_rate(self, slope: float, overfit: float, most_boost: float) -> None:
         """Hypergradient descent (Baydin et al. 2018): a rate rises while the loss still falls along the last step.
 
         By itself that is short-sighted, and ends at far too low a rate. So falls of the loss count for more than rises.
@@ -67,7 +67,7 @@ class Block:
         overshoot, least = settings.overshoot - settings.calm * overfit, settings.stir * overfit * overfit
         change = min(MOST_RATE_GAIN, settings.rate_gain * math.sqrt(self._waited)) * (slope + overshoot * abs(slope))
         boost = self.boost * (1 + change) if change > 0 else self.boost / (1 - change)
-        self.boost = max(settings.least_boost + least, min(settings.most_boost, boost))
+        self.boost = max(settings.least_boost + least, min(most_boost, boost))
 
     def step(self, parts: list[Values], norm: float, pace: float, now: int) -> None:
         self.last_step = None
@@ -111,7 +111,7 @@ class Descent:
                 parts[part], start = scaled[start : start + size], start + size
         return split
 
-    def step(self, means: Values, pace: float, overfit: float) -> None:
+    def step(self, means: Values, pace: float, overfit: float, most_boost: float) -> None:
         """`pace` scales every rate."""
         self._passes += 1
         for block, parts in zip(self.blocks, self.split(means), strict=True):
@@ -120,7 +120,7 @@ class Descent:
                 unit = block.units.get(part, size or self._typical_unit)
                 block.units[part] = unit + (0.1 if part == "slope" else 0.3) * (size - unit)
             if (slope := parts.pop("slope", None)) is not None:
-                block.adapt_rate(float(slope[0]), overfit)
+                block.adapt_rate(float(slope[0]), overfit, most_boost)
             norm = math.sqrt(math.fsum(spreads[part] * spreads[part] * len(parts[part]) for part in parts))
             block.step(list(parts.values()), norm, pace, self._passes)
         self._lay_out()

@@ -18,6 +18,7 @@ class AlignSettings(Struct, frozen=True, forbid_unknown_fields=True):
     least_boost: float = 0.08  # of a tensor's first rate
     stir: float = 0.7  # added to that in a fleet that knows its training rows by heart, so that decay can do its work
     most_boost: float = 150.0
+    blind_boost: float = 2.0  # the most, where no withheld rows can stop the passes
     damping: float = 0.005  # a direction that holds this share of a matrix's gradients begins to be damped
     memory: float = 0.7  # of the squares that scale a step
     delay: float = 8.0  # passes over which a matrix's steps are averaged, unless its remainder does that already

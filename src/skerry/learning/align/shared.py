@@ -136,7 +136,8 @@ class SharedModel:
         self._steps += 1
         pace = max(0.0, min(1.0, self._steps / WARM_UP_STEPS, (1 - progress) / self.settings.tail))
         overfit = self._overfit
-        descent.step(means.rounded, pace, overfit)
+        most_boost = self.settings.blind_boost if self.judge.loss_before is None else self.settings.most_boost
+        descent.step(means.rounded, pace, overfit, most_boost)
         if not self._is_pretrained:
             self._fade(descent, self.settings.decay * overfit * overfit * pace / self._plan.passes)
 
