@@ -77,7 +77,7 @@ than the commit's, where a false alarm makes others redo work.
 | **A substitute first polls for the total; the longer log wins** | Shipped. The poll is needed anyway, to find the dead |
 
 So I overrated the dying root. Forks come from pauses and from healing partitions. A root makes a total only from a majority
-of the fleet, so only one lineage can grow, and a fork is never more than one round deep. The loser takes that round back,
+of the fleet, so a second lineage can hardly grow. The loser takes its rounds back,
 and its trainer replays the log from the preview. A restarted trainer does the same, so there is one way to recover and no
 snapshot of the optimizer.
 
@@ -101,6 +101,9 @@ in the middle of one, and the last rounds took four times as long and forked.
 
 ## Wrong turns
 
+- I took it that a fork is never more than one round deep, and let a lagging site fetch older rounds ahead without naming
+  their lineage. But a site that changes sides counts in both majorities. Four of the first few thousand fault seeds then
+  handed a trainer a total of another lineage. Each total now carries its lineage, and the log takes no other.
 - At 600 sites a pass seemed to take 6 s and four times its bytes. The stand-in's sums listed their sites by number, and had
   outgrown the size that they stood for.
 - A change to the planner made it leave aligning out for the simulator's model, and for some minutes all seeds passed without

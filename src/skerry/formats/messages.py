@@ -220,6 +220,7 @@ class PollTotal(Message, frozen=True, tag=21):
 
 class Total(Message, frozen=True):
     payload: bytes
+    lineage: bytes  # under which it was added up
     progress: float  # the share of the stage that is over after this round
     elapsed_s: float  # on the run's clock, when it was added up
     missing: tuple[int, ...] = ()

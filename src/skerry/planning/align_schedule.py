@@ -17,7 +17,7 @@ from skerry.planning.request import PlanRequest
 PACKETS_A_SLICE = 8, 4, 2, 1
 FEWER_SLICES_WORTH = 1.1  # in time
 SPARE_BYTES = 20  # in a slice's last packet, for naming absent sites
-MESSAGE_BYTES = 75  # a slice's name and counts, its frame and its TLS record
+MESSAGE_BYTES = 80  # a slice's name and counts, its frame and its TLS record
 UNEVEN_SHARE = 0.03  # by which a site's relaying may pass the mean
 PASS_WORK_S, PASS_WORK_S_A_VALUE = 0.02, 2e-8  # a guess at a processor's time for one gradient and one step
 TIME_SLACK = 3.0  # the stage may take this many times its forecast

@@ -56,10 +56,14 @@ class CatchUp:
                 log.truncate(self._forked_at - 1)
                 self._forked_at, following = None, None
             fetching = following or self._fetch_round(len(log), log.end.lineage)
-            is_settled = len(log) + 2 < self._target  # only a log's last round can be taken back
+            is_settled = len(log) + 2 < self._target  # a round is rarely taken back once another follows it
             following = self._fetch_round(len(log) + 1, None) if is_settled else None
-            if all(totals := await fetching):
-                log.append([total for total in totals if total])
+            fetched = await fetching
+            totals = [total for total in fetched if total and total.lineage == log.end.lineage]
+            if len(totals) == len(fetched):
+                log.append(totals)
+            elif all(fetched):  # they were fetched ahead, and not all follow from our log
+                following = None
             elif self._forked_at is None:
                 break
         self._leader = None

@@ -65,6 +65,7 @@ class Log:
             self._advance(entry, totals)
 
     def append(self, totals: Sequence[Total]) -> None:
+        assert all(total.lineage == self.end.lineage for total in totals)
         round = len(self)
         entry = self._recent[round] = self._unsaved[round] = msgspec.msgpack.encode((self.end.lineage, totals))
         self._recent.pop(round - ROUNDS_IN_MEMORY, None)

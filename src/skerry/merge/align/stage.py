@@ -128,7 +128,8 @@ class Align:
         if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
             totals = await log.totals(name.round) or []
             total = totals[name.slice] if name.slice < len(totals) else None
-        if total and self._room_bytes() > len(total.payload) + self._schedule.pass_bytes / 8:  # for refusals
+        refusals_bytes = self._schedule.pass_bytes / 8
+        if total and name.lineage in (None, total.lineage) and self._room_bytes() > len(total.payload) + refusals_bytes:
             return AlignReply(len(log), total)
         forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
@@ -226,7 +227,7 @@ class Align:
         left = whole.rounds_left / whole.short if is_short else self._pacing.planned_left(len(self.log))
         progress = self.log.end.progress + (1 - self.log.end.progress) / left
         progress = 1.0 if left < 1.5 or not (whole.payload or len(self.log)) else progress  # no preview, no passes
-        return Total(whole.payload, progress, self._clock.elapsed_s(), whole.missing, whole.back)
+        return Total(whole.payload, self.log.end.lineage, progress, self._clock.elapsed_s(), whole.missing, whole.back)
 
     async def _add(self, round: int, payloads: list[bytes], is_total: bool) -> bytes:
         if len(payloads) == 1 and not is_total:
