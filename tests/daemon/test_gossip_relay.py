@@ -57,6 +57,9 @@ class Site:
     def elapsed_s(self):
         return self.now_s
 
+    async def until_cutoff(self):
+        await self.until(PLAN.cutoff_s)
+
     async def until(self, elapsed_s):
         await (asyncio.Event().wait() if elapsed_s >= PLAN.cutoff_s else asyncio.sleep(0))
 

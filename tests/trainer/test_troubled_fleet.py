@@ -68,6 +68,7 @@ def test_an_own_loop_gets_the_final_model(fleet):
     returned = torch.load(fleet.own_loop.bundle.path / "returned.pt")
     np.testing.assert_equal({k: v.numpy() for k, v in returned.items()}, read_state(fleet.healthy.bundle.final_path))
     assert fleet.own_loop.bundle.is_occupied
+    assert not fleet.own_loop.events("bad_turn")
 
 
 def test_a_site_whose_code_raises_is_restarted_and_contributes_its_last_checkpoint(fleet):

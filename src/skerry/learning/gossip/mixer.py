@@ -87,7 +87,7 @@ class Mixer:
         self._inertia = settings.inertia
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
         self._buffers = FleetBuffers(model, gossip, rows)
-        self._statistics.append(self._buffers)
+        self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
         self.scales = FleetScales(model, rows)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
