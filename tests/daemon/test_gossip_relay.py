@@ -17,7 +17,7 @@ PLAN = SimpleNamespace(cells=((0, 1, 2, 3),), seed=1, cutoff_s=100.0, gossip=Gos
 class Site:
     """A relay's trainer, peers, clock and meter in one. Its clock leaps to each round, and never to the cutoff."""
 
-    patience_s = 1.0
+    patience_s, cutoff_s = 1.0, PLAN.cutoff_s
 
     def __init__(self, index, fleet):
         self.index, self.fleet = index, fleet
