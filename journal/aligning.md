@@ -12,7 +12,7 @@ otherwise, there are 256 passes. Three rigs were used, and their figures do not 
 - **Simulated:** `python -m skerry.learning.simulate "task=... align.models=1.8 align.settings.NAME=..."`, with the shipped code
   and its real bytes. The defaults moved during the work, so compare only within a row.
 - **Bench:** the simulator on `task=provinces sites=6 seed=1 steps=1024 align.models=1.3 align.settings.fleet_rows=4096`, at
-  `df6c74c`. Its plain average scores 3.
+  `df6c74c`. Its plain average scores 3: it would be 19, but my cache of trained sites left out their input scales.
 
 Of the new workloads, `provinces` was tuned on, and `signals` was looked at for one setting. `echoes` and `modes` were not.
 
@@ -54,13 +54,13 @@ Damping the directions that the totals have lately shown took the draft from 79.
 reached 86.0, and 88.6 when single coordinates in their eigenbasis were sent in place of a sketch. That is worth about twice the
 bytes. It was not built: the statistics must be paid for, and the bases cost the cube of a layer's width. Whitening before
 the sketch gained nothing. Row and column squares (Adafactor) score as single squares do (73.3 and 71.9; 79.3 and 79.5), and let
-the whole step work on the thin factors: applying a pass fell from 25 ms to 11 at 1M weights.
+the whole step work on the thin factors.
 
 ## The rate
 
 | Tried | Result |
 | --- | --- |
-| One rate, 0.03 of each tensor's spread | Within 2 points of the best rate on all five first workloads, but `vibration` falls to 25 at 0.1 |
+| One rate, 0.03 of each tensor's spread | Within 2 points of the best rate on `places`, `vibration`, `digits` and `alarms`, but `vibration` falls to 25 at 0.1 |
 | Raise it while the withheld loss falls, and cut it otherwise | Failed. The loss is too noisy, and rates ran away: `places` 60.5 against 68.0, `vibration` 15 |
 | Cut it whenever the withheld loss is above the preview's | No gain on four workloads |
 | Hypergradient descent for each tensor | Draft, pooled: 92.0 to 92.7. Rates collapse, since noise always makes a step look too long |
@@ -109,7 +109,7 @@ smoothing gained 0.6 on `digits`, and spoils calibration. None was kept.
 
 **This is not solved for `alarms`.** With 16 sites about a hundred faults are withheld, and the passes move its balanced accuracy
 by 3 points either way while the withheld loss halves. Of 8 runs near the final settings, 6 ended above the plain average of 85.5,
-by up to 5.4, and 2 below it, by up to 3.0.
+by up to 5.4, and 2 below it, by up to 3.0. On a fresh seed it went from 75.4 to 72.8.
 
 A later pass that has 95% of the largest gain counts as the best. Going by the lowest loss alone cost `digits` 0.7.
 
@@ -151,13 +151,43 @@ The adjustment is a hook on the model's outputs. AdamW, 16 sites:
 | `turbine` | 68.8 | 68.6 | 74.1 | 78.8 to 81.3 |
 | `vibration` | 26.9 | 48.2 | 52.4 | 52.6 |
 
+With nothing to stop them, the passes overfit. A small model with noisy labels went through its rows 130 times, and its held-out
+loss rose from 0.23 to 1.07. Four times gave 0.31, and rates of at most twice the first gave 0.28, with the accuracy unharmed. A
+guessed decay is dangerous too: at two and a half times the usual, and unadjusted, it took `turbine` to 61.4. So the guess is
+halved. With these limits but for the one on rates, `turbine` scored 79.5 and `vibration` 54.4.
+
 `vibration` stays about 20 points below what the default recipe reaches, since such a loop trains on each site's own batch
 statistics, and the passes cannot make up for all of training.
 
 ## Rows
 
 Rows cost no bytes. On the bench, 6,000 in place of 2,048 gained 1.5, and doubling them gained 0.9 on `places`. A pass asks for
-8,192 over the fleet, and from 16 to 2,048 at a site.
+8,192 over the fleet, and from 16 to 2,048 at a site. A fleet that overfits takes a quarter of them, since `digits` and `turbine`
+scored the same with a quarter or an eighth.
+
+Windows of a series are withheld in stretches. On NASA's C-MAPSS with 16 sites, the plain average has an RMSE of 19.1, aligning
+15.8, and centralized training 14.3. I did not measure what the stretches gain by themselves.
+
+## A mistake that only raw units showed
+
+Weights are written through `.data`, so that a loop with an open forward pass does not raise. But the scalers of raw units notice new
+values by the tensor's version, which that leaves alone. The passes then tuned another function than the one that shipped, and
+their withheld loss could not tell: `provinces` ended at 4.6 with a loss fit for 71.
+
+## Speed
+
+`experiments/align/speed.py`, on one core of a busy machine, without the gradient itself.
+
+| Weights | A pass, in the trainer | Adding six addends of every slice | The preview | Peak memory |
+| --- | --- | --- | --- | --- |
+| 1M | 21 ms | 10 ms | 0.6 s | 0.3 GB |
+| 50M | 1.8 s | 0.5 s | 28 s | 2.3 GB |
+
+## What is still far off
+
+`provinces` reaches about 71 at 5 models and 81 with 10 models of aligning, where centralized training has 91. Whole gradients
+for free reach only 75 in 256 steps from the initial weights, so the number of steps limits it as much as their bytes do. `signals`,
+an autoencoder, gains only a point of R² (91.0 to 92, with 12 sites), and a little more the higher its rates are held.
 
 ## Not tried
 

@@ -14,8 +14,25 @@ Gossip, the preview, the passes and the commit compete for the same bytes. Each 
 | 1.5, 1.6 | | 79.5 |
 
 The choice is flat on both. Even on `provinces`, whose plain average scores 3, gossip is worth about as much as passes: with
-1.7 of aligning, 1.1 of gossip gave 71.7 where 0.5 gave 67.2. Models with BatchNorm depend on it far more, as the table at the end
+1.7 of aligning, 1.1 of gossip gave 71.7 where 0.5 gave 67.2. `vibration` and `alarms` depend on it far more, as the next table
 shows. So gossip gets 45% of what the two share, which also keeps the merge above half.
+
+## Against other ways to spend 3 models
+
+16 sites, and seed 201, on which nothing was tuned. `alarms` is in balanced accuracy. In the second column one site dies while
+aligning, and the commit rounds to 3.9 bits. A blank was not run.
+
+| | Gossip 1.5, plain average | Gossip 1.5, aligning 1.5 | Local training, aligning 3 | Passes alone, 3 | Federated averaging, 4 uploads |
+| --- | --- | --- | --- | --- | --- |
+| `turbine` | 89.6 | 89.6 | 87.4 | 87.9 | 59.5 |
+| `vibration` | 64.3 | 70.3 | | 19.6 | |
+| `digits` | 87.4 | 95.9 | | 95.1 | |
+| `alarms` | 75.4 | **72.8** | 55.8 | 53.7 | 39.5 |
+| `places` | 41.3 | 68.8 | | 70.2 | |
+| `provinces` | 1.7 | 68.8 | | 71.1 | 9.5 |
+
+The settings are `gossip=1.5 align.models=1.5`, `gossip=0 align.models=3`, `steps=1 gossip=0 align.models=3` and `method=server gossip=4`.
+Where sites are regions, gossip is worth no more than the passes that it displaces. A plan cannot know that beforehand.
 
 ## Within aligning
 
@@ -44,8 +61,8 @@ Points lost against an exact average, after aligning.
 
 Models that need all of their weights are the touchy ones. The error of the average falls with the root of the number of sites,
 so the planner takes log2(1 + 56 / √sites) bits: 3.9 at 16 sites, 2.7 at 96 and 1.7 at 600. Half of that 56 is enough for the other
-workloads. One more bit costs about 0.25 M with its slack, which is worth 0.7 points of `provinces` in passes, so 16 sites still
-lose a point or so there by choice.
+workloads. One more bit costs about 0.25 M with its slack, which is worth 0.7 points of `provinces` in passes, and 16 sites still
+lose 2 points there (71.1 to 68.8 on seed 201). A fifth bit might have paid at that size, and I did not try it.
 
 ## Before aligning
 
