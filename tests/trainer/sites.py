@@ -35,6 +35,7 @@ from skerry.trainer.jobs import run_job
 from tests.fleets import write_fleet
 
 PATIENCE_S = 300
+MOST_PASSES = 48
 TASK = Path(__file__).with_name("task.py")
 
 FORKS = multiprocessing.get_context("forkserver")
@@ -71,6 +72,9 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s):
     plan = msgspec.structs.replace(
         plan, start_unix_s=time.time() - elapsed_s, cutoff_s=float(cutoff_s), duration_s=cutoff_s + 3600.0
     )
+    if align := plan.align:
+        sums = msgspec.structs.replace(align.sums, passes=min(align.sums.passes, MOST_PASSES))
+        plan = msgspec.structs.replace(plan, align=msgspec.structs.replace(align, sums=sums))
     write_bundles(fleet, plan, folder, [("127.0.0.1", port) for port in free_ports(count)])
     return [RealSite(Bundle.open(site_folder(folder, site.name))) for site in plan.sites]
 

@@ -49,12 +49,12 @@ def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
 
 
 def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSchedule:
-    """Sites that share processors get the passes that real ones would, even if that runs past the deadline."""
+    """Sites that share processors get the passes that real ones would, even if that makes the run twice as long."""
     if task.sites <= task.cores:
         return align
     crowded_s = task.pass_s(plan.training.batch_size)
     align = replace(align, preview_s=align.preview_s + 4 * crowded_s, pass_s=align.pass_s + crowded_s)
-    return replace(align, duration_s=max(align.duration_s, 2 * HEADROOM * align.expected_s))
+    return replace(align, duration_s=min(max(align.duration_s, 2 * HEADROOM * align.expected_s), plan.duration_s))
 
 
 def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
