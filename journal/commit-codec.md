@@ -60,20 +60,42 @@ Both rows leave out what the reference costs, and both flatter it with an unroun
 - **The aligned model** is not the same bytes at any two sites, since floats differ between processors. The fleet would have to agree
   on one site's rounding of it, store that and spread it. At 5 or 6 bits that is 0.2 M more and a second agreement, so little is left.
 
-## Systematic rounding: the best lead
+## Systematic rounding
 
 A site's thresholds could begin where those of the site before it ended. That needs the others' weights and the aligned model, but
 only for rounding: the sum still decodes without them, and a site that has them wrong is still unbiased.
 
-| `turbine`, 96 sites, seed 8 | Largest | Mean | Total | Commit | Error |
-| --- | --- | --- | --- | --- | --- |
-| Shipped | 1.41 | 1.06 | 7.08 | 0.42 M | 3.0% |
-| Systematic | 1.40 | 0.54 | 4.97 | 0.33 M | 3.0% |
+| 96 sites, seed 8 | | Largest | Mean | Total | Commit | Error | Points lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `turbine` | Shipped | 1.41 | 1.06 | 7.08 | 0.42 M | 3.0% | 0.03 |
+| | Systematic | 1.40 | 0.54 | 4.97 | 0.33 M | 3.0% | -0.01 |
+| `places` | Shipped | 1.41 | 1.13 | 7.33 | 0.43 M | 2.9% | 0.13 |
+| | Systematic | 2.11 | 0.74 | 5.99 | 0.44 M | 3.3% | 0.40 |
 
-It saves 0.1 M, or 2% of the budget, at the same error in the weights, though the outputs' error rose by half. All sites must share
-one grid, and the trainer must hand the daemon a second model. So it stays an experiment.
+We expected it to halve the commit. It saves 0.1 M where sites are nearly equal, and loses where they are not, because all must share
+the grid that the heaviest can afford. The trainer would also have to hand the daemon a second model. So it stays an experiment.
 
 ## Committing only the core
 
 Not built. Passes move the weights outside the core too, so a smaller commit would have to leave part of the correction out. Without
 aligning, the plan pays for the core alone.
+
+## The window
+
+600 sites on 32 cores, with 5% killed inside the commit. Times are from the end of aligning, in T. Release 0.2.1 took 2.99 on seed 701.
+
+| Version | Bits | Seed | Frozen: median, last | Last manifest | Last site finished |
+| --- | --- | --- | --- | --- | --- |
+| `67a074d` | 1.1 | 701 | 0.27, 0.65 | 0.89 | 1.61 |
+| | | 702 | 0.21, 0.56 | 0.76 | 1.54 |
+| | | 703 | 0.23, 0.53 | 0.79 | 1.12 |
+| `c86c081` | 1.7 | 701 | 0.27, 0.63 | 0.85 | 1.65 |
+| | | 702 | 0.26, 0.66 | 0.92 | 1.84 |
+
+The bytes take 0.4 to 0.5 T, so the target of 1.0 T is now missed by waiting.
+
+- **Freezing is bound by the shared processor.** With 5 sites to a core and not 19, it took 0.03 T. The codec's 0.33 s a site
+  explains 0.1 T of it. The rest is presumably the trainer, which writes its corrected model.
+- **After the manifest, nearly all sites finish in the same moment,** so they wait for a few pieces. We did not find out for which.
+  In the simulator, each site learns of a silent death by its own timeout, of 7 to 16 s, and those follow each other: for a cell's
+  sum, then for a total, then for its forwarder. On seed 702, 21 sites also waited for "members that may return".

@@ -41,10 +41,10 @@ async def profiled(self):
 
 
 def with_headers(self):
-    sent_bytes, packets = billed_bytes(self), sum(self._network.sent_packets())
+    sent_bytes, packets = self._network.sent_bytes(), sum(self._network.sent_packets())
     share = packets * Packets(0).header_bytes / sum(sent_bytes)
     print(f"{packets / len(sent_bytes):.0f} packets a site, whose headers are {share:.1%} of its bytes", flush=True)
-    return sent_bytes
+    return billed_bytes(self)
 
 
 Merge.run, KernelLinks.billed_bytes = profiled, with_headers
