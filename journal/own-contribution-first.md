@@ -63,10 +63,28 @@ We ran only the heaviest fifth of the seeds, at times with the slack cut by 1 C.
 
 ## Real sites
 
-64 sites on 8 cores, which is overloaded, at 10.5 bits and 3.2 models. Single runs.
+64 sites on 8 cores, which is overloaded, at 10.5 bits and 3.2 models.
 
-REAL
+| Version | Three restarts of the fleet | A third of it restarts seven times |
+| --- | --- | --- |
+| Own contribution first | Ran dry | Ran dry |
+| With the cheaper restarts above | 1 of 3 finished | 2 of 2 finished, with 50 and 54 saved |
+| A short site keeps its share in a cell that has been restarting (`a14f8c5`) | 4 of 4 finished with all 64 in the model, and 48 to 64 saved | All 64 in the model, and 63 saved |
 
+In the runs that went dry, 19 or 20 sites had called themselves short and handed off their share. Their peers had no more
+to spare, and redoing the sums cost another contribution for each. The simulator did not show this.
 With the planner's own choices all three cases finished with every survivor in the model, and the busiest site sent under
 6 MB of 20.6. At 10.5 bits the budget is too tight to buy every third copy. In the case with slow links and packet loss,
 the busiest site still goes to its cap, and leaves the rest to its peers: the median site had a quarter left at its finish.
+
+## What is left
+
+Seeds from 8,000,000 at `a14f8c5` found these. About one in 1,500 also broke in the align stage, for one cause that has been
+mended since.
+
+| Seed | Fault |
+| --- | --- |
+| 8005176, 8015800 | Sites restart five or six times in the merge, mostly with lost disks, and one runs dry |
+| 8015196 | Seven sites of nine die or lose their pieces. Two last holders both collect, and cannot pay. Letting the second give way did not help |
+| 8003537 | After a spell at 3% of its rate, a keeper relays nothing for minutes, and a sound site misses the storing deadline. A keeper should turn to the contribution's site when its relay delivers nothing |
+| 8000850 | An idle site named no wait. One such gap has been closed since, and we have not shown that it was this one |

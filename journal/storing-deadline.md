@@ -31,6 +31,9 @@ without faults takes 0.41 T. Windows are of the sites that were never killed.
 That is within the noise, since only a death in the first seconds leads to an exclusion. The rest of the tail is one or two
 timeouts in a row, of 11 s or 0.17 T each: the patience, plus the time for which a call may be held.
 
+At 600 sites the floor is 0.50 T, and seeds 1 and 2 took 0.82 and 0.78 T. Sites that were killed and restarted up to a T
+later finished at 1.81 and 1.62 T.
+
 **Not built:** probing a quiet peer with a third of the patience. It would save about 0.1 T for each timeout. But under 3%
 loss we estimate 100 false alarms in a fleet of 600, and three in one cell make it defer all repairs. It needs a state
 between up and down, in which work is hedged and nothing is given up.
