@@ -16,7 +16,7 @@ def times(run, kind, action):
 def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tmp_path, links):
     split = {"kind": "partition", "sides": [[0, 1, 2, 3], [4, "site-5"]], "at": "cutoff-3s", "lasts": "40s"}
     mute = {"kind": "cut_off", "one_way": True, "sites": [6], "at": "cutoff-3s", "lasts": "40s"}
-    run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7)
+    run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7, merge={"align": False})
     assert run.process.returncode == 0, run.process.stderr
     assert (run.summary["finished"], run.summary["contributors"]) == (7, 4)
     healed_unix_s = min(times(run, "partition", "end") + times(run, "cut_off", "end"))
