@@ -13,3 +13,6 @@ has all of them. Older entries of this journal cite them, and their raw results 
 
 We gave up `stacked.py`'s speed, which came from holding a whole fleet's MLPs in one tensor. That works for one kind of
 model only, and does not run the code that ships.
+
+A trial costs what its sites' steps cost. 600 sites of `tiny` with 1,024 steps took 206 s on 8 AMD EPYC cores, and 96 sites
+of `turbine` with 2,048 steps took 619 s on 4. `device=cuda` has not been timed.

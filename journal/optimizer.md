@@ -188,6 +188,7 @@ Four changes cure the swinging, and momentum is the one that costs no bytes. On 
 over the last 30%, momentum of 0.8, decay until 60%, and tables at 0.45 of the rate (`logs` 81.6 at 0.4, against 74.6).
 
 With the next section's decay, full `vibration` at 2,048 steps went from 70.8 to 78.3, and from 78.5 to 80.6 once aligned.
+`turbine` with 96 sites went from 93.3 to 93.5.
 The older figures there are of the older constants without the two deleted rules.
 
 ## Few rows: more steps made a worse model

@@ -44,7 +44,7 @@ good features, and most of these rules are about that.
 
 | With, against without | Plain | Aligned |
 | --- | --- | --- |
-| `vibration`, seeds 101 and 7 | +3.4, +2.9 | +0.5, +1.9 |
+| `vibration`, seeds 101, 7 and 1 | +3.4, +2.9, +2.1 | +0.5, +1.9, -0.7 |
 | `digits` | +2.6 | -1.2 |
 | `figures`, 16 and 48 sites | +4.8, +5.6 | -0.7, 0 |
 | Narrow `echoes`, 100 sites | -2.2 | -1.9 |
@@ -81,3 +81,11 @@ After aligning, the narrower core loses on three of five, among them the model t
 
 Of the three workloads that need their whole width, only `echoes` took part in choices. An early draft of `modes` was in
 the first sweep of rates, and showed only that the default optimizer was too slow there, as it was on most others.
+
+## What the tests hold
+
+Switching off any one of 20 settings fails a test of `tests/learning/`; we tried each. `test_accuracy.py` holds the 2 points
+on four small workloads. It had a small `digits` too (`experiments/workloads/figures_shallow.py`, 8 sites, seed 1), which
+**does not keep the promise**. Against a baseline of 96.7 it scored 94.0 to 95.3 in runs that differed by 2% of their bytes,
+their length, or their processor. Its fleet withholds some 140 rows, too few to tell a good pass from a bad one, and two
+runs ended 0.3 and 0.5 below their plain average. We took the case out, and did not look for a seed that passes.

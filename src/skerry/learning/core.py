@@ -3,7 +3,7 @@
 Gossip keeps sites close only if it can carry each weight many times over. With more weights than that, every site
 learns its own rows in directions that no sketch reaches, and then has nothing left to teach. So only the model's *core*
 trains: the first units of each wide hidden layer with the weights between them, and the first columns of a large
-embedding table. The other weights cost no gossip, and stay as they are.
+embedding table. The other weights cost no gossip, and stay as they are, but for the default optimizer's decay.
 
 `tasks.tracing.wiring` finds which weights may be cut, and `planning.core` how far.
 """
