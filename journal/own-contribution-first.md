@@ -69,7 +69,7 @@ We ran only the heaviest fifth of the seeds, at times with the slack cut by 1 C.
 | --- | --- | --- |
 | Own contribution first | Ran dry | Ran dry |
 | With the cheaper restarts above | 1 of 3 finished | 2 of 2 finished, with 50 and 54 saved |
-| A short site keeps its share in a cell that has been restarting (`a14f8c5`) | 4 of 4 finished with all 64 in the model, and 48 to 64 saved | All 64 in the model, and 63 saved |
+| A short site keeps its share in a cell that has been restarting (`a14f8c5`) | 5 of 5 finished with all 64 in the model, and 47 to 64 saved | All 64 in the model, and 63 saved |
 
 In the runs that went dry, 19 or 20 sites had called themselves short and handed off their share. Their peers had no more
 to spare, and redoing the sums cost another contribution for each. The simulator did not show this.
@@ -87,4 +87,5 @@ mended since.
 | 8005176, 8015800 | Sites restart five or six times in the merge, mostly with lost disks, and one runs dry |
 | 8015196 | Seven sites of nine die or lose their pieces. Two last holders both collect, and cannot pay. Letting the second give way did not help |
 | 8003537 | After a spell at 3% of its rate, a keeper relays nothing for minutes, and a sound site misses the storing deadline. A keeper should turn to the contribution's site when its relay delivers nothing |
-| 8000850 | An idle site named no wait. One such gap has been closed since, and we have not shown that it was this one |
+| 8004267 | Out of budget after many restarts, and not traced |
+| 8000850, 8004255 | An idle site named no wait. One such gap has been closed since, and we have not shown that it was this one |
