@@ -1,6 +1,6 @@
 """An incarnation's first call, which goes to one member only.
 
-A site with an empty or old disk cannot know that its budget is spent until a member tells it. Meeting all of its
+A site with an empty or old disk cannot know that its budget is spent until a member tells it. Dialling all of its
 neighbours first would cost a handshake each, in every such incarnation. So it asks one member at a time, and calls
 nobody else until one has answered. It starts with the next seat, which is also the first to hear of each tranche.
 

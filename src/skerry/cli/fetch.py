@@ -37,7 +37,7 @@ from skerry.ops.fetch_snapshot import fetch_snapshot
 def command(
     bundle_path: Path, out: Path, audit: int, wait: bool, snapshot: bool, site: str | None, as_json: bool
 ) -> None:
-    """Bring the final model and the sites' summaries ashore, with the observer's bundle.
+    """Download the final model and the sites' summaries, with the observer's bundle.
 
     If it is cut off, run it again: it keeps what has arrived.
     """

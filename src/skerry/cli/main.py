@@ -19,7 +19,7 @@ COMMANDS = {
     "node": "Run one site, and resume if it ran before.",
     "status": "Show where a site, or the whole fleet, stands.",
     "finish": "End training now, and merge.",
-    "fetch": "Bring the final model and the sites' summaries ashore.",
+    "fetch": "Download the final model and the sites' summaries.",
     "verify": "Check a final model, or every promise of a run.",
     "report": "Write a run's report as one HTML page.",
     "salvage": "Start a new run from the checkpoints of a stuck one.",

@@ -68,7 +68,7 @@ def print_provisioned(fleet: Fleet, plan: Plan, out: Path, as_json: bool) -> Non
     click.echo(
         f"Wrote {len(bundles)} bundles to {site_folder(out, 'NAME')}, and the observer's to {observer_folder(out)}.\n"
         f'The run "{plan.name}" (plan {plan.digest[:12]}) {when}, at {format_time(plan.start_unix_s)}.\n'
-        f"Keep {authority_folder(fleet)} ashore, and back it up. Copy each site only its own bundle, and there run:\n"
+        f"Keep {authority_folder(fleet)} here, and back it up. Copy each site only its own bundle, and there run:\n"
         f"  skerry doctor {example}\n"
         f"  skerry node {example}"
     )

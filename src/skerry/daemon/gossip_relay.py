@@ -79,7 +79,7 @@ class GossipRelay:
 
     async def _lead_rounds(self) -> None:
         round_s = self._plan.cutoff_s / (self._plan.gossip.rounds + 1)
-        skip_before_s = self._clock.elapsed_s()  # an earlier life may have led those
+        skip_before_s = self._clock.elapsed_s()  # an earlier incarnation may have led those
         leading: set[asyncio.Task[None]] = set()
         async with asyncio.TaskGroup() as tasks:
             for round in range(self._plan.gossip.rounds):

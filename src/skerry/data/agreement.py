@@ -49,7 +49,7 @@ def first_columns(load: Callable[[], object]) -> list[str] | None:
 
 
 def notes() -> list[str]:
-    """What the reads left out. These sentences may go ashore."""
+    """What the reads left out. These sentences may reach the observer."""
     return list(dict.fromkeys(note for read in reads.values() for note in read.notes))[:MOST_NOTES]
 
 

@@ -1,6 +1,6 @@
 """Turns one column of a file into numbers or times, with NaN for each gap, or says which cell is in the way.
 
-A message names the cell's place and never its text, because messages go ashore and rows must not.
+A message names the cell's place and never its text, because messages leave the site and rows must not.
 """
 
 import re

@@ -192,6 +192,6 @@ def _read(path: Path, form: type[T], version: int) -> T:
     if (found := read_json(path, Versioned, _COPY_AGAIN).version) > version:
         raise BadInput(
             f"{path} is in format {found}, and this skerry reads up to format {version}; "
-            "install the same version of skerry ashore and on the sites"
+            "install the same version of skerry where you provision and on the sites"
         )
     return read_json(path, form, _COPY_AGAIN)

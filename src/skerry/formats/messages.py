@@ -12,7 +12,7 @@ Count = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 
 ORDERER = -3  # the observer's index when it brings an order, which a spent allowance for watching must not keep out
-ASHORE = OBSERVER, ORDERER
+OBSERVERS = OBSERVER, ORDERER
 
 
 class Message(Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -92,7 +92,7 @@ class AlignSchedule(Struct, frozen=True):
 class BudgetPlan(Struct, frozen=True):
     """Amounts held back from the top of each site's budget, and the steps in which the rest is released."""
 
-    margin_bytes: int  # never spent on purpose: covers what a kernel or a lost life sends unrecorded
+    margin_bytes: int  # never spent on purpose: covers what a kernel or a lost incarnation sends unrecorded
     last_reserve_bytes: int  # below the margin: only for votes, notices and downloading the result
     merge_bytes: int  # below that: the merge's fault-free cost plus slack, out of reach until the cutoff
     observer_bytes: int  # the most that a site sends the observer before it holds the final model

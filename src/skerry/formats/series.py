@@ -1,4 +1,4 @@
-"""The names of the series of pieces that sites keep on their shelves and pull from each other.
+"""The names of the series of pieces that sites keep in their piece stores and pull from each other.
 
 A name includes a digest of whatever its pieces depend on, so two sites can never mean different bytes by it.
 """

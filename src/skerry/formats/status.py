@@ -25,7 +25,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     elapsed_s: float  # on the run's clock
     clock_error_s: float  # how far this machine's clock is ahead of its cell's
     budget_bytes: int
-    bytes_spent: int  # an upper bound over all of the site's lives, with what restarts forfeited
+    bytes_spent: int  # an upper bound over all of the site's incarnations, with what restarts forfeited
     bytes_by_purpose: dict[str, int]
     saved: bool
     outcome: Literal["unknown", "contributed", "excluded"]

@@ -1,1 +1,12 @@
-"""What a site learns, and how. This layer has torch, and no sockets or disks."""
+"""What a site learns, and how. This layer has torch, and no sockets or disks.
+
+recipe      how a site trains when its task does not say
+optimizer   the default optimizer, a chain of `transforms`
+gossip      what two sites exchange while they train. Its `methods` says how to add one
+statistics  what sites estimate together, beside their weights
+core        the part of a wide model that trains
+align       the arithmetic of the passes after the cutoff
+simulate    tries all of these on many sites, with no network
+
+The numbers that experiments vary are in `skerry.formats.learning` and `align.settings`.
+"""

@@ -1,9 +1,10 @@
-"""The global merge. `merge` runs its four stages, and `serve` answers peers' pulls for all of them.
+"""The global merge. `merge` runs its stages. The last four are the commit, and `serve` answers their pulls.
 
+    align    fine-tunes the fleet's average on all sites' gradients
     store    gets this site's contribution saved
-    decide   which contributions count
+    decide   which contributions count, and which sites are excluded
     sum      of a cell's contributions, and of the cells' sums
     spread   of the decisions and the finished sum
 
-The stages share `keeping` and `pieces`. `learner` is what the merge needs of training.
+The commit's stages share `keeping` and `pieces`. `learner` is what the merge needs of training.
 """

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.events import Emit
-from skerry.formats.messages import ASHORE
+from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.flow.uplink_state import UplinkState
 from skerry.net.frames import Malformed
@@ -99,7 +99,7 @@ class Connector:
         try:
             async with asyncio.timeout(self._handshake_s):
                 peer = await self._handshakes.read_preamble(stream)
-                if peer in ASHORE or 0 <= peer < len(self._plan.sites):
+                if peer in OBSERVERS or 0 <= peer < len(self._plan.sites):
                     name = self._handshakes.name_of(peer)
                 purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
                 stream.meter.move(Purpose.STRANGERS, purpose)

@@ -23,7 +23,7 @@ from typing import Protocol
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.formats.events import Emit
-from skerry.formats.messages import ASHORE
+from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import Plan
 from skerry.net.connector import FAILURES, Connector, describe
 from skerry.net.flow.downlink import Downlink
@@ -91,10 +91,10 @@ class TcpTransport:
         self._earlier_runs = earlier_runs or {}
         self._plan, self._index, self._addresses, self._emit = plan, index, addresses, emit
         self._new_stream = link.stream if link else Stream
-        self._listens = listen and index not in ASHORE
+        self._listens = listen and index not in OBSERVERS
         generations = Generations(identity.generations, generations_path, emit)
         self._handshakes = Handshakes(plan, index, identity, generations, self._listens)
-        self._path_mtu = PathMtu(LEAST_IPV6_MSS) if index in ASHORE else PathMtu()  # no site can dial the observer
+        self._path_mtu = PathMtu(LEAST_IPV6_MSS) if index in OBSERVERS else PathMtu()  # no site can dial the observer
         self._link_state: UplinkState | None = None
         self._settings: CallSettings
         self._connector: Connector
@@ -105,7 +105,7 @@ class TcpTransport:
 
     async def start(self, meter: Meter, handler: Handler) -> None:
         require_counters()
-        plan, site = self._plan, None if self._index in ASHORE else self._plan.sites[self._index]
+        plan, site = self._plan, None if self._index in OBSERVERS else self._plan.sites[self._index]
         up_bytes_s, down_bytes_s = (site.up_bytes_s, site.down_bytes_s) if site else (_OBSERVER_BYTES_S,) * 2
         largest_bytes = max(plan.layout.model_bytes, plan.merge.batch_bytes, plan.gossip.turn_bytes)
         link = down_bytes_s, plan.link.round_trip_s
@@ -235,7 +235,7 @@ class TcpTransport:
             older.probe()
             if older.process == fresh.process and self._index < peer and not older.retired:
                 older.retire()
-        everyone = [] if self._index in ASHORE else self._all()  # the observer talks to the whole fleet at once
+        everyone = [] if self._index in OBSERVERS else self._all()  # the observer talks to the whole fleet at once
         if len(everyone) >= _MOST_CONNECTIONS and (idle := [c for c in everyone if c.is_idle]):
             min(idle, key=lambda c: (c.process is not None, c.stream.heard_s)).close("too many connections")
         self._connections[peer].append(fresh)

@@ -1,1 +1,1 @@
-"""Rolling a fleet out and watching it from ashore."""
+"""Rolling a fleet out and watching it as its observer."""

@@ -55,7 +55,7 @@ def _check_version(bundle: Bundle) -> str:
             f"this machine has PyTorch {torch_version()}, but the bundle was made with "
             f"{bundle.settings.torch_version}; install that version"
         )
-    return f"skerry {ours} and PyTorch {torch_version()}, as ashore"
+    return f"skerry {ours} and PyTorch {torch_version()}, as provisioned"
 
 
 def _check_disk(bundle: Bundle) -> str:

@@ -1,4 +1,4 @@
-"""Bringing a run's result ashore.
+"""Downloading a run's result.
 
 The observer builds the final model as a site does: from the cells' decisions, the finished sum and the initial
 weights. So the same few bytes cross the links, shared among all finished sites, and the file comes out identical.

@@ -1,4 +1,4 @@
-"""Bringing one site's present model ashore, while the run goes on."""
+"""Downloading one site's present model, while the run goes on."""
 
 import asyncio
 import random

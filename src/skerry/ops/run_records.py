@@ -1,4 +1,4 @@
-"""What stays ashore beside the fleet file: the authority's key, and the plan of each run that was provisioned."""
+"""What stays beside the fleet file: the authority's key, and the plan of each run that was provisioned."""
 
 from dataclasses import replace
 from pathlib import Path

@@ -10,7 +10,7 @@ LEAST_PASSES, USUAL_PASSES, MOST_PASSES = 16, 256, 1024
 USUAL_MODELS = 1.5  # past this payload, passes grow in number as they grow in size
 LEAST_PASS_BYTES = 1024
 LEAST_PREVIEW_BITS, MOST_PREVIEW_BITS, PREVIEW_SHARE = 3, 8, 0.2
-GOSSIP_SHARE = 0.45
+GOSSIP_SHARE = 0.45  # of what gossip and aligning have together, once the commit and the reserves are paid for
 
 
 def plan_align(
@@ -39,8 +39,3 @@ def plan_align(
 def commit_bits(sites: int) -> float:
     """The fewest bits for each value of a contribution that cost no accuracy."""
     return math.log2(1 + 56 / math.sqrt(sites))
-
-
-def gossip_share(sites: int) -> float:
-    """Of the bytes that are left for gossip and aligning together, once the commit and the reserves are paid for."""
-    return GOSSIP_SHARE

@@ -60,7 +60,7 @@ class Costs:
 
     @property
     def catch_up_bytes(self) -> int:
-        """What one start costs a site: meeting its cell, and its counterparts in the others."""
+        """What one start costs a site: handshakes with its cell, and with its counterparts in the others."""
         return self.neighbours * self.handshake_bytes + (self.members - 1) * self.call_bytes
 
     @property

@@ -88,7 +88,7 @@ def forecast(plan: Plan) -> Forecast:
 def _disk_bytes(plan: Plan, cell_sum_bytes: int) -> int:
     state_bytes = sum(tensor.size * np.dtype(tensor.dtype).itemsize for tensor in plan.layout.tensors)
     copies = 1 + KEEPERS + SPARE_COPIES
-    shelf_bytes = (
+    pieces_bytes = (
         copies * plan.merge.contribution_bytes + cell_sum_bytes + plan.merge.total_bytes + plan.budget.align_bytes // 2
     )
-    return round(STATES_ON_DISK * max(state_bytes, plan.layout.model_bytes) + DATABASE_OVERHEAD * shelf_bytes)
+    return round(STATES_ON_DISK * max(state_bytes, plan.layout.model_bytes) + DATABASE_OVERHEAD * pieces_bytes)

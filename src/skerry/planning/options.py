@@ -15,7 +15,7 @@ from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
-from skerry.planning.align import gossip_share
+from skerry.planning.align import GOSSIP_SHARE
 from skerry.planning.align_schedule import schedule_align, stage_bytes
 from skerry.planning.core import with_core
 from skerry.planning.costs import Costs
@@ -150,7 +150,7 @@ class Options:
             allowance_bytes = left_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
             return schedule_align(request, costs, allowance_bytes, commit_s, gossip.core_values or None)
 
-        share_bytes = gossip_share(costs.sites) * left_bytes
+        share_bytes = GOSSIP_SHARE * left_bytes
         align = align_beside(gossip_within(share_bytes, None)) if aligning else None
         align = align and align_beside(gossip_within(share_bytes, align))
         return gossip_within(left_bytes - (align.allowance_bytes if align else 0), align), align

@@ -22,7 +22,7 @@ from skerry.tensors.state import State
 from skerry.trainer.trial_run import time_batch_s, training_device
 
 LOOP_START_S, LOOP_STEP_S = 4.0, 0.002  # a user's own program imports torch for itself, and its step is a guess
-PROVISION_S, MEETING_S = 0.005, 1.0  # processor time for each site
+PROVISION_S, HANDSHAKES_S = 0.005, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
 PASS_S, PASS_STEPS = 0.012, 3.0  # and for one pass: its messages, and its arithmetic in steps
 PASS_ROWS = 4096  # about as many as all sites together take in a pass
@@ -63,12 +63,12 @@ class Survey:
     @property
     def start_gap_s(self) -> float:
         """Between two sites' starts. All at once, they would starve each other until their handshakes timed out."""
-        return (MEETING_S + self.load_s) / self.cores
+        return (HANDSHAKES_S + self.load_s) / self.cores
 
     @property
     def launch_s(self) -> float:
         """Time to write the bundles and start the sites, and for the last one to get ready."""
-        return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (MEETING_S + self.load_s)
+        return (PROVISION_S + self.start_gap_s) * self.sites + 2 * (HANDSHAKES_S + self.load_s)
 
 
 def survey(fleet: Fleet, *, own_loop: bool = False) -> Survey:

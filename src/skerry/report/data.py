@@ -1,4 +1,4 @@
-"""What the report tells, gathered from a rehearsal's folder or from what `fetch` brought ashore."""
+"""What the report tells, gathered from a rehearsal's folder or from what `fetch` downloaded."""
 
 from collections import Counter
 from dataclasses import dataclass, field

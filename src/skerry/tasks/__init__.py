@@ -1,1 +1,1 @@
-"""Loading a user's task, and the built-in workloads."""
+"""Loading a user's task, `tracing` and `scaling` its model, `scoring` it, and the built-in workloads."""

@@ -1,4 +1,4 @@
-"""The folder that `fetch` brings ashore, and that `verify` and `report` read."""
+"""The folder that `fetch` writes, and that `verify` and `report` read."""
 
 from pathlib import Path
 

@@ -149,7 +149,7 @@ class Mixer:
             yield from self._lead_round(round)
 
     def follow(self, round: int, opening: bytes) -> Turns:
-        scales = self.scales.encode()  # as they were before the meeting
+        scales = self.scales.encode()  # as they were before the exchange
         peer = self._meet(opening)
         scales = scales if peer.scales else b""
         peer_lags = self._catch_up.lags(peer.age, self._catch_up.age)

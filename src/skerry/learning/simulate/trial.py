@@ -35,7 +35,9 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
     slices: Count = 1  # of each pass
     settings: AlignSettings = AlignSettings()
     commit_bits: Annotated[str, Meta(pattern=r"^[0-9./]*$")] = ""  # such as 2/3: also score a commit in each of these
-    own_models: bool = False  # every site contributes its own model plus the correction, as if not in the preview
+    # Every site contributes its own model plus the correction, as if not in the preview. That design lost, so turn it
+    # on only to repeat the comparison in journal/what-a-contribution-is.md.
+    own_models: bool = False
     late: Share = 0.0  # of addends, which miss their pass
     dead: Share = 0.0  # of sites, which die halfway through the passes
 

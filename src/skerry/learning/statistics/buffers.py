@@ -46,7 +46,7 @@ class FleetBuffers:
         self._ranks, self._sendings = np.zeros((2, len(self._chunks)))
         self._holds_from = 1 - held_share(gossip, sum(self._initial[name].numel() for name in planned if gossip.rounds))
         self._held: dict[str, Tensor] = {}
-        self._meetings, self._best_rank = 0, 0.0
+        self._exchanges, self._best_rank = 0, 0.0
 
     def after_step(self, progress: float) -> None:
         if not self._held and progress >= self._holds_from:
@@ -79,7 +79,7 @@ class FleetBuffers:
         return encode(parts) if parts else b""
 
     def merge(self, encoded: bytes, pull: float) -> None:
-        self._meetings += 1
+        self._exchanges += 1
         buffers = self._buffers()
         for at, rank, body in coding.decode(encoded, list[Part]) if encoded else ():
             if at >= len(self._chunks):
@@ -97,11 +97,11 @@ class FleetBuffers:
                 buffers[name].put_(places, buffers[name].take(places).lerp(theirs, pull))
 
     def state_dict(self) -> dict[str, Any]:
-        return {"ranks": self._ranks.copy(), "meetings": self._meetings}
+        return {"ranks": self._ranks.copy(), "meetings": self._exchanges}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """Call it once the model holds the same checkpoint's weights."""
-        self._ranks, self._meetings, buffers = np.array(state["ranks"]), state["meetings"], self._buffers()
+        self._ranks, self._exchanges, buffers = np.array(state["ranks"]), state["meetings"], self._buffers()
         self._best_rank = float(self._ranks.max(initial=0))
         self._held = {
             name: buffers[name].clone() for (name, _), rank in zip(self._chunks, self._ranks, strict=True) if rank
@@ -111,7 +111,7 @@ class FleetBuffers:
         """A site ranks high if it has many rows and has met many peers. Its values break ties."""
         self._held = {name: buffer.clone() for name, buffer in self._buffers().items() if name in names}
         lot = zlib.crc32(b"".join(values.float().cpu().numpy().tobytes() for values in self._held.values())) / 2**32
-        self._best_rank = 1 + self._rows * self._meetings + lot
+        self._best_rank = 1 + self._rows * self._exchanges + lot
         self._ranks[:] = [self._best_rank * (name in names) for name, _ in self._chunks]
 
     def _changed(self) -> list[str]:

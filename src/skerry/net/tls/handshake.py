@@ -18,7 +18,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
-from skerry.formats.messages import ASHORE
+from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import Plan
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.sockets.kernel import Address
@@ -48,7 +48,7 @@ class Handshakes:
         self.token = fleet_token(identity.knock_key)
 
     def name_of(self, peer: int) -> str:
-        if peer in ASHORE:
+        if peer in OBSERVERS:
             return OBSERVER_NAME
         return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
 
@@ -88,7 +88,7 @@ class Handshakes:
             return PeerInfo(None, 0, frames, earlier_plan)
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
-        return PeerInfo(None if peer in (*ASHORE, self._index) else process, generation, frames)
+        return PeerInfo(None if peer in (*OBSERVERS, self._index) else process, generation, frames)
 
 
 async def _handshake(stream: Stream, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> tuple[str, int]:
