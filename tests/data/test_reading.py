@@ -103,6 +103,16 @@ def test_a_spreadsheets_csv_gives_the_clean_rows(tmp_path, text, options):
     assert everything(read_rows(tmp_path, **options)) == [[[1.5, 20], [-2, 30.25]], [0, 2]]
 
 
+def test_grouped_digits_keep_their_value_once_the_decimal_mark_is_given(tmp_path):
+    (tmp_path / "a.csv").write_text("a;label\n1.234;0\n1.234,5;1\n")
+    assert everything(read_rows(tmp_path, decimal=","))[0] == [[1234], [1234.5]]
+
+
+def test_a_folder_without_any_data_file_is_bad_input(tmp_path):
+    with pytest.raises(BadInput, match="no Parquet, CSV or NumPy file"):
+        read_rows(tmp_path)
+
+
 @pytest.mark.parametrize(
     ("text", "options", "message"),
     [

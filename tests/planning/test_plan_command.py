@@ -1,4 +1,5 @@
 import json
+import re
 
 import pytest
 from click.testing import CliRunner
@@ -25,6 +26,12 @@ def test_options_replace_the_sites_and_the_budget(plan):
 def test_the_text_gives_the_quorum_and_the_bill_and_keeps_names_as_text(plan):
     text = plan().output
     assert all(words in text for words in ("[red]gearbox: 96 sites in 3 cells", "17 of 32", "EUR"))
+
+
+def test_the_least_budget_that_a_refusal_names_is_enough_and_is_near_the_least(plan):
+    least = float(re.search(r"([\d.]+)\s+models\)", plan("--budget", "0.2 models").output)[1])
+    assert plan("--budget", f"{least} models").exit_code == 0
+    assert plan("--budget", f"{0.9 * least:.3f} models").exit_code == 2
 
 
 @pytest.mark.parametrize(

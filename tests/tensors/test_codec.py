@@ -133,8 +133,10 @@ def test_a_contribution_fills_its_planned_size_with_even_slices(bits):
     state = trained(MLP, initial, 1)
     state["second"][:, ::8] = initial["second"][:, ::8]  # dead columns, in step with the number of pieces
     sizes = [len(piece) for piece in codec.encode(state, initial, 700, 700, 5)]
-    assert 0.95 * codec.sizes.contribution_bytes <= sum(sizes) <= codec.sizes.contribution_bytes
-    slices = [sum(sizes[seat::8]) for seat in range(8)]
+    assert (0.97 if bits >= 1 else 0.95) <= sum(sizes) / codec.sizes.contribution_bytes <= 1
+    assert max(sizes) <= (1.16 if bits > 2 else 1.6) * np.mean(sizes)
+    seats = 32 if bits >= 2 else 8
+    slices = [sum(sizes[seat::seats]) for seat in range(seats)]
     assert max(slices) <= 1.15 * np.mean(slices)
 
 
@@ -258,7 +260,9 @@ def test_a_large_buffer_that_changes_costs_the_weights_no_precision(dtype):
     changed = still | {"queue": (100 * random_state(layout, 2)["w"]).astype(dtype)}
     planned, final = (merge(codec, [state], initial, [1]) for state in (still, changed))
     assert np.std(final["w"] - still["w"]) < 1.3 * np.std(planned["w"] - still["w"])
-    assert np.std(final["queue"] - changed["queue"]) < 0.02 * np.std(changed["queue"])
+    error = (final["queue"] - changed["queue"]) / np.std(changed["queue"])
+    assert np.std(error) < 0.015
+    assert np.abs(error).max() <= (0.05 if dtype == "float32" else 0)
 
 
 def test_an_untrained_site_leaves_the_model_as_it_was():
