@@ -276,7 +276,7 @@ class Storm:
 
 def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
     """No number of restarts excuses a run that ends out of budget."""
-    outcome, history = run_once(seed, small)
+    outcome, history = run_once(seed, small, finish=finish)
     if outcome.ending == OUT_OF_BUDGET:
         outcome = replace(outcome, ending="broken", broken=Broken(f"progress: {OUT_OF_BUDGET}"))
     return outcome, history

@@ -78,5 +78,10 @@ def test_a_site_that_was_away_hears_the_order_and_gets_the_model():
 
 @pytest.mark.parametrize("group", range(3))
 def test_every_promise_holds_under_random_faults(group):
-    outcomes = [run_seed(seed, finish=True)[0] for seed in SEEDS[group::3]]
+    outcomes, ordered = [], 0
+    for seed in SEEDS[group::3]:
+        outcome, history = run_seed(seed, finish=True)
+        outcomes.append(outcome)
+        ordered += any(event.name == "finish_ordered" for event in history)
+    assert ordered > len(outcomes) / 2
     assert not [f"seed {outcome.seed}: {outcome.broken}" for outcome in outcomes if outcome.broken]
