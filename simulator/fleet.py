@@ -62,6 +62,7 @@ class Machine:
     piece_db: Platter = field(default_factory=Platter)
     clock_error_s: float = 0.0
     trainer_broken: bool = False
+    trainer_start_s: float = 0.0  # how long after its daemon a trainer is ready to align
     trainer_behind: bool = False  # for good, so that it gossips until its meter says no
     life: "Life | None" = None  # while a process runs
     failure: str | None = None  # why its last process gave up
@@ -125,6 +126,10 @@ class Life:
         await self.site.caught_up.wait()
         await self._courier.run()
         if self.site.align and (schedule := self._fleet.plan.align) and self.learner.may_align:
+            if self._machine.trainer_start_s:
+                self.learner.may_align = False
+                await asyncio.sleep(self._machine.trainer_start_s)
+                self.learner.may_align = True
             await self.site.clock.until_cutoff()
             await aligner.follow(self.site.align.trainer, schedule, self._machine.site, self.learner, self._emit)
 

@@ -149,6 +149,18 @@ def test_the_whole_fleet_restarts_and_goes_on_from_its_disks():
         assert len(corrections(fleet)) == 1
 
 
+@pytest.mark.parametrize(("round", "patiences"), [(0, 2), (10, 2), (10, 4)])
+def test_daemons_that_restart_sooner_than_their_trainers_do_not_use_up_the_passes(round, patiences):
+    with aligning(round_trip_s=0.02, rate_bytes_s=250_000) as (fleet, trouble):
+        run_to_round(fleet, round)
+        for machine in fleet.machines:
+            machine.trainer_start_s = patiences * fleet.plan.link.patience_s
+        for restart in [trouble.crash(site) for site in range(12)]:
+            restart()
+        assert all_passes_by(fleet, 12)
+        assert fleet.machines[0].life.learner.heard.count(12) >= PASSES - 6
+
+
 def test_a_site_without_a_trainer_relays():
     with aligning() as (fleet, trouble):
         trouble.break_trainer(3)

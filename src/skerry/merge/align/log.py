@@ -33,6 +33,7 @@ class Position:
     absent: frozenset[int] = frozenset()
     progress: float = 0.0
     elapsed_s: float = 0.0  # on the run's clock, when the last of the rounds was added up
+    was_empty: bool = False  # no site added anything to the last of them
 
 
 class Log:
@@ -98,7 +99,8 @@ class Log:
         if self._sites - len(absent) < majority(self._sites):  # no round could finish without some of them
             absent = frozenset()
         progress, elapsed_s = max(each.progress for each in totals), max(each.elapsed_s for each in totals)
-        self.positions.append(Position(_lineage_after(entry), absent, progress, elapsed_s))
+        was_empty = not any(total.payload for total in totals)
+        self.positions.append(Position(_lineage_after(entry), absent, progress, elapsed_s, was_empty))
         self.changed.fire()
 
 

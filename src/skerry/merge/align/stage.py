@@ -58,13 +58,14 @@ class Align:
         self._dialled = set(context.topology.neighbours(context.me))
         self._absences = self._rounds_absent = 0
         self._opened = self._ended = self._commit_began = False
+        self._opened_at = 0.0
         self._changed = Signal()
 
     async def open(self) -> None:
         """Call once the site has caught up with its cell. Until then it takes no part."""
         await self.log.open()
         self._context.tasks.spawn(self.log.keep_saving())
-        self._opened = True
+        self._opened, self._opened_at = True, now()
 
     @property
     def _deadline_s(self) -> float:
@@ -177,7 +178,8 @@ class Align:
             totals = await asyncio.gather(*(each.run(self._pacing.overdue_s(round)) for each in sums))
         finally:
             contributing.cancel()
-        self._pacing.note(round, now() - self._catch_up.round_began)
+        if not log.end.was_empty:  # or it waited for trainers, and says nothing of the next
+            self._pacing.note(round, now() - self._catch_up.round_began)
         self._sums = []
         log.append(totals)
 
@@ -196,7 +198,10 @@ class Align:
 
     async def _contribute(self, names: list[SliceName], sums: list[SliceSum]) -> None:
         context, round = self._context, len(self.log)
-        offer = await self.trainer.offer(self._pacing.trainer_s(round)) if self._can_work() else None
+        timeout_s = self._pacing.trainer_s(round)
+        # Daemons start sooner than trainers. After a power cut they would otherwise run through all rounds empty.
+        starting = self.log.end.was_empty if round else now() < self._opened_at + timeout_s
+        offer = await self.trainer.offer(timeout_s, may_be_starting=starting) if self._can_work() else None
         payloads = offer.addends if offer and offer.addends else [b""] * len(sums)
         left = 1 if offer and offer.done else self._rounds_left()
         short = int(left < self._pacing.planned_left(round))

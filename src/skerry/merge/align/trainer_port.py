@@ -70,8 +70,8 @@ class TrainerPort:
         self._asked_for = offer.round + 1 if wanted else -1
         return Totals([total.payload for total in totals], after.progress, after.lineage, wanted, in_preview)
 
-    async def offer(self, timeout_s: float) -> Offer | None:
-        """For the round at the log's end. A trainer that missed the last round is not waited for."""
+    async def offer(self, timeout_s: float, *, may_be_starting: bool) -> Offer | None:
+        """For the round at the log's end. A trainer that missed the last round is not waited for, unless starting."""
         round, deadline = len(self._log), now() + timeout_s
 
         def current() -> Offer | None:
@@ -80,7 +80,8 @@ class TrainerPort:
 
         def is_on_its_way() -> bool:
             is_answered = self._offer is not None and self._offer.round == round - 1
-            return self._trainer.may_align and (is_answered or self._asked_for == round) and now() < deadline
+            is_following = self._trainer.may_align and (is_answered or self._asked_for == round)
+            return (is_following or may_be_starting) and now() < deadline
 
         while not current() and is_on_its_way():
             await until(current, self._changed, timeout_s=min(deadline - now(), max(LOOK_EVERY_S, timeout_s / 16)))
