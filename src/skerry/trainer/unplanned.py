@@ -30,6 +30,6 @@ def check_buffers(plan: Plan, model: nn.Module, initial: Callable[[], State]) ->
     planned = forecast(plan)
     if needed_bytes > planned.unspent_bytes + planned.repair_bytes / 2:
         raise BadInput(
-            f"Training changes the model's {changed[0].name}, which was planned as constant. Register it with "
-            f"persistent=False, or set merge.precision and leave {format_bytes(needed_bytes)} of the budget unspent."
+            f"Training changes the model's {changed[0].name}, which was planned as constant. The plan cannot spare "
+            f"the {format_bytes(needed_bytes)} that this takes. Register it with persistent=False, or raise the budget."
         )
