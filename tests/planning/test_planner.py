@@ -34,7 +34,7 @@ def test_every_plan_fits_its_budget_and_deadline(sites, models, overhead, method
     merge_bytes = held.merge_bytes + held.align_bytes
     assert before_cutoff + merge_bytes + held.last_reserve_bytes + held.margin_bytes <= round(models * M)
     assert merge_bytes > expected.busiest_merge_bytes >= expected.merge_bytes
-    assert expected.merge_share_of_bytes > 0.5 or not plan.align
+    assert plan.align and expected.merge_share_of_bytes > 0.5
     assert 0 < plan.cutoff_s < plan.duration_s - expected.window_s - plan.merge.grace_s
     assert plan.merge.pieces % (len(plan.cells) * min(map(len, plan.cells))) == 0
     assert msgspec.json.decode(msgspec.json.encode(plan), type=Plan).digest == plan.digest
@@ -43,7 +43,10 @@ def test_every_plan_fits_its_budget_and_deadline(sites, models, overhead, method
 def test_the_reference_budget_is_spent_and_none_of_it_on_precision():
     plan = plan_for(request())
     assert plan.merge.bits == plan_for(request(models=30)).merge.bits < 3
-    assert forecast(plan).unspent_bytes < 0.05 * M
+    expected = forecast(plan)
+    assert expected.unspent_bytes < 0.05 * M
+    assert expected.commit_floor_s <= expected.model_time_s
+    assert expected.bytes_by_purpose["gossip"] >= 1.5 * M
 
 
 def test_without_aligning_the_plan_is_one_lean_commit_at_the_cutoff():
@@ -61,6 +64,11 @@ def test_a_small_fleet_gets_more_bits():
 
 def test_a_larger_budget_is_put_to_use():
     assert forecast(plan_for(request(models=30))).sent_bytes > 25 * M
+
+
+def test_gossip_passes_the_merge_when_told_to():
+    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole")))
+    assert told.bytes_by_purpose["gossip"] > 18 * M
 
 
 def test_the_poorest_and_the_slowest_site_shape_the_plan():

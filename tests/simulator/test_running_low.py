@@ -211,18 +211,19 @@ def test_a_flickering_cell_does_not_wait_again_for_a_member_that_it_has_excluded
         assert fleet.run_until(lambda: fleet.finals, within_s=fleet.plan.merge.grace_s)
 
 
-def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went():
+@pytest.mark.parametrize("prompted", [(), (6, 7, 10)])
+def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went(prompted):
     with story(12, rate_bytes_s=250_000, round_trip_s=1.2, precision=12.1) as (fleet, trouble):
         run_to(fleet, "holding", site=fleet.topology.keepers(0)[0])
         fleet.run_for(5)
         trouble.crash(0, power_loss=True)
         flicker(fleet, trouble)
-        for peer in (6, 7, 10):  # which returns site 4 sees of that depends on the calls that it has under way
+        for peer in prompted:  # which returns site 4 sees of that depends on the calls that it has under way
             fleet.machines[4].life.ask(lambda site, peer=peer: (site.peers._lost(peer), site.peers._found(peer)))
         assert fleet.run_until(lambda: len(fleet.events("manifest")) == 11, within_s=HOUR_S)
         fleet.run_for(5)
         wait = Waiting("members that may return before it redoes their sums", ("site-0",))
-        assert wait in status(fleet, 4).waiting
-        fleet.run_for(fleet.events("manifest", 4)[0].time_s + 2 * fleet.plan.merge.grace_s - 1 - fleet.now_s)
-        assert fleet.events("finished", 4)
+        waiter, *_ = (site for site in ([4] if prompted else range(1, 12)) if wait in status(fleet, site).waiting)
+        fleet.run_for(fleet.events("manifest", waiter)[0].time_s + 2 * fleet.plan.merge.grace_s - 1 - fleet.now_s)
+        assert fleet.events("finished", waiter)
         assert 0 in contributors(fleet)
