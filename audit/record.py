@@ -52,6 +52,8 @@ class Machine:
         ends = [life["first_event"] for life in self.lives[1:]] + [None]
         for life, end in zip(self.lives, ends, strict=True):
             life["events"] = self.history[life["first_event"] : end]
+            for event in life["events"]:
+                event["time"] = event.get("time", 0) - life.get("clock_offset_s", 0)
         self.final = bundle / "final.safetensors"
 
     def events(self, kind):
@@ -82,10 +84,12 @@ class Record:
     def __init__(self, folder):
         self.folder = folder
         self.plan = read_plan(folder)
+        self.align = self.plan.get("align")
         self.names = [site["name"] for site in self.plan["sites"]]
         self.machines = [Machine(path.parent) for path in sorted(folder.glob("bundles/*/*/machine.json"))]
         log = json.loads((folder / "log.json").read_text())
         self.faults, self.claims, self.views = log["faults"], log["claims"], log["views"]
+        self.counters = log.get("counters", [])
         self.finals = sorted(folder.rglob("final.safetensors"))
 
     def events(self, kind):
@@ -106,6 +110,10 @@ class Record:
     @cached_property
     def contributors(self):
         return {entry["site"]: entry for entry in self.manifest["contributors"]}
+
+    @property
+    def corrections(self):
+        return self.manifest.get("corrections", [])
 
     @cached_property
     def initial(self):

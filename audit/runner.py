@@ -36,6 +36,15 @@ def figures(record):
     sent = max(sum(machine.sent_bytes for machine in record.machines_of(name)) for name in record.names)
     return (
         f"{len(record.contributors) if record.finals else 0} of {len(record.names)} sites contributed, "
+        f"{aligning(record)}, "
         f"{sum(len(machine.lives) for machine in record.machines)} lives, "
         f"at most {sent / record.plan['sites'][0]['budget_bytes']:.0%} of the budget"
     )
+
+
+def aligning(record):
+    if not record.align:
+        return "no aligning planned"
+    rounds = max((event["rounds"] for event in record.events("aligned")), default=0)
+    carriers = sum(bool(entry.get("correction")) for entry in record.contributors.values()) if record.finals else 0
+    return f"{carriers} with a correction, {max(0, rounds - 1)} of {record.align['sums']['passes']} passes"

@@ -95,6 +95,16 @@ def saved_is_acknowledged(record):
                     yield f"{machine.site} said saved before {silent} had acknowledged"
 
 
+def survivors_are_saved(record):
+    """The exception is a cell that has no third keeper left. No scenario leaves one without the bytes for a copy."""
+    alive = [machine for machine in record.machines if not machine.gone and machine.final.exists()]
+    saved = {event["site"] for event in record.events("saved")}
+    for cell in record.plan["cells"]:
+        members = {machine.site for machine in alive} & {record.names[index] for index in cell}
+        if len(members) > 3:
+            yield from (f"{site} was never saved" for site in sorted(members & set(record.contributors) - saved))
+
+
 def decided_on_two_copies(record):
     """The exception, a cell that cannot afford them, arises in no scenario."""
     for site, entry in record.contributors.items():
@@ -149,6 +159,7 @@ CHECKS = [
     decided_once,
     saved_is_kept,
     saved_is_acknowledged,
+    survivors_are_saved,
     decided_on_two_copies,
     held_is_durable,
     resumed,

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import Counter
 
 from audit.record import read_plan
 from audit.rig.provision import SKERRY
@@ -14,6 +15,8 @@ from audit.rig.site import Site
 
 PATIENCE_S = 240
 OBSERVER_INTERVAL_S = 12
+COUNTER_INTERVAL_S = 0.2
+SAVING_S = 60
 
 
 class Stuck(Exception):
@@ -30,7 +33,9 @@ class Fleet:
         self.sites = [Site(name, folder / "bundles/sites" / name, hosts[name], self.note) for name in names]
         self.cells = [[self.sites[i] for i in cell] for cell in self.plan["cells"]]
         self.clones, self.faults, self.claims, self.views = [], [], [], []
+        self.counters = []
         self.over = threading.Event()
+        threading.Thread(target=self.read_counters, daemon=True).start()
         threading.Thread(target=self.observe, daemon=True).start()
 
     def named(self, name):
@@ -61,6 +66,13 @@ class Fleet:
         """Sleep until this share of the training time has passed, so 1 is the cutoff."""
         time.sleep(max(0, progress * self.plan["cutoff_s"] + plus_s - self.elapsed_s()))
 
+    def latest_commit_s(self):
+        """When the commit begins if aligning takes all of its time."""
+        return self.plan["cutoff_s"] + (self.plan.get("align") or {"duration_s": 0})["duration_s"]
+
+    def at_latest_commit(self, plus_s):
+        time.sleep(max(0, self.latest_commit_s() + plus_s - self.elapsed_s()))
+
     def until(self, text, condition):
         deadline = time.monotonic() + PATIENCE_S
         while not (result := condition()):
@@ -74,6 +86,15 @@ class Fleet:
 
     def until_finished(self, sites):
         self.until(f"{sites} finish", lambda: all(site.finished or not site.running for site in sites))
+
+    def until_saved(self):
+        """A contributor may be saved just after the merge. The checks judge any that is not."""
+        deadline = time.monotonic() + SAVING_S
+        for cell in self.cells:
+            up = [site for site in cell if site.running and site.finished]
+            for site in up if len(up) > 3 else []:
+                while not (site.events("saved") or site.events("excluded")) and time.monotonic() < deadline:
+                    time.sleep(0.2)
 
     def first_event(self, kind):
         return self.until(f"a site logs {kind}", lambda: [e for site in self.sites for e in site.events(kind)])[0]
@@ -114,6 +135,13 @@ class Fleet:
             answer = self.ashore("status", "--json")
             self.views.append({"exit": answer.returncode, "stdout": answer.stdout, "stderr": answer.stderr})
 
+    def read_counters(self):
+        while not self.over.wait(COUNTER_INTERVAL_S):
+            sent = Counter()
+            for site in self.sites + self.clones:
+                sent[site.name] += site.sent_bytes()
+            self.counters.append({"time": time.time(), "sent_bytes": sent})
+
     def close(self):
         """Stop every node, and write the rest of the record."""
         if self.over.is_set():
@@ -136,5 +164,5 @@ class Fleet:
         for site in machines:
             machine = {"site": site.name, "lives": site.lives, "sent_bytes": site.sent_bytes()}
             (site.bundle / "machine.json").write_text(json.dumps(machine, indent=1))
-        log = {"faults": self.faults, "claims": self.claims, "views": self.views}
+        log = {"faults": self.faults, "claims": self.claims, "views": self.views, "counters": self.counters}
         (self.folder / "log.json").write_text(json.dumps(log, indent=1))

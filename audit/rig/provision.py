@@ -30,7 +30,8 @@ class Settings:
     lead_s: int = 20
     duration_s: int = 75
     grace_s: int | None = 15
-    linger_s: int = 900
+    linger_s: int | None = 900
+    align: bool = True
     sabotage: dict[int, str] = field(default_factory=dict)
 
 
@@ -68,11 +69,13 @@ def write_bundles(folder, settings, addresses, seed):
         "training": {"steps": settings.steps},
         "link": {"up": rate, "down": rate, "round_trip": f"{settings.round_trip_s} s", "packet_overhead": "0 B"},
         "gossip": {"method": settings.gossip},
-        "merge": {"cell_size": settings.cell_size, "linger": f"{settings.linger_s} s"},
+        "merge": {"cell_size": settings.cell_size, "align": settings.align},
         "sites": {"file": "sites.csv"},
     }
     if settings.grace_s:
         tables["merge"]["grace"] = f"{settings.grace_s} s"
+    if settings.linger_s:
+        tables["merge"]["linger"] = f"{settings.linger_s} s"
     if settings.precision:
         tables["merge"]["precision"] = settings.precision
     (folder / "fleet.toml").write_text(tomli_w.dumps(tables))

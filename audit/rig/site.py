@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import shutil
 import signal
@@ -9,7 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from audit.record import read_history
+from audit.record import read_history, read_metadata
 from audit.rig.provision import SKERRY
 
 DISK = ("state", "status.json", "final.safetensors")
@@ -23,7 +24,8 @@ class Site:
         self.process = None
         self.lives = []
         self.disk = "new"
-        self.environment = {}
+        self.command = SKERRY, "node"
+        self.environment, self.clock_offset_s = {}, 0
         self.capabilities = "-all,+net_admin"  # as under the systemd unit
 
     def __repr__(self):
@@ -48,11 +50,15 @@ class Site:
     def status(self):
         return json.loads((self.bundle / "status.json").read_text())
 
+    def manifest(self):
+        return read_metadata(self.bundle / "final.safetensors", "skerry")
+
     def start(self):
-        self.lives.append({"disk": self.disk, "first_event": len(self.events()), "killed": False})
+        life = {"disk": self.disk, "first_event": len(self.events()), "killed": False}
+        self.lives.append(life | {"clock_offset_s": self.clock_offset_s, "pauses": []})
         self.disk = "intact"
         with (self.bundle / "output.log").open("a") as log:
-            command = self.host.inside("setpriv", f"--bounding-set={self.capabilities}", SKERRY, "node", self.bundle)
+            command = self.host.inside("setpriv", f"--bounding-set={self.capabilities}", *self.command, self.bundle)
             environment = os.environ | self.environment
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
 
@@ -64,13 +70,27 @@ class Site:
 
     def reap(self):
         self.lives[-1]["exit"] = self.process.wait()
+        self.lives[-1].setdefault("ended", time.time())
 
     def pause(self):
         self.note("pause", self)
+        self.lives[-1]["pauses"].append([time.time(), math.inf])
         self.signal(signal.SIGSTOP)
 
     def resume(self):
         self.signal(signal.SIGCONT)
+        for pause in self.lives[-1]["pauses"]:
+            pause[1] = min(pause[1], time.time())
+
+    def strike_trainer(self, number):
+        """Send the signal to the node's one child process, and not to its daemon."""
+        self.note("trainer struck", self)
+        child = subprocess.check_output(["pgrep", "--parent", str(self.process.pid)])
+        os.kill(int(child), number)
+
+    def passes(self):
+        """How many passes its trainer has applied, by its last status."""
+        return (self.status()["site"]["align"] or {"passes": 0})["passes"]
 
     def signal(self, number):
         with contextlib.suppress(ProcessLookupError):
@@ -78,6 +98,7 @@ class Site:
 
     def set_clock(self, offset_s):
         """Takes effect at the next start."""
+        self.clock_offset_s = offset_s
         folders = [str(Path(__file__).with_name("wrong_clock")), os.environ.get("PYTHONPATH", "")]
         self.environment = {"PYTHONPATH": os.pathsep.join(folders), "AUDIT_CLOCK_OFFSET_S": str(offset_s)}
 

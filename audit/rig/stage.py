@@ -33,8 +33,13 @@ class Stage:
             scenario(self)
             for fleet in self.fleets:
                 fleet.until_finished(fleet.sites)
+                fleet.until_saved()
         except Stuck as stuck:
             self.fleets[-1].claim("the run goes on", False, stuck)
+        except Exception as error:
+            for fleet in self.fleets:
+                fleet.claim("the audit plays its whole story", False, repr(error))
+            raise
         finally:
             for fleet in self.fleets:
                 fleet.close()

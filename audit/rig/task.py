@@ -1,4 +1,7 @@
-"""The audit's task. A site's `data` cell gives its rows, and optionally how and at which step its code goes wrong."""
+"""The audit's task. A site's `data` cell gives its rows, and optionally how and at which step its code goes wrong.
+
+A further number puts that off until so many batches of aligning's passes have followed that step.
+"""
 
 import threading
 
@@ -26,16 +29,18 @@ def build_model():
 def site_data(site):
     rows, *fault = site.data.split()
     if fault:
-        sabotage.update(kind=fault[0], step=int(fault[1]))
+        sabotage.update(kind=fault[0], step=int(fault[1]), batches=int(fault[2]) if fault[2:] else 0)
     features = torch.randn(int(rows), 64, generator=torch.Generator().manual_seed(site.index))
     return features, features[:, :4].argmax(1)
 
 
 def loss(model, batch):
     features, labels = batch
-    if model.training:
-        if sabotage and model.ticks >= sabotage["step"]:
+    if sabotage and model.ticks >= sabotage["step"] and torch.is_grad_enabled():
+        sabotage["batches"] -= 1
+        if sabotage["batches"] < 0:
             misbehave(model, sabotage["kind"])
+    if model.training:
         model.ticks += 1
     return nn.functional.cross_entropy(model(features), labels)
 

@@ -1,9 +1,33 @@
 """Each scenario is a short story of faults. It takes the stage, and claims whatever the general checks cannot see."""
 
-from audit.scenarios import chaos, crashes, disks, keepers, orders, outsiders, partitions, remedies, training, transfers
+from audit.scenarios import (
+    aligning,
+    chaos,
+    crashes,
+    disks,
+    keepers,
+    orders,
+    outsiders,
+    partitions,
+    remedies,
+    training,
+    transfers,
+)
 
 SCENARIOS = {
     scenario.__name__.replace("_", "-"): scenario
-    for module in (remedies, orders, transfers, partitions, disks, training, outsiders, chaos, keepers, crashes)
+    for module in (
+        aligning,
+        remedies,
+        orders,
+        transfers,
+        partitions,
+        disks,
+        training,
+        outsiders,
+        chaos,
+        keepers,
+        crashes,
+    )
     for scenario in module.SCENARIOS
 }

@@ -32,13 +32,22 @@ def has_lost_disk(site):
 
 def random_faults(stage):
     """Twelve overlapping kills, lost disks, pauses and partitions around the cutoff, with packet loss."""
+    storm(stage, lambda fleet: fleet.at(1, plus_s=-8))
+
+
+def random_commit_faults(stage):
+    """The same from the end of aligning, so that they fall in the commit."""
+    storm(stage, lambda fleet: fleet.first_event("aligned"))
+
+
+def storm(stage, wait):
     sites, cell_size = stage.random.choice([(7, 7), (8, 4), (10, 5), (12, 4)])
     fleet = stage.fleet(sites=sites, cell_size=cell_size, budget="12 models")
     stage.network.lose(stage.random.choice([0, 1, 3]))
     fleet.start()
     fleet.at(0.3)
     backups = {site: fleet.back_up(site) for site in fleet.sites}
-    fleet.at(1, plus_s=-8)
+    wait(fleet)
     endings = []
     for _ in range(12):
         endings.append(strike(stage, fleet, backups))
@@ -51,4 +60,4 @@ def random_faults(stage):
         fleet.until_event(site, "caught_up")
 
 
-SCENARIOS = [random_faults]
+SCENARIOS = [random_faults, random_commit_faults]

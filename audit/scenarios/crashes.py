@@ -24,6 +24,20 @@ def death_after_saved(stage):
     fleet.claim("the deaths came before anyone finished", not any(site.finished for site in fleet.sites))
 
 
+def plain_merge(stage):
+    """Without aligning, lossless contributions all differ. Transfers are reset, and a site dies just after saved."""
+    fleet = stage.fleet(sites=8, cell_size=4, align=False, precision="lossless", budget="14 models")
+    stage.network.reset_transfers(one_in=150)
+    fleet.start()
+    fleet.at(1)
+    dead = fleet.named(fleet.first_event("saved")["site"])
+    fleet.cut_off([dead])
+    dead.kill()
+    fleet.until_finished(fleet.sites)
+    digests = {entry["digest"] for entry in fleet.others([dead])[0].manifest()["contributors"]}
+    fleet.claim("the model is an average of eight different ones", len(digests) == 8, digests)
+
+
 def fleet_restart(stage):
     """All sites are killed at once: in training, in the merge with a lost disk in each cell, and at the end."""
     fleet = stage.fleet(sites=8, cell_size=4, budget="10 models")
@@ -51,13 +65,14 @@ def fleet_restart(stage):
 
 def blackout(stage):
     """On 5 models and the planner's own precision, all sites are killed at once, just as the manifest is known."""
-    fleet = stage.fleet(sites=8, budget="5 models", precision=None, duration_s=85)
+    fleet = stage.fleet(sites=8, width=512, budget="5 models", precision=None, duration_s=100)
     fleet.start()
     fleet.at(1)
     fleet.first_event("manifest")
     time.sleep(stage.random.uniform(0, 1))
     for site in fleet.sites:
         site.kill()
+    fleet.claim("the blackout came before anyone finished", not any(site.finished for site in fleet.sites))
     fleet.start()
 
 
@@ -100,4 +115,4 @@ def two_copies(stage):
         fleet.claim("one of two copies ends with the model", any(site.finished for site in pair), pair)
 
 
-SCENARIOS = [fleet_restart, blackout, death_after_saved, pauses_and_clocks, two_copies, one_crash]
+SCENARIOS = [fleet_restart, blackout, death_after_saved, pauses_and_clocks, two_copies, plain_merge, one_crash]

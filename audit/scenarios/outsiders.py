@@ -92,13 +92,13 @@ def intruders_on_a_budget(stage):
 
 
 def siege(stage):
-    """Strangers keep at one site through the cutoff, while a peer restarts. All contribute, within their budgets."""
+    """Strangers keep at one site into the commit, while a peer restarts. All contribute, within their budgets."""
     fleet = stage.fleet(sites=4, budget="60 models", precision="6 bits", duration_s=90)
     target, peer = stage.random.sample(fleet.sites, 2)
     (overheard,) = start_and_overhear(fleet, target, [peer])
     memory_bytes = target.peak_memory_bytes()
     strangers = [{"sends": sends} for sends in ("noise", "nothing", "flood")] + [overheard | {"sends": "greeting"}]
-    lasting = {"times": 10_000, "for_s": fleet.plan["cutoff_s"] + 10 - fleet.elapsed_s()}
+    lasting = {"times": 10_000, "for_s": fleet.latest_commit_s() + 10 - fleet.elapsed_s()}
     with ThreadPoolExecutor(2 * len(strangers)) as pool:
         attempts = pool.map(lambda arguments: intrude(stage, target, arguments | lasting), 2 * strangers)
         fleet.at(0.6)

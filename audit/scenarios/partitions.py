@@ -46,13 +46,13 @@ def minority_cut_off(stage):
 
 
 def even_split(stage):
-    """A cell is split in half across the cutoff, for three grace periods. Nobody finishes until it heals."""
+    """A cell is split in half from training until three grace periods into the commit. Nobody finishes meanwhile."""
     fleet = stage.fleet(sites=6)
     half = stage.random.sample(fleet.sites, 3)
     fleet.start()
     fleet.at(0.8)
     fleet.partition(fleet.others(half), half)
-    fleet.at(1, plus_s=3 * fleet.settings.grace_s)
+    fleet.at_latest_commit(plus_s=3 * fleet.settings.grace_s)
     fleet.claim("nobody decides without a quorum", not any(site.events("decided") for site in fleet.sites))
     fleet.claim("nobody finishes without a quorum", not any(site.finished for site in fleet.sites))
     fleet.heal()
@@ -92,7 +92,7 @@ def flapping(stage):
     victim = stage.random.choice(fleet.sites)
     fleet.start()
     fleet.at(0.2)
-    while fleet.elapsed_s() < fleet.plan["cutoff_s"] + 30:
+    while fleet.elapsed_s() < fleet.latest_commit_s() + 30:
         fleet.cut_off([victim])
         time.sleep(stage.random.uniform(1, 9))
         fleet.heal()

@@ -1,0 +1,193 @@
+"""Faults inside aligning, on links that its passes keep full."""
+
+import json
+import signal
+import sys
+import time
+from pathlib import Path
+
+from audit.rig.provision import site_rows
+
+LONG_STAGE = {"budget": "12 models", "kbit_s": 600, "round_trip_s": 0.01, "duration_s": 150}
+
+
+def in_passes(stage, fleet, sites=None, more=8):
+    """Wait until these sites have applied some more passes, and return how many they then have."""
+    sites = sites or fleet.sites
+    fleet.at(1)
+    passes = max(site.passes() for site in sites) + stage.random.randint(more, 2 * more)
+    fleet.until(f"pass {passes}", lambda: any(site.passes() >= passes or site.events("aligned") for site in sites))
+    fleet.claim("the fleet is still aligning", not any(site.events("aligned") for site in sites), passes)
+    return max(site.passes() for site in sites)
+
+
+def claim_one_correction(fleet, sites, passes):
+    """These sites went on well past that many passes, and contributed the same correction."""
+    fleet.until_finished(sites)
+    manifest = sites[0].manifest()
+    named = {entry["site"]: entry.get("correction") for entry in manifest["contributors"]}
+    carried = {named.get(site.name) for site in sites}
+    fleet.claim(f"{sites} carry one correction", len(carried) == 1 and None not in carried, named)
+    reached = [entry["passes"] for entry in manifest.get("corrections", []) if entry["id"] in carried]
+    fleet.claim(f"the passes go on after pass {passes}", reached and min(reached) > passes + 5, reached)
+
+
+def align_kills(stage):
+    """A site dies silently in the preview, and one in the passes. Others restart: intact, wiped and rolled back."""
+    fleet = stage.fleet(sites=12, cell_size=6, **LONG_STAGE)
+    (early, wiped, intact, *_), (late, old, *_) = (stage.random.sample(cell, 3) for cell in fleet.cells)
+    fleet.start()
+    fleet.at(0.5)
+    backup = fleet.back_up(old)
+    fleet.until_event(early, "aligning")
+    time.sleep(stage.random.uniform(0, 1))
+    fleet.cut_off([early])
+    early.kill()
+    rest = fleet.others([early, late, wiped, old, intact])
+    in_passes(stage, fleet, rest, more=4)
+    intact.restart()
+    wiped.restart_without_disk()
+    old.restart_without_disk(backup)
+    passes = in_passes(stage, fleet, rest, more=4)
+    fleet.cut_off([early, late])
+    late.kill()
+    claim_one_correction(fleet, rest, passes)
+
+
+def align_pauses(stage):
+    """In the passes, one relay freezes for ten seconds, and another until the rest have finished. A clock is wrong."""
+    fleet = stage.fleet(sites=8, **LONG_STAGE)
+    brief, long, fast = stage.random.sample(fleet.sites, 3)
+    fast.set_clock(3 * 3600)
+    fleet.start()
+    in_passes(stage, fleet)
+    brief.pause()
+    time.sleep(10)
+    brief.resume()
+    passes = in_passes(stage, fleet, fleet.others([brief]), more=4)
+    long.pause()
+    claim_one_correction(fleet, fleet.others([long]), passes)
+    long.resume()
+
+
+def align_even_split(stage):
+    """In the passes, the fleet is split in half, heals, and is split again until aligning's time is up."""
+    fleet = stage.fleet(sites=8, **LONG_STAGE)
+    fleet.start()
+
+    def split():
+        half = stage.random.sample(fleet.sites, 4)
+        fleet.partition(fleet.others(half), half)
+
+    in_passes(stage, fleet)
+    split()
+    time.sleep(10)
+    fleet.heal()
+    in_passes(stage, fleet, more=4)
+    split()
+    time.sleep(5)
+    passes = max(site.passes() for site in fleet.sites)
+    time.sleep(5)
+    for site in fleet.sites:
+        fleet.claim("status names the wait", site.status()["site"]["waiting"], site.status()["site"])
+    fleet.at_latest_commit(plus_s=fleet.settings.grace_s)
+    fleet.claim("no half goes on alone", max(site.passes() for site in fleet.sites) == passes, passes)
+    fleet.claim("nobody decides without a quorum", not any(site.events("decided") for site in fleet.sites))
+    fleet.heal()
+    fleet.until_finished(fleet.sites)
+    fleet.claim("nobody is excluded", not any(site.events("excluded") for site in fleet.sites))
+
+
+def align_uneven_split(stage):
+    """In the passes, a whole cell is cut off. The other two go on, and all contribute once it is back."""
+    fleet = stage.fleet(sites=12, cell_size=4, **LONG_STAGE)
+    few = stage.random.choice(fleet.cells)
+    many = fleet.others(few)
+    fleet.start()
+    passes = in_passes(stage, fleet)
+    fleet.partition(many, few)
+    for site in fleet.sites:
+        fleet.until_event(site, "saved")
+    fleet.claim("nobody finishes without a cell", not any(site.finished for site in fleet.sites))
+    fleet.heal()
+    claim_one_correction(fleet, many, passes)
+    fleet.claim("nobody is excluded", not any(site.events("excluded") for site in fleet.sites))
+
+
+def align_trainers(stage):
+    """In the passes, one trainer is killed and one frozen. At four other sites the user's code goes wrong."""
+    sabotage = {1: "raise 60 10", 2: "hang 60 15", 4: "nan 60 20", 5: "explode 60 25"}
+    fleet = stage.fleet(sites=10, sabotage=sabotage, **LONG_STAGE)
+    broken = [fleet.sites[index] for index in sabotage]
+    killed, frozen = stage.random.sample(fleet.others(broken), 2)
+    fleet.note("sabotage", *broken)
+    fleet.start()
+    passes = in_passes(stage, fleet)
+    killed.strike_trainer(signal.SIGKILL)
+    frozen.strike_trainer(signal.SIGSTOP)
+    claim_one_correction(fleet, fleet.others([*broken, killed, frozen]), max(passes, 25))
+    contributors = fleet.sites[0].manifest()["contributors"] if fleet.sites[0].finished else []
+    fleet.claim("all contribute their 60 steps", [entry["steps"] for entry in contributors] == [60] * 10, contributors)
+
+
+def align_restart(stage):
+    """In the passes, all sites are killed at once, and one loses its disk. They take up the passes again."""
+    fleet = stage.fleet(sites=8, cell_size=4, **LONG_STAGE | {"duration_s": 200})
+    wiped = stage.random.choice(fleet.sites)
+    fleet.start()
+    passes = in_passes(stage, fleet)
+    for site in fleet.sites:
+        site.kill()
+    wiped.lose_disk()
+    fleet.start()
+    claim_one_correction(fleet, fleet.others([wiped]), passes)
+
+
+def align_own_loop(stage):
+    """Every site runs a loop of its own, with AdamW. In the passes, one program is killed and run again."""
+    fleet = stage.fleet(sites=6, **LONG_STAGE)
+    loop = Path(__file__).parents[1] / "rig/loop.py"
+    for site in fleet.sites:
+        site.command = sys.executable, "-P", loop, fleet.folder / "task.py", site_rows(site.name)
+    victim = stage.random.choice(fleet.sites)
+    fleet.start()
+    passes = in_passes(stage, fleet)
+    victim.restart()
+    claim_one_correction(fleet, fleet.others([victim]), passes)
+    for site in fleet.others([victim]):
+        counts = json.loads((site.bundle / "loop.json").read_text())
+        stood_still = counts["batches"] > counts["steps"] == counts["optimizer"] == counts["scheduler"]
+        fleet.claim("passes step neither the optimizer nor the scheduler", stood_still, counts)
+
+
+def align_latecomer(stage):
+    """A site is cut off in the passes, until the default linger is over. One rebooted peer then tells it."""
+    fleet = stage.fleet(sites=6, linger_s=None, **LONG_STAGE | {"duration_s": 110})
+    late, last = stage.random.sample(fleet.sites, 2)
+    rest = fleet.others([late])
+    fleet.start()
+    passes = in_passes(stage, fleet)
+    fleet.cut_off([late])
+    claim_one_correction(fleet, rest, passes)
+    time.sleep(fleet.plan["merge"]["linger_s"] + 5)
+    fleet.claim("finished sites stay for a neighbour", all(site.running for site in rest))
+    fleet.claim("a cut-off site does not guess", late.status()["site"]["outcome"] == "unknown" and not late.finished)
+    for site in fleet.others([late, last]):
+        site.signal(signal.SIGTERM)
+        site.reap()
+    last.restart()
+    fleet.heal()
+    fleet.until_finished([late])
+    fleet.claim("the latecomer is told", late.events("excluded") and late.finished, late.status()["site"])
+
+
+SCENARIOS = [
+    align_latecomer,
+    align_even_split,
+    align_uneven_split,
+    align_restart,
+    align_kills,
+    align_pauses,
+    align_trainers,
+    align_own_loop,
+]
