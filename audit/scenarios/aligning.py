@@ -1,4 +1,4 @@
-"""Faults inside aligning, on links that its passes keep full."""
+"""Faults inside aligning."""
 
 import json
 import signal

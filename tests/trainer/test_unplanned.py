@@ -10,7 +10,6 @@ from skerry.tasks.model import layout_of, state_of
 from skerry.trainer.trainee import Trainee
 from skerry.trainer.unplanned import check_buffers
 
-
 PLAIN = {"align": False, "gossip_bytes": 10**5}  # by default, gossip and aligning take all that is left
 
 
