@@ -20,10 +20,18 @@ class Recorder:
 
     def __init__(self, model, wanted_rows):
         self.model, self.wanted_rows, self.added = model, wanted_rows, []
+        self.losses, self.withheld = [], {}
 
-    def add_gradient(self, rows):
+    def add_gradient(self, rows, loss):
         self.added.append((rows, torch.cat([p.grad.flatten() for p in self.model.parameters()])))
+        self.losses.append(loss)
         self.model.zero_grad()
+
+    def unscored_passes(self):
+        return [0, 8]
+
+    def add_withheld_loss(self, of_pass, total, rows):
+        self.withheld[of_pass] = total / rows
 
 
 def new_model():
@@ -95,6 +103,22 @@ def test_a_pass_gets_the_true_gradient_and_moves_nothing(body, fused):
     plain(model, optimizer, BATCHES[0], 0)
     scheduler.step()
     assert optimizer.state and scheduler.last_epoch == 1
+
+
+@pytest.mark.parametrize("body", [plain, scaled, with_closure, back_in_training_mode, accumulating])
+def test_withheld_rows_give_their_loss_without_dropout_and_no_gradient(body):
+    model, withheld = new_model().append(nn.Dropout()), [(features, targets + 3) for features, targets in BATCHES[:2]]
+    optimizer, aligner = torch.optim.SGD(model.parameters()), Recorder(model, wanted_rows=16)
+    gradients = LoopGradients(model, itertools.cycle(BATCHES), [], GraphWatch(model), MagicMock(), withheld)
+    backward = torch.autograd.backward
+    for number, batch in enumerate(gradients.add_to(aligner, lambda: True)):
+        body(model, optimizer, batch, number)
+
+    wanted = sum(loss_of(new_model(), batch).item() for batch in withheld) / (4 if body is accumulating else 2)
+    assert aligner.withheld == pytest.approx({0: wanted, 8: wanted})
+    assert sum(rows for rows, _ in aligner.added) == 16 and 0 < max(aligner.losses) < wanted
+    assert all(parameter.grad is None for parameter in model.parameters())
+    assert torch.autograd.backward is backward
 
 
 def test_a_slow_loop_gives_one_batch_when_time_is_up():

@@ -10,7 +10,7 @@ gets them without a wait, and does its waiting once the backward pass is done.
 import math
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
@@ -34,6 +34,7 @@ from skerry.tasks.model import load_state
 from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.aligning.loop_gradients import LoopGradients
+from skerry.trainer.aligning.loop_rows import split_loader
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
 from skerry.trainer.effort import Effort
@@ -106,6 +107,9 @@ class Run(Recording):
         That resumes at once, where a loader has to read its way back to the middle of a pass.
         """
         self._begin()
+        withheld: Iterable[Batch] = ()
+        if self._plan.align:
+            loader, withheld = split_loader(loader, sites=len(self._plan.sites), seed=self._plan.seed)
         batches = self._trainee.feed.batches(loader)
         self._graphs.note_idle(self._trainee.model.parameters())
         schedules = hold_schedules(self._trainee.schedulers(()) if self._plan.training.updates else ())
@@ -131,7 +135,8 @@ class Run(Recording):
         if self._follower.is_due and not self.gradients:
             schedulers = self._trainee.schedulers(self._optimizers.optimizers)
             shift = ClassShift(lambda: site_task(self._bundle), self._trainee.model, site_info(self._bundle))
-            yield from self._align(LoopGradients(self._trainee.model, batches, schedulers, self._graphs, shift))
+            gradients = LoopGradients(self._trainee.model, batches, schedulers, self._graphs, shift, withheld)
+            yield from self._align(gradients)
         yield from self._align(self.gradients)
 
     @contextmanager

@@ -98,6 +98,18 @@ class Aligner:
         self._gradient_rows, self._loss_sum = self._gradient_rows + rows, self._loss_sum + rows * loss
         return True
 
+    def unscored_passes(self) -> Iterator[int]:
+        """Those whose withheld loss this round still needs. The model holds each in turn, in eval mode."""
+        shared, last = self._shared, self.round - 1
+        for each in (shared.judge.best_pass, last) if shared.is_judged and not shared.is_surveying else ():
+            if each not in self._withheld_losses:
+                with shared.evaluating(best=each != last):
+                    yield each
+
+    def add_withheld_loss(self, of_pass: int, total: float, rows: int) -> None:
+        if rows:
+            self._withheld_losses[of_pass] = total / rows if abs(total / rows) < LARGEST_LOSS else LARGEST_LOSS
+
     @_plain_arithmetic()
     def addends(self, withheld_loss: WithheldLoss | None = None) -> list[bytes] | None:
         """One for each slice of this round, or None to sit it out. Call it at most once a round."""
@@ -153,15 +165,10 @@ class Aligner:
         shared, losses = self._shared, Losses()
         if math.isfinite(self._loss_sum):
             losses = Losses(has_training=1, training=min(self._loss_sum / self._gradient_rows, LARGEST_LOSS))
-        if withheld_loss is None or not shared.is_judged:
+        if withheld_loss:
+            for each in self.unscored_passes():
+                self.add_withheld_loss(each, *withheld_loss())
+        best, now = (self._withheld_losses.get(each) for each in (shared.judge.best_pass, self.round - 1))
+        if not shared.is_judged or best is None or now is None:
             return losses
-        passes = shared.judge.best_pass, self.round - 1
-        for each in passes:
-            if each not in self._withheld_losses:
-                with shared.evaluating(best=each != passes[1]):
-                    total, rows = withheld_loss()
-                if not rows:
-                    return losses
-                self._withheld_losses[each] = total / rows if abs(total / rows) < LARGEST_LOSS else LARGEST_LOSS
-        best, now = (self._withheld_losses[each] for each in passes)
         return losses._replace(has_withheld=1, withheld=now, gain=best - now)

@@ -20,18 +20,23 @@ def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, D
     """The rows to train on, and those withheld. A stream has no indexes, so it withholds none."""
     if isinstance(data, IterableDataset):
         return data, Subset(data, [])
-    window = (data.summary.window or 1) if isinstance(data, FileRows) else 1
-    withheld, untrained = withheld_rows(row_count(data), site=site, sites=sites, seed=seed, window=window)
+    withheld, untrained = withheld_rows(row_count(data), site=site, sites=sites, seed=seed, window=window_of(data))
     return Subset(data, cast(Sequence[int], _Others(row_count(data), untrained))), Subset(data, withheld)
 
 
-def withheld_rows(rows: int, *, site: int, sites: int, seed: int, window: int = 1) -> tuple[list[int], list[int]]:
-    """The indexes of the withheld rows, and of all that are not trained on, in order.
+def window_of(data: Data) -> int:
+    return (data.summary.window or 1) if isinstance(data, FileRows) else 1
+
+
+def withheld_rows(
+    rows: int, *, site: int, sites: int, seed: int, window: int = 1, group: int = 1
+) -> tuple[list[int], list[int]]:
+    """The indexes of the withheld rows, and of all that are not trained on, in order. At least `group` go together.
 
     Rows that are windows of a series share readings with their neighbours. Those are left out too, or a model that knew
     them by heart would seem to do well. A small site withholds only by chance, and never most of its rows.
     """
-    random, margin, run = np.random.default_rng([seed, site, rows]), window - 1, -(-window // 4)
+    random, margin, run = np.random.default_rng([seed, site, rows]), window - 1, max(group, -(-window // 4))
     stretch = run + 2 * margin
     wanted = min((WINDOWS_SHARE if margin else SHARE) * rows / stretch, max(SITE_ROWS, FLEET_ROWS / sites) / run)
     count = min(int(wanted + random.random()), rows // stretch // 2)

@@ -2,12 +2,16 @@
 
 The loop is given more batches, and runs its body as before. But just before an optimizer steps, its gradients are taken
 away, so that the step changes neither the weights nor the optimizer. By then a `GradScaler` has unscaled them. The
-schedulers do not step either, and modules that the aligner keeps in eval mode stay there.
+schedulers do not step either, and modules that the aligner keeps in eval mode stay there. Withheld rows go through the
+loop in the same way, and only their loss is kept.
 """
 
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
-from typing import Any
+import itertools
+import math
+from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -17,14 +21,21 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
+from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.effort import rows_in
 from skerry.trainer.graphs import GraphWatch
 
 MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then never will
 
 
+class _Step(NamedTuple):
+    batches: int
+    rows: int
+    loss: float  # summed over the batches
+
+
 class LoopGradients:
-    withheld_loss = None
+    withheld_loss = None  # only the loop can compute it, so `add_to` hands it in
 
     def __init__(
         self,
@@ -33,8 +44,9 @@ class LoopGradients:
         schedulers: Iterable[LRScheduler],
         graphs: GraphWatch,
         shift: ClassShift,
+        withheld: Iterable[Any] = (),
     ) -> None:
-        self._graphs, self._shift = graphs, shift
+        self._graphs, self._shift, self._withheld, self._losses = graphs, shift, withheld, LossWatch()
         self._model, self._schedulers = model, set(schedulers)
         self._batches = (batch for batch in batches if not isinstance(batch, Exception))
         self._parameters = set(model.parameters())
@@ -42,33 +54,58 @@ class LoopGradients:
         self._has_stepped, self._accumulates = False, True
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
-        """A loop that adds up several batches for one step is followed to that step."""
-        wanted_rows, rows, batches = aligner.wanted_rows, 0, 0
+        """This round's gradients, and then the losses on withheld rows that the aligner wants."""
+        wanted_rows = aligner.wanted_rows
         is_stale = self._graphs.allow_abandoned()  # a forward pass from before the weights moved is still open
         self._shift.tell(aligner)
-        with self._diverted(), self._shift.applied():
-            for batch in self._batches:
-                yield batch
-                rows, batches = rows + rows_in(batch), batches + 1
-                self._accumulates &= batches < MOST_ACCUMULATED
-                if self._accumulates and not self._has_stepped:
-                    continue
-                if self._has_stepped:
-                    for parameter in self._parameters:
-                        parameter.grad = self._taken.pop(parameter, None)
-                if is_stale:
-                    self._model.zero_grad()
-                    is_stale, rows = False, 0
-                else:
-                    aligner.add_gradient(rows)
-                wanted_rows, rows, batches, self._has_stepped = wanted_rows - rows, 0, 0, False
+        with self._diverted():
+            while (step := (yield from self._step(self._batches))).batches:
+                if not is_stale:
+                    aligner.add_gradient(step.rows, step.loss / step.batches)
+                    wanted_rows -= step.rows
+                self._model.zero_grad()
+                is_stale = False
                 if wanted_rows <= 0 or not has_time():
                     break
+        if self._withheld_count and math.isfinite(step.loss) and not self._graphs.is_pending():
+            for each in aligner.unscored_passes():
+                aligner.add_withheld_loss(each, *(yield from self._withheld_loss()))
         self._graphs.abandon()
+
+    def _step(self, batches: Iterator[Any]) -> Generator[Any, None, _Step]:
+        """Follows the loop to its next step, however many batches it adds up, and leaves the gradient in `.grad`."""
+        rows, count, self._has_stepped = 0, 0, False
+        for batch in batches:
+            yield batch
+            rows, count = rows + rows_in(batch), count + 1
+            self._accumulates &= count < MOST_ACCUMULATED
+            if self._has_stepped or not self._accumulates:
+                break
+        if self._has_stepped:
+            for parameter in self._parameters:
+                parameter.grad = self._taken.pop(parameter, None)
+        return _Step(count, rows, self._losses.take())
+
+    def _withheld_loss(self) -> Generator[Any, None, tuple[float, int]]:
+        """Summed over the withheld batches, with their number. The loop's last step may take some a second time."""
+        for module in self._model.modules():
+            module.training = isinstance(module, nn.RNNBase)  # cuDNN has no backward pass for one in eval mode
+        batches, total, count = itertools.cycle(_readable(self._withheld)), 0.0, 0
+        with self._diverted():
+            while count < self._withheld_count and (step := (yield from self._step(batches))).batches:
+                self._model.zero_grad()
+                total, count = total + step.loss, count + step.batches
+        return total, count
+
+    @cached_property
+    def _withheld_count(self) -> int:
+        return sum(1 for _ in _readable(self._withheld))
 
     @contextmanager
     def _diverted(self) -> Iterator[None]:
         with ExitStack() as undo:
+            undo.enter_context(self._shift.applied())
+            undo.enter_context(self._losses.watching())
             undo.enter_context(register_optimizer_step_pre_hook(self._take_gradients))
             for module in self._model.modules():
                 if not module.training:
@@ -96,6 +133,11 @@ class LoopGradients:
         self._has_stepped = True
         self._graphs.note_idle(held)
         return args, kwargs
+
+
+def _readable(batches: Iterable[Any]) -> Iterator[Any]:
+    with suppress(Exception):
+        yield from batches
 
 
 def _stay_in_eval_mode(module: nn.Module, _: object) -> None:

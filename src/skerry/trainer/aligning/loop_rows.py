@@ -1,0 +1,71 @@
+"""Withholds rows from a user's `DataLoader`, as a task's are withheld, so that the fleet can judge its passes."""
+
+import copy
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
+
+from skerry.data.batches import row_count
+from skerry.learning.align.withheld import window_of, withheld_rows
+from skerry.trainer.feed import Batch, Loader
+
+
+def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], Iterable[Batch]]:
+    """The batches to train on, and those withheld. All have sizes that the loader itself gives.
+
+    Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
+    """
+    if not isinstance(loader, DataLoader) or type(loader).__iter__ is not DataLoader.__iter__:
+        return loader, ()
+    data, batches = loader.dataset, loader.batch_sampler
+    if type(batches) is not BatchSampler or isinstance(data, IterableDataset) or not hasattr(data, "__len__"):
+        return loader, ()
+    rows, window, size = row_count(data), window_of(data), batches.batch_size
+    # Without shuffling, one batch may carry on from the last, row by row. So only whole batches go.
+    group = size if isinstance(batches.sampler, SequentialSampler) and window == 1 else 1
+    withheld, untrained = withheld_rows(rows, site=0, sites=sites, seed=seed, window=window, group=group)
+    training = BatchSampler(_Without(batches.sampler, set(untrained), size), size, batches.drop_last)
+    judged = _Only(batches.sampler, set(withheld), min(size, rows), rows)
+    return _changed(loader, batch_sampler=training), _changed(loader, batch_sampler=judged, num_workers=0)
+
+
+def _changed(loader: DataLoader[Any], **changes: object) -> DataLoader[Any]:
+    changed = copy.copy(loader)
+    vars(changed).update(changes, _iterator=None)
+    return changed
+
+
+class _Without:
+    """A sampler's other indexes. A few come twice to keep the last batch's size, as a lone row fails in BatchNorm."""
+
+    def __init__(self, sampler: Iterable[int], left_out: set[int], batch_rows: int) -> None:
+        self.generator = getattr(sampler, "generator", None)  # for checkpoints
+        self._sampler, self._left_out, self._batch_rows = sampler, left_out, batch_rows
+
+    def __iter__(self) -> Iterator[int]:
+        first: list[int] = []
+        missing = 0
+        for index in self._sampler:
+            if index in self._left_out:
+                missing += 1
+                continue
+            if len(first) < self._batch_rows:
+                first.append(index)
+            yield index
+        yield from itertools.islice(itertools.cycle(first), missing % self._batch_rows)
+
+
+class _Only:
+    """The same full batches every time: the wanted indexes, as often as one pass of the sampler draws them."""
+
+    def __init__(self, sampler: Iterable[int], wanted: set[int], batch_rows: int, rows: int) -> None:
+        self._sampler, self._wanted, self._batch_rows, self._rows = sampler, wanted, batch_rows, rows
+        self._drawn: list[int] | None = None
+
+    def __iter__(self) -> Iterator[list[int]]:
+        if self._drawn is None:
+            self._drawn = [index for index in itertools.islice(self._sampler, self._rows) if index in self._wanted]
+        indexes = itertools.cycle(self._drawn)
+        return (list(itertools.islice(indexes, self._batch_rows)) for _ in self._drawn[:: self._batch_rows])

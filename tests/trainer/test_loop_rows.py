@@ -1,0 +1,44 @@
+"""Which rows of a user's loader are withheld."""
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, SubsetRandomSampler
+
+from skerry.trainer.aligning.loop_rows import split_loader
+
+
+def rows_of(batches):
+    return {row for batch in batches for row in batch.tolist()}
+
+
+def split(loader):
+    return split_loader(loader, sites=4, seed=0)
+
+
+@pytest.mark.parametrize("drop_last", [False, True])
+@pytest.mark.parametrize("rows", [32, 33, 100, 1000, 1027])
+def test_withheld_rows_never_train_and_batches_keep_their_sizes(rows, drop_last):
+    loader = DataLoader(range(rows), 32, shuffle=True, drop_last=drop_last)
+    training, withheld = split(loader)
+    trained = set().union(*(rows_of(training) for _ in range(10)))
+    assert trained.isdisjoint(rows_of(withheld)) and trained | rows_of(withheld) == set(range(rows))
+    assert len(rows_of(withheld)) == pytest.approx(0.04 * rows, abs=1)
+    assert {len(batch) for batch in [*training, *withheld]} == {len(batch) for batch in loader}
+    assert torch.equal(torch.cat(list(withheld)), torch.cat(list(withheld)))
+
+
+def test_a_loader_that_does_not_shuffle_loses_whole_batches():
+    loader = DataLoader(range(4010), 32)
+    training, withheld = ([batch.tolist() for batch in part] for part in split(loader))
+    assert len(withheld) == 5 and training == sorted(training)
+    assert sorted(training + withheld) == [batch.tolist() for batch in loader]
+
+
+def test_rows_that_the_sampler_leaves_out_judge_nothing():
+    training, withheld = split(DataLoader(range(2000), 32, sampler=SubsetRandomSampler(range(1000))))
+    assert rows_of(withheld) and rows_of(withheld) | rows_of(training) == set(range(1000))
+
+
+@pytest.mark.parametrize("loader", [[1, 2], lambda start: [1], DataLoader(range(900), batch_sampler=[range(900)])])
+def test_other_loaders_are_left_as_they_are(loader):
+    assert split(loader) == (loader, ())
