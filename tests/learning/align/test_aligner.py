@@ -184,6 +184,15 @@ def test_a_site_with_a_high_loss_does_not_make_a_pass_look_good_by_dying():
     assert fleet.sites[1].report().best_pass == 0
 
 
+def test_one_sites_bad_withheld_row_does_not_veto_the_passes():
+    class BadRow(Fleet):
+        def withheld_loss(self, site):
+            return super().withheld_loss(site) if site else float("nan")
+
+    report = BadRow(classifier(), passes=20).run().sites[0].report()
+    assert report.loss_after < report.loss_before < 10
+
+
 def test_without_withheld_rows_the_last_pass_is_kept():
     fleet = Fleet(classifier()).run(withheld=False)
     assert fleet.worst_accuracy() > 0.95

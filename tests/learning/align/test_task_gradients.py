@@ -71,3 +71,19 @@ def test_passes_use_the_fleets_scales_for_raw_units(tmp_path):
     found = run(msgspec.convert({"task": str(path), "sites": 3, "steps": 200, "gossip": 50, "align": align}, Trial))
     assert found["loss_before"] < 2 * found["plain_rmse"] ** 2
     assert found["r2"] > found["plain_r2"] > 80
+
+
+PENALTY = """
+def loss(model, batch):
+    assert model.training
+    features = batch[0].clone().requires_grad_()
+    error = (model(features) - batch[1]).square().mean()
+    return error + torch.autograd.grad(error, features, create_graph=True)[0].square().mean()
+"""
+
+
+def test_a_loss_that_needs_gradients_and_training_mode_is_judged_too(tmp_path):
+    (path := tmp_path / "penalty.py").write_text(RAW_UNITS + PENALTY)
+    align = {"models": 200, "most_passes": 20, "settings": {"fleet_rows": 256}}
+    found = run(msgspec.convert({"task": str(path), "sites": 2, "steps": 50, "align": align}, Trial))
+    assert 0 < found["loss_after"] <= found["loss_before"]

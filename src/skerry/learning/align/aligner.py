@@ -169,6 +169,7 @@ class Aligner:
             for each in self.unscored_passes():
                 self.add_withheld_loss(each, *withheld_loss())
         best, now = (self._withheld_losses.get(each) for each in (shared.judge.best_pass, self.round - 1))
-        if not shared.is_judged or best is None or now is None:
+        # A loss that was not finite even at the best pass comes from a bad row, which must not veto every pass.
+        if not shared.is_judged or best is None or now is None or best == LARGEST_LOSS:
             return losses
         return losses._replace(has_withheld=1, withheld=now, gain=best - now)

@@ -11,6 +11,7 @@ from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.align.class_mix import wants_adjustment
 from skerry.learning.align.descent import Descent
 from skerry.learning.align.judge import Judge, Losses
+from skerry.learning.align.modes import set_modes
 from skerry.learning.align.preview import Preview
 from skerry.learning.align.settings import AlignSettings
 from skerry.learning.align.slices import gather
@@ -29,9 +30,6 @@ class SharedModel:
     """Keeps `model` at the shared weights, from the preview on.
 
     The first passes only survey the fleet: its mix of classes, and BatchNorm's statistics. The others take steps.
-
-    A module with buffers stays in eval mode, so that its buffers stay fixed, and the passes tune the very function
-    that is shipped. All other modules are in training mode, so dropout stays on.
     """
 
     def __init__(
@@ -159,8 +157,7 @@ class SharedModel:
 
     def _resume(self, *, load: bool = True) -> None:
         self._load(self._weights if load else {})
-        for module in self.model.modules():
-            module.training = next(module.buffers(recurse=False), None) is None
+        set_modes(self.model, dropout=True)
 
     def _load(self, weights: Mapping[str, Tensor]) -> None:
         """Through `.data`, since a user's loop may hold a forward pass open, whose backward pass must not raise."""

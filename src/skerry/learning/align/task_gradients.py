@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from skerry.data.batches import Data, for_model, in_order, row_count, shuffled
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.align.modes import set_modes
 from skerry.learning.align.withheld import split_rows
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
@@ -52,13 +53,19 @@ class TaskGradients:
                 return
 
     def withheld_loss(self) -> tuple[float, int]:
-        """Summed over the withheld rows, with their number."""
+        """Summed over the withheld rows, with their number. Some losses work only in training mode, with gradients."""
+        with suppress(Exception):
+            return self._summed_loss()
+        set_modes(self._model, dropout=False)
+        with suppress(Exception), torch.enable_grad():
+            return self._summed_loss()
+        return 0.0, 0
+
+    def _summed_loss(self) -> tuple[float, int]:
         rows = row_count(self._withheld)
         size = math.ceil(rows / math.ceil(rows / self._batch_rows)) if rows else 1
-        with suppress(Exception):
-            losses = [float(self._loss(batch)) for batch in in_order(self._withheld, size)]
-            return rows * math.fsum(losses) / len(losses), rows
-        return 0.0, 0
+        losses = [self._loss(batch).item() for batch in in_order(self._withheld, size)]
+        return rows * math.fsum(losses) / max(1, len(losses)), rows
 
     @cached_property
     def _objective(self) -> Objective:

@@ -21,6 +21,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.align.modes import set_modes
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.effort import rows_in
 from skerry.trainer.graphs import GraphWatch
@@ -88,8 +89,7 @@ class LoopGradients:
 
     def _withheld_loss(self) -> Generator[Any, None, tuple[float, int]]:
         """Summed over the withheld batches, with their number. The loop's last step may take some a second time."""
-        for module in self._model.modules():
-            module.training = isinstance(module, nn.RNNBase)  # cuDNN has no backward pass for one in eval mode
+        set_modes(self._model, dropout=False)
         batches, total, count = itertools.cycle(_readable(self._withheld)), 0.0, 0
         with self._diverted():
             while count < self._withheld_count and (step := (yield from self._step(batches))).batches:
