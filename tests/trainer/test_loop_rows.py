@@ -41,4 +41,4 @@ def test_rows_that_the_sampler_leaves_out_judge_nothing():
 
 @pytest.mark.parametrize("loader", [[1, 2], lambda start: [1], DataLoader(range(900), batch_sampler=[range(900)])])
 def test_other_loaders_are_left_as_they_are(loader):
-    assert split(loader) == (loader, ())
+    assert split(loader) == (loader, None)

@@ -26,6 +26,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.conversion import release
@@ -37,7 +38,7 @@ from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_rows import split_loader
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
-from skerry.trainer.effort import Effort
+from skerry.trainer.effort import Effort, rows_in
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
 from skerry.trainer.graphs import GraphWatch
@@ -64,7 +65,7 @@ class Run(Recording):
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
-        self._effort = Effort(bundle.plan, trainee.rows)
+        self._effort, self._sample = Effort(bundle.plan, trainee.rows), BatchSample(trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
         self._optimizers, self._graphs = OptimizerWatch(trainee.model, trainee.optimizers), GraphWatch(trainee.model)
         self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
@@ -107,8 +108,8 @@ class Run(Recording):
         That resumes at once, where a loader has to read its way back to the middle of a pass.
         """
         self._begin()
-        withheld: Iterable[Batch] = ()
-        if self._plan.align:
+        withheld: Iterable[Batch] | None = ()
+        if self._plan.align and not self.gradients:
             loader, withheld = split_loader(loader, sites=len(self._plan.sites), seed=self._plan.seed)
         batches = self._trainee.feed.batches(loader)
         self._graphs.note_idle(self._trainee.model.parameters())
@@ -126,6 +127,8 @@ class Run(Recording):
             if isinstance(batch, Exception):
                 self.skip(batch)
             else:
+                if withheld is None:
+                    self._sample.see(batch, rows_in(batch))
                 yield batch
             self._end_step()
             for schedule in schedules:
@@ -135,6 +138,7 @@ class Run(Recording):
         if self._follower.is_due and not self.gradients:
             schedulers = self._trainee.schedulers(self._optimizers.optimizers)
             shift = ClassShift(lambda: site_task(self._bundle), self._trainee.model, site_info(self._bundle))
+            withheld = self._sample if withheld is None else withheld
             gradients = LoopGradients(self._trainee.model, batches, schedulers, self._graphs, shift, withheld)
             yield from self._align(gradients)
         yield from self._align(self.gradients)

@@ -29,10 +29,16 @@ class Judge:
         self.gain = self._most_gain = 0.0
         self.is_harmed = False  # whether the last pass that was judged is no better than the preview
         self._withheld, self._training = 0.0, 0.0
+        self._has_training = False
 
     @staticmethod
     def is_due(steps: int, progress: float) -> bool:
         return steps % JUDGE_EVERY == 0 or progress >= CLOSING
+
+    @property
+    def is_blind(self) -> bool:
+        """Whether no site can tell overfitting. One that has trained on its judging rows gives no training loss."""
+        return self.loss_before is None or not self._has_training
 
     @property
     def overfit(self) -> float | None:
@@ -42,6 +48,7 @@ class Judge:
     def keeps(self, steps: int, fleet: Losses) -> bool:
         """Whether the weights after this many steps are the best so far. With nothing to judge by, the last are."""
         if fleet.has_training:
+            self._has_training = True
             self._training += (fleet.training / fleet.has_training - self._training) * (0.2 if self._training else 1)
         if not fleet.has_withheld:
             self.best_pass = steps if self.loss_before is None else self.best_pass

@@ -65,7 +65,7 @@ class SharedModel:
     def pass_rows(self) -> float:
         """Over all sites. A fleet that overfits gains nothing from many, and one that cannot tell must not risk it."""
         rows = self.settings.fleet_rows
-        if self._steps and self.judge.loss_before is None:
+        if self._steps and self.judge.is_blind:
             return min(rows, self.settings.blind_epochs * self.fleet_rows / self._plan.passes)
         return rows / 4 if (self.judge.overfit or 0) > KNOWN_BY_HEART else rows
 
@@ -134,7 +134,7 @@ class SharedModel:
         self._steps += 1
         pace = max(0.0, min(1.0, self._steps / WARM_UP_STEPS, (1 - progress) / self.settings.tail))
         overfit = self._overfit
-        most_boost = self.settings.blind_boost if self.judge.loss_before is None else self.settings.most_boost
+        most_boost = self.settings.blind_boost if self.judge.is_blind else self.settings.most_boost
         descent.step(means.rounded, pace, overfit, most_boost)
         if not self._is_pretrained:
             self._fade(descent, self.settings.decay * overfit * overfit * pace / self._plan.passes)

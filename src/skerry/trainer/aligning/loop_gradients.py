@@ -22,6 +22,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
+from skerry.learning.align.sample import BatchSample
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.effort import rows_in
 from skerry.trainer.graphs import GraphWatch
@@ -48,6 +49,8 @@ class LoopGradients:
         withheld: Iterable[Any] = (),
     ) -> None:
         self._graphs, self._shift, self._withheld, self._losses = graphs, shift, withheld, LossWatch()
+        self._is_sampled = isinstance(withheld, BatchSample)
+        batches = (withheld.others() if isinstance(withheld, BatchSample) else None) or batches
         self._model, self._schedulers = model, set(schedulers)
         self._batches = (batch for batch in batches if not isinstance(batch, Exception))
         self._parameters = set(model.parameters())
@@ -62,7 +65,7 @@ class LoopGradients:
         with self._diverted():
             while (step := (yield from self._step(self._batches))).batches:
                 if not is_stale:
-                    aligner.add_gradient(step.rows, step.loss / step.batches)
+                    aligner.add_gradient(step.rows, math.nan if self._is_sampled else step.loss / step.batches)
                     wanted_rows -= step.rows
                 self._model.zero_grad()
                 is_stale = False

@@ -12,16 +12,16 @@ from skerry.learning.align.withheld import window_of, withheld_rows
 from skerry.trainer.feed import Batch, Loader
 
 
-def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], Iterable[Batch]]:
+def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], Iterable[Batch] | None]:
     """The batches to train on, and those withheld. All have sizes that the loader itself gives.
 
     Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
     """
     if not isinstance(loader, DataLoader) or type(loader).__iter__ is not DataLoader.__iter__:
-        return loader, ()
+        return loader, None
     data, batches = loader.dataset, loader.batch_sampler
     if type(batches) is not BatchSampler or isinstance(data, IterableDataset) or not hasattr(data, "__len__"):
-        return loader, ()
+        return loader, None
     rows, window, size = row_count(data), window_of(data), batches.batch_size
     # Without shuffling, one batch may carry on from the last, row by row. So only whole batches go.
     group = size if isinstance(batches.sampler, SequentialSampler) and window == 1 else 1
