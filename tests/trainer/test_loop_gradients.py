@@ -121,6 +121,21 @@ def test_withheld_rows_give_their_loss_without_dropout_and_no_gradient(body):
     assert torch.autograd.backward is backward
 
 
+@pytest.mark.parametrize("rivals", [False, True])
+def test_two_optimizers_give_a_gradient_only_if_they_follow_one_loss(rivals):
+    model = new_model()
+    first, second = torch.optim.SGD(model[:2].parameters()), torch.optim.SGD(model[2:].parameters())
+    aligner = Recorder(model, wanted_rows=16)
+    gradients = LoopGradients(model, itertools.cycle(BATCHES), [], GraphWatch(model), MagicMock(), BATCHES)
+    for batch in gradients.add_to(aligner, lambda: True):
+        loss_of(model, batch).backward()
+        first.step()
+        if rivals:
+            (-loss_of(model, batch)).backward()
+        second.step()
+    assert (len(aligner.added), len(aligner.withheld)) == ((0, 0) if rivals else (2, 2))
+
+
 def test_a_slow_loop_gives_one_batch_when_time_is_up():
     model = new_model()
     optimizer, aligner = torch.optim.SGD(model.parameters()), Recorder(model, wanted_rows=1000)
