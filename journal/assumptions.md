@@ -90,7 +90,7 @@ and 73.4 with AdamW, and 70.7 and 73.8 against 70.9 and 73.9 with momentum. It c
 
 ## A GPU
 
-These three were found by reading, before we had a GPU. `tests/training/test_cuda.py` covers them, and its 12 tests passed
+These three were found by reading, before we had a GPU. `tests/trainer/test_cuda.py` covers them, and its 12 tests passed
 at their first run, on an H200 with PyTorch 2.11.
 
 | Assumption | Source | Verdict |

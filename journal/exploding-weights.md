@@ -8,7 +8,7 @@ Chosen: a limit that rises with the square of the step count (`training/soundnes
 The first rule allowed eight times the norm at the last check. It looked safe, and checking often looked safer still.
 It is the opposite: checked after every step, the rule allows a factor of eight for every step.
 
-A run of nine real sites showed it (`tests/training/test_troubled_fleet.py`). One site multiplied a layer by 1.5 at each
+A run of nine real sites showed it (`tests/trainer/test_troubled_fleet.py`). One site multiplied a layer by 1.5 at each
 step. Its weights passed every check and spread by gossip, so that healthy sites were the ones to roll back. The final
 model scored 62% at one site, against 93% in a four-site run of the same task without trouble.
 
