@@ -27,7 +27,7 @@ torch.set_flush_denormal(True)
 
 model = build_model((options.width, options.width)).to(options.device)
 layout, initial = layout_of(model), state_of(model)
-plan = plan_align(layout, 600, int(1.5 * layout.model_bytes), 1024)
+plan = plan_align(layout, int(1.5 * layout.model_bytes), 1024)
 slices = [replace(size, slices=min(64, size.total_bytes // 2800 + 1)) for size in (plan.preview, plan.each_pass)]
 plan = replace(plan, preview=slices[0], each_pass=slices[1])
 for parameter in model.parameters():

@@ -14,7 +14,7 @@ GOSSIP_SHARE = 0.45  # of what gossip and aligning have together, once the commi
 
 
 def plan_align(
-    layout: Layout, sites: int, payload_bytes: int, most_passes: int, *, moved_values: int | None = None
+    layout: Layout, payload_bytes: int, most_passes: int, *, moved_values: int | None = None
 ) -> AlignPlan | None:
     """A plan in which a site that sends one addend and one total a round stays within `payload_bytes`, or None.
 

@@ -79,7 +79,7 @@ def schedule_align(
     most_passes = min(most_passes, request.most_passes or most_passes)
 
     def schedule(payload_bytes: int) -> AlignSchedule | None:
-        sums = plan_align(layout, costs.sites, payload_bytes, most_passes, moved_values=moved_values)
+        sums = plan_align(layout, payload_bytes, most_passes, moved_values=moved_values)
         if sums is None:
             return None
         sums = replace(sums, preview=_sliced(sums.preview, costs), each_pass=_sliced(sums.each_pass, costs))

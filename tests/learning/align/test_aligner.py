@@ -36,7 +36,7 @@ class Fleet:
 
     def __init__(self, start, rows=None, loss=classification, passes=60, models=4.0, noise=0.02, slices=2):
         self.start, self.rows, self.loss, layout = start, rows or one_class_each(), loss, layout_of(start)
-        plan = plan_align(layout, SITES, max(int(models * layout.model_bytes), 2600 * passes), passes)
+        plan = plan_align(layout, max(int(models * layout.model_bytes), 2600 * passes), passes)
         self.plan = replace(plan, each_pass=replace(plan.each_pass, slices=slices))
         self.models = [copy.deepcopy(start) for _ in range(SITES)]
         for parameter in (p for model in self.models for p in model.parameters() if p.requires_grad):

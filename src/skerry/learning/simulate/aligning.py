@@ -72,7 +72,7 @@ def align(fleet: Fleet) -> dict[str, float]:
 def _plan(setup: Setup) -> AlignPlan | None:
     layout, settings = layout_of(setup.initial), setup.trial.align
     payload_bytes, moved_values = int(settings.models * layout.model_bytes), setup.gossip.core_values or None
-    plan = plan_align(layout, setup.trial.sites, payload_bytes, settings.most_passes, moved_values=moved_values)
+    plan = plan_align(layout, payload_bytes, settings.most_passes, moved_values=moved_values)
     return plan and replace(plan, each_pass=replace(plan.each_pass, slices=settings.slices))
 
 
