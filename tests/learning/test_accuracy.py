@@ -31,3 +31,10 @@ CASES = {
 def test_the_fleet_ends_within_two_points_of_centralized_training(name):
     settings, metric, baseline = CASES[name]
     assert run(settings)[metric] > baseline - 2
+
+
+def test_small_digits_which_miss_the_two_points_get_no_worse():
+    """One class a site, with BatchNorm. Runs score 94.0 to 95.3, and the baseline 96.71: see journal/rules.md."""
+    pytest.importorskip("mlxtend")
+    shallow = Path(__file__).parents[2] / "experiments" / "workloads" / "figures_shallow.py"
+    assert run(trial(shallow, 8, 48, sites=8, seed=1, steps=512))["accuracy"] > 93.5

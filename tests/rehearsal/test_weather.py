@@ -5,19 +5,25 @@ import pytest
 from tests.rehearsal.rehearsals import Rehearsal, can_shape_links, failed
 
 needs_kernel = pytest.mark.skipif(not can_shape_links(), reason="needs user namespaces, iproute2 and nftables")
-on_both_links = pytest.mark.parametrize("links", ["paced", pytest.param("kernel", marks=needs_kernel)])
 
 
 def times(run, kind, action):
     return [fault.time for fault in run.record.faults if (fault.kind, fault.action) == (kind, action)]
 
 
-@on_both_links
-def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tmp_path, links):
-    split = {"kind": "partition", "sides": [[0, 1, 2, 3], [4, "site-5"]], "at": "cutoff-3s", "lasts": "40s"}
-    mute = {"kind": "cut_off", "one_way": True, "sites": [6], "at": "cutoff-3s", "lasts": "40s"}
-    run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7, merge={"align": False})
+@pytest.mark.parametrize(
+    ("links", "align_s"), [("paced", 0), pytest.param("kernel", 0, marks=needs_kernel), ("paced", 30)]
+)
+def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tmp_path, links, align_s):
+    """The commit has 37 s, after all the time that the plan allows for aligning."""
+    when = {"at": "cutoff-3s", "lasts": f"{40 + align_s}s"}
+    split = {"kind": "partition", "sides": [[0, 1, 2, 3], [4, "site-5"]], **when}
+    mute = {"kind": "cut_off", "one_way": True, "sites": [6], **when}
+    run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7, merge={"align": bool(align_s)})
     assert run.process.returncode == 0, run.process.stderr
+    if align_s:
+        assert run.record.plan.align.duration_s <= align_s
+        assert run.summary["correction"]["best_pass"] > 0
     assert (run.summary["finished"], run.summary["contributors"]) == (7, 4)
     healed_unix_s = min(times(run, "partition", "end") + times(run, "cut_off", "end"))
     finished_early = [site.named("finished")[0]["time"] < healed_unix_s for site in run.record.sites]

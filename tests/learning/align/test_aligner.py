@@ -161,7 +161,9 @@ def test_the_rate_rises_where_weights_have_far_to_go_but_not_far_without_withhel
     for withheld in True, False:
         fleet = Fleet(start, rows, lambda m, x, y: mse_loss(m(x), y), passes=150).run(withheld)
         losses[withheld] = mse_loss(fleet.final()(inputs), inputs @ truth).item()
-    assert losses[True] < mse_loss(start(inputs), inputs @ truth).item() / 5 < losses[False]
+    before = mse_loss(start(inputs), inputs @ truth).item()
+    assert losses[True] < before / 10
+    assert losses[False] > before / 5
 
 
 def test_passes_that_only_do_harm_are_dropped_and_stop_early():
@@ -283,4 +285,5 @@ def test_tied_frozen_unused_sparse_and_scalar_weights(dtype):
         own = fleet.own[0][name]
         assert (values.dtype, values.shape) == (own.dtype, own.shape)
         if name.startswith(("unused", "frozen", "mask")):
-            assert np.allclose(values.astype(np.float64), own.astype(np.float64), atol=2e-3)
+            is_rounded = dtype == torch.bfloat16 and name.startswith("unused")
+            assert np.allclose(values.astype(np.float64), own.astype(np.float64), atol=1e-3 if is_rounded else 1e-6)
