@@ -55,6 +55,8 @@ def averaged(record):
         for cell in record.plan["cells"]
     ]
     final = load_file(record.finals[0])
+    if extra := set(final) - {name for name in record.initial if not name.startswith("skerry.")}:
+        yield f"the final model also holds {extra}"
     for name, tensor in arithmetic.average(record.plan, record.initial, cells).items():
         if name.startswith("skerry.scales:"):  # the task's readings are standard, so nothing may be folded in
             if tensor[0].any() or (tensor[1] != 1).any():

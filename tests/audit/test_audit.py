@@ -9,6 +9,7 @@ from safetensors.numpy import load_file, save_file
 
 from audit import runner
 from audit.checks import arithmetic, violations
+from audit.checks.aligning import deadline
 from audit.record import Record
 
 pytestmark = [
@@ -28,6 +29,7 @@ def test_promises_hold_through_a_crash_with_a_lost_disk(played):
     record = Record(played)
     assert violations(record) == []
     assert sum(len(machine.lives) for machine in record.machines) == 5
+    assert record.corrections
 
 
 def rewrite(record, paths, change):
@@ -100,7 +102,53 @@ def forget_at_restart(record):
     edit_machine(record, lambda facts: facts["lives"].append(facts["lives"][-1] | next_life), keeper)
 
 
+def drop_events(record, kind):
+    for path in record.folder.rglob("events.jsonl"):
+        path.write_text("".join(line for line in path.read_text().splitlines(True) if f'"event":"{kind}"' not in line))
+
+
+def edit_log(record, change):
+    path = record.folder / "log.json"
+    facts = json.loads(path.read_text())
+    change(facts)
+    path.write_text(json.dumps(facts))
+
+
+def spend_in_aligning(record):
+    spent = dict.fromkeys(record.names, record.plan["sites"][0]["budget_bytes"] - record.plan["budget"]["merge_bytes"])
+    edit_log(record, lambda facts: [reading.update(sent_bytes=spent) for reading in facts["counters"]])
+
+
+def align_late(record):
+    log(record, {"event": "aligning"}, {"event": "aligned", "time": deadline(record) + 3, "lineage": "", "rounds": 1})
+    first = len(record.machines[0].history)
+    edit_machine(
+        record, lambda facts: facts["lives"].append(facts["lives"][-1] | {"first_event": first, "ended": 1e12})
+    )
+
+
+def step_in_a_pass(record):
+    log(record, {"event": "trainer", "state": "aligning", "steps": 60}, {"event": "checkpoint", "steps": 61})
+
+
+def name_no_correction(manifest, _):
+    manifest["corrections"] = []
+    for entry in manifest["contributors"]:
+        entry["correction"] = None
+
+
+def rename_correction(manifest, _):
+    manifest["contributors"][0]["correction"] = "0" * 16
+
+
 DOCTORS = {
+    "ends_in_time": align_late,
+    "spares_the_commit": spend_in_aligning,
+    "passes_take_no_steps": step_in_a_pass,
+    "aligns_when_undisturbed": lambda record: rewrite(record, record.finals, name_no_correction),
+    "corrections_are_listed": lambda record: rewrite(record, record.finals, rename_correction),
+    "corrections_are_carried": lambda record: rewrite(record, record.finals, name_no_correction),
+    "survivors_are_saved": lambda record: drop_events(record, "saved"),
     "identical": lambda record: rewrite(record, record.finals[-1:], nudge),
     "averaged": lambda record: rewrite(record, record.finals, nudge),
     "listed": lambda record: rewrite(record, record.finals, count_twice),
