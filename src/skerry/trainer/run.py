@@ -28,7 +28,6 @@ from skerry.formats.manifest import Manifest
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
@@ -42,6 +41,7 @@ from skerry.trainer.effort import Effort, rows_in
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
 from skerry.trainer.graphs import GraphWatch
+from skerry.trainer.inbox import Inbox
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.pace import Pace
@@ -68,15 +68,14 @@ class Run(Recording):
         self._effort, self._sample = Effort(bundle.plan, trainee.rows), BatchSample(trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
         self._optimizers, self._graphs = OptimizerWatch(trainee.model, trainee.optimizers), GraphWatch(trainee.model)
-        self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
+        self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
+        self._elapsed_s = self._inbox.elapsed_s
         self._waits_after_optimizer = False  # since the loop opens its next forward pass before it asks for a batch
         self._optimizer_stepped = self._owes_mixer = False
-        self._start_monotonic_s = math.inf
         self._step_began_s: float | None = None  # set while the user's loop holds a batch
         self._check_at_s = 0.0
         self._stepped = False  # since this program started
         self._checked = False  # the weights are sound, and no step has followed
-        self._finished = False
         self._frozen = bundle.salvaged_state_dir is not None
         if (checkpoint := self._checkpointer.last()) is not None:
             trainee.resume(checkpoint)
@@ -85,8 +84,7 @@ class Run(Recording):
         if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass
             self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
             link.emit("too_few_rows", problem=self._reporter.problem)
-        self._follower = Follower(bundle, trainee, self._exchange, link.emit)
-        self._answer: Totals | Replay | Aligned | None = None  # the daemon's, to the follower's last offer
+        self._follower = Follower(bundle, trainee, self._inbox.offer, link.emit)
         self._reporter.enter(self._frozen_state() if self._frozen else "waiting")
 
     @property
@@ -155,8 +153,8 @@ class Run(Recording):
         self._freeze()
         initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
         deque(self._align(self.gradients), maxlen=0)  # a loop that was left early still gets the correction
-        while not self._finished:
-            self._listen(math.inf)
+        while not self._inbox.finished:
+            self._inbox.listen(math.inf)
         release(self._trainee.model)
         load_state(self._trainee.model, read_state(self._bundle.final_path))
         self.manifest = read_manifest(self._bundle.final_path)
@@ -183,7 +181,7 @@ class Run(Recording):
         if self._reporter.state == "waiting":
             self._trainee.enter_loop()
             while self._elapsed_s() < 0:
-                self._listen(-self._elapsed_s())
+                self._inbox.listen(-self._elapsed_s())
             self._trainee.mixer.resume(self._clock_progress())
             self._follow_mixer()
 
@@ -194,7 +192,7 @@ class Run(Recording):
         self._optimizer_stepped = False
         if self._frozen or not is_pending:
             return self._await_step()
-        self._listen(0, hold_turns=True)
+        self._inbox.listen(0, hold_turns=True)
         return not self._pace.is_over(self._trainee.feed.updates, self._elapsed_s())
 
     def _after_optimizer(self, optimizer: Optimizer) -> None:
@@ -209,7 +207,7 @@ class Run(Recording):
     def _await_step(self) -> bool:
         feed = self._trainee.feed
         if not self._frozen:
-            self._listen(0)
+            self._inbox.listen(0)
         while not (self._frozen or self._pace.is_over(feed.updates, self._elapsed_s())):
             if self._stepped and self._checkpointer.is_due():
                 self._checkpoint()
@@ -217,7 +215,7 @@ class Run(Recording):
             wait_s = (self._pace.end_s if behind else self._pace.due_s(feed.updates)) - self._elapsed_s()
             if wait_s <= 0:
                 return not behind
-            self._listen(wait_s)
+            self._inbox.listen(wait_s)
         return False
 
     def _end_step(self) -> None:
@@ -260,7 +258,7 @@ class Run(Recording):
             self._checkpoint()
         changed = self._stepped or self._elapsed_s() < self._pace.end_s
         while (wait_s := self._pace.end_s - self._elapsed_s()) > 0:
-            self._listen(wait_s)
+            self._inbox.listen(wait_s)
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
         self._trainee.mixer.scales.stop()
@@ -275,17 +273,10 @@ class Run(Recording):
 
     def _align(self, gradients: TaskGradients | LoopGradients | None) -> Iterator[Any]:
         if self._follower.is_due:
-            yield from () if self._finished else self._follower.follow(gradients)
+            yield from () if self._inbox.finished else self._follower.follow(gradients)
             self._reporter.enter("freezing")
             self._follower.finish()
             self._reporter.enter("done")
-
-    def _exchange(self, offer: Offer) -> Totals | Replay | Aligned:
-        self._answer = None
-        self._link.send(offer)
-        while self._answer is None and not self._finished:
-            self._listen(math.inf)
-        return self._answer or Aligned()
 
     def _checkpoint(self, *, weights_only: bool = False) -> None:
         if self._ensure_sound():
@@ -314,30 +305,6 @@ class Run(Recording):
         reporter.problem = f"its weights were non-finite or exploding at step {bad_steps}, and were rolled back"
         self._follow_mixer()
 
-    def _listen(self, timeout_s: float, *, hold_turns: bool = False) -> None:
-        """Wait that long at most for the daemon to say something, and deal with all that it has said."""
-        self._reporter.report_if_due()
-        message = self._next_message(min(timeout_s, self._reporter.every_s), hold_turns)
-        while message is not None:
-            match message:
-                case messages.Clock(start_monotonic_s, cutoff_s):
-                    self._start_monotonic_s, self._pace.end_s = start_monotonic_s, cutoff_s
-                case messages.Turn() | messages.Drop() if hold_turns:
-                    self._held_turns.append(message)
-                case messages.Turn():
-                    self._link.send(messages.Said(message.exchange, self._take_turn(message)))
-                case messages.Drop(exchange):
-                    self._exchanges.drop(exchange)
-                case Totals() | Replay() | Aligned():
-                    self._answer = message
-                case messages.Finished():
-                    self._finished = True
-                    return
-            message = self._next_message(0, hold_turns)
-
-    def _next_message(self, timeout_s: float, hold_turns: bool) -> messages.FromDaemon | None:
-        return self._held_turns.pop(0) if self._held_turns and not hold_turns else self._link.receive(timeout_s)
-
     def _take_turn(self, turn: messages.Turn) -> bytes | None:
         if self._reporter.state not in ("training", "fetching_model"):
             return None
@@ -357,10 +324,6 @@ class Run(Recording):
         state: TrainerState = "fetching_model" if self._trainee.mixer.behind else "training"
         if self._reporter.state not in (state, "freezing", "stopping"):
             self._reporter.enter(state)
-
-    def _elapsed_s(self) -> float:
-        """Minus infinity until the daemon has the run's clock from its cell, and infinity once it has the result."""
-        return math.inf if self._finished else time.monotonic() - self._start_monotonic_s
 
     def _clock_progress(self) -> float:
         return min(1.0, self._elapsed_s() / self._plan.cutoff_s)

@@ -1,0 +1,67 @@
+"""What a daemon says to its trainer: the run's clock, gossip turns, aligning's totals, and that the merge is over."""
+
+import math
+import time
+from collections.abc import Callable
+
+from skerry.daemon import trainer_messages as messages
+from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
+from skerry.trainer.daemon_link import DaemonLink
+from skerry.trainer.exchanges import Exchanges
+from skerry.trainer.pace import Pace
+from skerry.trainer.reporter import Reporter
+
+
+class Inbox:
+    """Messages are read only inside `listen`, on the user's thread."""
+
+    def __init__(
+        self,
+        link: DaemonLink,
+        reporter: Reporter,
+        pace: Pace,
+        exchanges: Exchanges,
+        take_turn: Callable[[messages.Turn], bytes | None],
+    ) -> None:
+        self.finished = False  # the site holds the final model
+        self._link, self._reporter, self._pace = link, reporter, pace
+        self._exchanges, self._take_turn = exchanges, take_turn
+        self._start_monotonic_s = math.inf
+        self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
+        self._answer: Totals | Replay | Aligned | None = None  # to the last offer
+
+    def elapsed_s(self) -> float:
+        """Minus infinity until the daemon has the run's clock from its cell, and infinity once it has the result."""
+        return math.inf if self.finished else time.monotonic() - self._start_monotonic_s
+
+    def offer(self, offer: Offer) -> Totals | Replay | Aligned:
+        """Send the daemon a round's addends, and wait for its answer."""
+        self._answer = None
+        self._link.send(offer)
+        while self._answer is None and not self.finished:
+            self.listen(math.inf)
+        return self._answer or Aligned()
+
+    def listen(self, timeout_s: float, *, hold_turns: bool = False) -> None:
+        """Wait that long at most for the daemon to say something, and deal with all that it has said."""
+        self._reporter.report_if_due()
+        message = self._next_message(min(timeout_s, self._reporter.every_s), hold_turns)
+        while message is not None:
+            match message:
+                case messages.Clock(start_monotonic_s, cutoff_s):
+                    self._start_monotonic_s, self._pace.end_s = start_monotonic_s, cutoff_s
+                case messages.Turn() | messages.Drop() if hold_turns:
+                    self._held_turns.append(message)
+                case messages.Turn():
+                    self._link.send(messages.Said(message.exchange, self._take_turn(message)))
+                case messages.Drop(exchange):
+                    self._exchanges.drop(exchange)
+                case Totals() | Replay() | Aligned():
+                    self._answer = message
+                case messages.Finished():
+                    self.finished = True
+                    return
+            message = self._next_message(0, hold_turns)
+
+    def _next_message(self, timeout_s: float, hold_turns: bool) -> messages.FromDaemon | None:
+        return self._held_turns.pop(0) if self._held_turns and not hold_turns else self._link.receive(timeout_s)
