@@ -167,8 +167,8 @@ simulator that choice was a third of the time while storing, since a keeper rout
 
 ## Adding within a group of keepers
 
-`python -m experiments.merge.group_sums window --sites 64 --seed 301`, beside `benchmarks.fleet`, at `5d68c42`. One verified run
-each, on a busy machine. Cells give the window, and what the busiest site sent.
+`python -m experiments.merge.group_sums window --sites 64 --seed 301`, beside `benchmarks.fleet`, at `5d68c42`, which has the
+script. It patched the merge's private methods, and no longer ran, so it has gone. One verified run each, on a busy machine. Cells give the window, and what the busiest site sent.
 
 | | Slices of each contribution | Sums of each group |
 | --- | --- | --- |

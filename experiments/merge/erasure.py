@@ -211,7 +211,8 @@ def measure(scheme, contributions, dead):
         step.wait()  # stored
         stored_s = time.monotonic()
         for site in dead:
-            network.set_cut_off(site, True)
+            network.set_dropping(site, "up", True)
+            network.set_dropping(site, "down", True)
         step.wait()
         step.wait()  # added
         ended_s, sent_bytes = time.monotonic(), (network.sent_bytes() - before_bytes) / CODEC.sizes.contribution_bytes

@@ -11,7 +11,7 @@ from skerry.fleet.bundle import Bundle
 from tests.trainer.sites import daemon_alone
 
 
-def daemon_whose_shelf_goes_bad(path):
+def daemon_whose_piece_db_goes_bad(path):
     async def spoil(daemon):
         await daemon.site.caught_up.wait()
         _, piece_db = daemon._disks
@@ -27,7 +27,7 @@ def daemon_whose_shelf_goes_bad(path):
 
 
 def test_a_site_whose_database_goes_bad_exits_with_1_and_catches_up_at_its_next_start(site):
-    site.fork(daemon_whose_shelf_goes_bad)
+    site.fork(daemon_whose_piece_db_goes_bad)
     assert site.wait() == 1
     assert "shelf.db is corrupt" in site.wait_for("failed")["problem"]
     site.fork(daemon_alone)
