@@ -134,3 +134,49 @@ for bit, before and after the changes to gossip and training: on three workloads
 
 `merge/spread.py` still imports `decide` and `sum`, since it spreads what they make. `net/peers.py` still holds both typed
 calls and what they have taught about each peer.
+
+## A fourth review, for 0.3.0
+
+A fourth reader, who wrote none of this release, searched the whole tree with scripts, and read the manual, each package's
+map and the changed tests below. It did not read all of `src/`. The review changed no behaviour.
+
+A count of names found nothing unused in `src/`. Ruff found three unused parameters. A search for repeated lines since
+`45970f6` gave 27 pairs, 21 of them alike in shape only. The longest are the three hooks that each workload file defines.
+An import contract forbids cycles, and holds. No code remains for 0.1.0 or 0.2.0.
+
+| Before | Now |
+| --- | --- |
+| `trainer/run.py` both paced the loop and read the daemon's messages | `trainer/inbox.py` has the second |
+| *Ashore*, *life*, *shelf* and *meeting* remained in names, comments, messages and the manual | The observer, an incarnation, the piece store, an exchange or a handshake |
+| `learning/` had no map, and that of `merge/` lacked aligning | Each `__init__.py` has one |
+| The manual's overview showed the last release's merge, budget and folders | It shows today's, and where to start on three common changes |
+| The changelog listed aligning as a feature only | It also gives the steps for a user's own loop, for alerts, and for turning it off |
+| Two experiments called methods that had gone | One is mended, and the journal names the commit that has the other |
+
+### Were tests eased?
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The codec's pieces had to be within 15% of even, and then only eight slices had | Looser than the code needs | Pieces are within 16% above 2 bits, and 32 slices within 15% from 2 bits. At 2 bits or fewer a piece may be 60% over, so this is **still looser** |
+| A contribution fills 95% of its size, where it was 97% | Needed only at the new 0.5 bits | 97% from 1 bit |
+| A large buffer that changes unplanned came back within 0.1, and then within 2% of its spread of 100 | **Looser, and the code is too:** at 4 bits its largest error is now 4.0 | 1.5% of the spread, at most 5% for any value, and integers exactly |
+| Sums are compared with the audit's reader of the format | As strict, and more independent | |
+| `plan` refuses 0.2 models, where it refused 1 | Right, since 1 model now suffices | The budget that the refusal names must work, and a tenth less must not |
+| `read_rows` no longer quotes cells, and reads `1.234` as 1234 once told the decimal mark | As strict, but two cases were lost | Both have a test |
+| The core has no last stretch | As strict for the new design. Its tests of shapes go through a version 1 plan's guess, and `test_tracing.py` has the traced ones | |
+| The trainer's test fleets take at most 48 passes | No check changed. Longer stages are left to the rehearsals and the simulator | |
+| The rehearsed partition turned aligning off after it failed | **Looser:** the default was no longer tested. The test was wrong, since its 40 s left the commit 7 s after the 30 s that aligning may take | A third case aligns, and lasts those 30 s longer |
+| A contribution is the best pass, and no longer the site's model plus the correction | As strict for the new design. If no pass gains, both the old and the new test check only that nothing changed | |
+| Passes cut a loss tenfold, and then only fivefold | Looser than the code needs, which gives 36-fold | Tenfold |
+| Unused and frozen weights stay within 1e-6, and then 2e-3 | Needed only for unused weights in bfloat16 | 1e-6, and 1e-3 for those |
+| Harmful passes stop within 70% of the plan, and then 80% | **Looser, and the code is too:** it stops at 46 of 60 | As it was |
+| `clusters` took the place of `digits`, which had missed the 2 points | **Looser:** a synthetic task at 100 models, with a weaker baseline, replaced real data with BatchNorm. [The miss](rules.md#what-the-tests-hold) stands | `digits` is back, held above 93.5 and named as a miss |
+
+### What was left
+
+- **`Run` still has two jobs,** in 330 lines: pacing steps, and rolling unsound weights back. They share most of its state.
+- **`tensors.addends.add` ignores its `seed`.** The stage draws it from the site's generator, so to drop it would change
+  every simulator seed while they were being counted.
+- **Stored names keep the old words:** `books.db`, `shelf.db`, `occupant.json`, the events' `life` and the checkpoints' `meetings`.
+  So do the audit, whose records use them, and the model check.
+- **`tasks/` holds both the loader and the workloads,** because fleet files name the workloads.
