@@ -6,7 +6,7 @@ import torch
 
 from skerry.data.batches import Rows, as_data, label_counts, shuffled
 from skerry.errors import BadInput
-from skerry.tasks.fit import check_fit
+from skerry.tasks.fit import check_fit, fleets_objective
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.scoring import score
 
@@ -24,6 +24,14 @@ def write_task(folder, site_data="np.ones((5, 3)), [0, 1, 1, 0, 1]", more=""):
     path = folder / "task.py"
     path.write_text(f"{HEAD}\ndef site_data(site):\n    return {site_data}\n\n{textwrap.dedent(more)}")
     return path
+
+
+@pytest.mark.parametrize(("heldout", "kind"), [("2.5", "quantities"), ("1.0", "flags")])
+def test_a_site_whose_targets_are_all_zero_takes_their_kind_from_the_held_out_rows(tmp_path, heldout, kind):
+    more = f"def heldout():\n    return np.ones((5, 3)), np.full((5, 2), {heldout})"
+    task = load_task(write_task(tmp_path, "np.ones((5, 3)), np.zeros((5, 2))", more))
+    own = check_fit(task, task.build_model(), task.site_data(SITE), "the data")
+    assert fleets_objective(task, SITE, own).kind == kind
 
 
 def test_a_task_imports_the_files_beside_it(tmp_path):

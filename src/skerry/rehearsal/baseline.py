@@ -105,8 +105,10 @@ def train_baseline(
     sites = [
         task.site_data(SiteInfo(index, count, site.name, site.data, seed)) for index, site in enumerate(fleet.sites)
     ]
-    for site, data in zip(fleet.sites, sites, strict=True):
-        objective = check_fit(task, model, data, f"the data of {site.name}")
+    objectives = [
+        check_fit(task, model, data, f"the data of {site.name}") for site, data in zip(fleet.sites, sites, strict=True)
+    ]
+    objective = next((each for each in objectives if each.kind != "flags"), objectives[0])  # an idle site looks so
 
     pool = Pool(sites, objective)
     rows = len(pool.places)

@@ -1,7 +1,9 @@
 """Whether a model can learn from some rows at all, found out before training begins."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import torch
@@ -10,8 +12,8 @@ from torch import Tensor, nn
 from skerry.data.batches import Data, Rows, for_model, label_counts, labels_of, shuffled
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
-from skerry.tasks.loading import Task
-from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.loading import FleetInfo, SiteInfo, Task
+from skerry.tasks.objective import Objective, class_axis, has_flags, split
 
 TRIED_ROWS, TRIED_BATCHES = 2, 64
 SHAPED_ROWS, MOST_RAGGED = 512, 2
@@ -32,6 +34,16 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
             if loss.isfinite():
                 return objective
     raise BadInput(f"{task.name}: the rows of {place} give NaN or infinity. Drop or fill such values.")
+
+
+def fleets_objective(task: Task, site: SiteInfo, own: Objective) -> Objective:
+    """An idle turbine's power is all 0, and looks like flags. The held-out rows tell what other sites' labels are."""
+    if own.kind == "flags" and own.own_loss is None and not own.gives_chances:
+        for read in (partial(task.site_heldout, site), partial(task.heldout, FleetInfo(site.count, site.seed))):
+            with suppress(BadInput):
+                if (heldout := read()) is not None and not has_flags(heldout):
+                    return replace(own, kind="quantities")
+    return own
 
 
 @contextmanager

@@ -53,7 +53,7 @@ class Objective:
             return cls("classes", own_loss)
         if not isinstance(outputs, Tensor) or outputs.numel() != parts[1].numel():
             return cls(None, own_loss)
-        return cls("flags", own_loss, _ends_in_sigmoid(outputs)) if _has_flags(data) else cls("quantities", own_loss)
+        return cls("flags", own_loss, _ends_in_sigmoid(outputs)) if has_flags(data) else cls("quantities", own_loss)
 
     @property
     def recipe_loss(self) -> Loss | None:
@@ -97,7 +97,7 @@ def class_axis(output: object, labels: Tensor) -> int | None:
     return next((axis for axis in fits if output.shape[axis] > 1), None)
 
 
-def _has_flags(data: Data) -> bool:
+def has_flags(data: Data) -> bool:
     if isinstance(data, Rows):
         return _are_flags(data.labels)
     batches = shuffled(data, min(SAMPLED_ROWS, row_count(data)), [0])

@@ -16,7 +16,7 @@ from skerry.formats.score import headline
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
-from skerry.tasks.fit import check_fit
+from skerry.tasks.fit import check_fit, fleets_objective
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.feed import seed_random_state
 from skerry.trainer.initial import build_model, site_task
@@ -53,7 +53,7 @@ def train(bundle: Bundle, device: str) -> None:
     with _reading_data():
         data = task.site_data(site_info(bundle))
         next(in_order(data, 1))
-    objective = check_fit(task, model, data, f"the data of {bundle.name}")
+    objective = fleets_objective(task, site_info(bundle), check_fit(task, model, data, f"the data of {bundle.name}"))
     with task.blamed("preparing to train"):
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None
@@ -63,7 +63,7 @@ def train(bundle: Bundle, device: str) -> None:
     rows, gradients = row_count(data), None
     if plan.align:
         gradients = TaskGradients(task, model, data, site_info(bundle), max(plan.training.batch_size, 64))
-        data = gradients.training_rows
+        data, gradients.objective = gradients.training_rows, objective
     stepper = Stepper(model, recipe, data)
     with join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
         run.gradients = gradients

@@ -81,10 +81,10 @@ class TaskGradients:
         return rows * math.fsum(losses) / max(1, len(losses)), rows
 
     @cached_property
-    def _objective(self) -> Objective:
+    def objective(self) -> Objective:
         return Objective.of(self._task.loss, self._model, self._data)
 
     def _loss(self, batch: Any) -> Tensor:
-        objective = self._objective
+        objective = self.objective
         with self._shift.applied():
             return objective.loss(self._model, for_model(batch, self._model))
