@@ -10,6 +10,7 @@ from torch.nn.utils.parametrizations import spectral_norm
 
 from skerry.errors import BadInput
 from skerry.planning.buffers import check_buffers_fit
+from skerry.planning.gossip import plan_gossip
 from skerry.tasks.model import layout_of, state_of
 from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.layout import traced
@@ -80,6 +81,21 @@ def test_a_plan_with_too_little_gossip_to_agree_on_a_buffer_is_refused_by_its_na
     check_buffers_fit(layout, plan_for(model))
     with pytest.raises(BadInput, match=r"parametrizations\.weight\.0\._u"):
         check_buffers_fit(layout, plan_for(model, method="none"))
+
+
+def test_bytes_are_enough_to_agree_on_a_buffer_that_outweighs_the_weights():
+    class Drifting(nn.Linear):
+        def forward(self, features):
+            if self.training:
+                self.book.lerp_(features.detach().mean(0), 0.1)
+            return super().forward(features + self.book.mean(0))
+
+    model = Drifting(20, 20)
+    model.register_buffer("book", torch.zeros(1000, 20))
+    layout = traced(layout_of(model), model)
+    assert "book" in layout.structure.held
+    link = {"round_trip_s": 0.01, "up_bytes_s": 1e7}
+    check_buffers_fit(layout, plan_gossip(layout, "sketch", 2_000_000, training_s=30, steps=1024, **link))
 
 
 def test_quantization_observers_start_finite_and_keep_their_shapes():

@@ -19,6 +19,7 @@ MESSAGE_BYTES = 130  # framing, TLS, and the headers of a message's last packet
 GREETING_BYTES = 1024  # room in a turn for what is not weights, with `TENSOR_BYTES` for each tensor
 TENSOR_BYTES = 32
 SCALE_BYTES = 12  # for each scaled feature, while sites have yet to agree on its mean and spread
+HELD_BYTES_A_VALUE = 1  # a round's room for buffers that sites must agree on, which may outweigh the weights
 
 MOST_ROUNDS = 1024
 USUAL_ROUNDS, AMPLE_ROUND_BYTES = 256, 24_000  # a run without `steps` has more rounds only once each is that large
@@ -58,7 +59,8 @@ def plan_gossip(
     values, extra_bytes = sum(tensor.size for tensor in trained), GREETING_BYTES + TENSOR_BYTES * len(trained)
     if (turn := TURNS.get(method)) is None or not values:
         return GossipPlan()
-    most_bytes = extra_bytes + int(turn.most_bytes_a_value * values)
+    held = sum(tensor.size for tensor in layout.tensors if layout.structure and tensor.name in layout.structure.held)
+    most_bytes = extra_bytes + int(turn.most_bytes_a_value * values) + HELD_BYTES_A_VALUE * held
     least_bytes = min(max(LEAST_ROUND_BYTES, 2 * extra_bytes), most_bytes) if turn.can_shrink else most_bytes
 
     allowance_bytes = min(allowance_bytes, int(training_s * up_bytes_s / 3))  # the two sides take turns
