@@ -34,6 +34,12 @@ def test_a_site_whose_targets_are_all_zero_takes_their_kind_from_the_held_out_ro
     assert fleets_objective(task, SITE, own).kind == kind
 
 
+@pytest.mark.parametrize("row", ["{'x': torch.ones(3), 'y': 1}", "(torch.ones(3), 1)"])
+def test_a_list_of_rows_is_data(tmp_path, row):
+    data = load_task(write_task(tmp_path, f"[{row}] * 5")).site_data(SITE)
+    assert len(data) == 5 and len(next(shuffled(data, 4, [0]))) == 2
+
+
 def test_a_task_imports_the_files_beside_it(tmp_path):
     (tmp_path / "beside_the_task.py").write_text("ROWS = 9")
     task = load_task(

@@ -33,4 +33,5 @@ def train(bundle_path, signal_at=None, raise_at=None, device="cpu"):
             scaler.update()
             scheduler.step()
             run.record_loss(loss)
+            run.record_accuracy(torch.tensor(50.0))
         torch.save(run.final_model().state_dict(), bundle_path / "returned.pt")

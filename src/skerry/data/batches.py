@@ -58,7 +58,7 @@ def as_data(
     """Checks what a task's function returned. `place` names that function in messages. See `Guarded` for the rest."""
     if type(given) is TensorDataset and len(given.tensors) == 2:
         given = given.tensors
-    if isinstance(given, list) and given and collate is not None:
+    if isinstance(given, list) and given and (collate is not None or _is_list_of_rows(given)):
         given = Subset(cast(Data, given), range(len(given)))
     elif isinstance(given, tuple | list) and len(given) == 2:
         given = _as_rows(given[0], given[1], place)
@@ -75,6 +75,11 @@ def as_data(
     if collate is None and isinstance(_whole(given), Table):
         return given
     return (GuardedStream if isinstance(given, IterableDataset) else Guarded)(given, place, collate, takes_gaps)
+
+
+def _is_list_of_rows(given: list[Any]) -> bool:
+    """As a DataLoader takes. Two tuples could also be features and labels."""
+    return isinstance(given[0], dict) or (isinstance(given[0], tuple) and len(given) > 2)
 
 
 def unguarded(data: Data) -> Data:

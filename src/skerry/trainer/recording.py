@@ -20,15 +20,15 @@ class Recording:
 
     def record_loss(self, loss: Tensor | float) -> None:
         """Show this step's loss in the site's status and history. Does not wait for the GPU."""
-        self._reporter.losses.append(loss.detach() if isinstance(loss, Tensor) else loss)
+        self._reporter.losses.append(loss.detach() if isinstance(loss, Tensor) else float(loss))
 
-    def record_accuracy(self, percent: float | None) -> None:
+    def record_accuracy(self, percent: Tensor | float | None) -> None:
         """Show how the site's own model does on held-out rows."""
-        self._reporter.accuracy = percent
+        self._reporter.accuracy = None if percent is None else float(percent)
         if (self._plan.training.metric or ACCURACY) == ACCURACY:
             self.record_score(percent, ACCURACY)
 
-    def record_score(self, value: float | None, metric: Metric | str | None = None) -> None:
+    def record_score(self, value: Tensor | float | None, metric: Metric | str | None = None) -> None:
         """Likewise, by any metric. By default that is the one which the fleet file names."""
         named = Metric.named(metric) if isinstance(metric, str) else metric or self._plan.training.metric
         self._reporter.metric = named or Metric.named("score")
