@@ -143,7 +143,8 @@ A layer depends on those before it, so each pass corrects only the first layer t
 
 ## A user's own loop
 
-It gives no losses and withholds no rows, so the last pass is kept, and overfitting is guessed from the rows for each weight.
+At first it gave no losses and withheld no rows, so the last pass was kept, and overfitting was guessed from the rows for each
+weight. The limits below now apply only where no rows can be withheld: see [what new users bring](new-user-models.md).
 The adjustment is a hook on the model's outputs. AdamW, 16 sites:
 
 | | Plain average | Passes | With the adjustment | And decay |
