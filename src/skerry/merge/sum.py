@@ -32,6 +32,7 @@ class Sum:
         self._cell = context.topology.cell_of(context.me)
         self._prefetched: dict[Copy, None] = {}  # a set that keeps its order
         self._awaited: list[set[int]] = []
+        self._begun: set[int] = set()
         self.by_cell: dict[int, PieceFetcher] = {}
 
     def own_pieces(self) -> list[int]:
@@ -53,6 +54,7 @@ class Sum:
         """Pull our pieces of a contribution, which need not be decided yet."""
         copy = self._copies.of(record)
         self._prefetched[copy] = None
+        self._begun.update(pieces)
         if not copy.keeping:
             copy.sum_fetcher.want(pieces)
 
@@ -83,8 +85,8 @@ class Sum:
 
     async def take_over(self) -> None:
         """Start on a failed member's pieces before anybody asks, and drop them if it returns. Runs until cancelled."""
-        pieces = self.own_pieces()
-        while await change(self._context.peers.changed):
+        pieces = sorted(self._begun)  # a restarted site begins on these before it hears that its peers have finished
+        while True:
             pieces, before = self.own_pieces(), pieces
             if pieces != before:
                 for fetcher in (*self.by_cell.values(), *(copy.sum_fetcher for copy in self._prefetched)):
@@ -93,6 +95,7 @@ class Sum:
                     self.prefetch(copy.record, pieces)
                 for cell in self.by_cell:
                     self._start(cell, pieces)
+            await change(self._context.peers.changed)
 
     async def stragglers(self) -> list[int]:
         """Wait until most members have sent us our pieces, and name those that still owe more than a whole slice."""
@@ -106,6 +109,7 @@ class Sum:
 
     def _start(self, cell: int, pieces: list[int]) -> None:
         """Make our own cell's sums of these pieces; of another cell's, fetch those whose home is here."""
+        self._begun.update(pieces)
         at_home = [piece for piece in pieces if self._context.topology.home(piece) == self._cell]
         self.by_cell[cell].want(pieces if cell == self._cell else at_home)
 

@@ -19,7 +19,7 @@ from skerry.merge.keeping.sender import Sender
 from skerry.merge.learner import Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.net.packets import Packets
-from skerry.waiting import Signal, until
+from skerry.waiting import Signal, change, now, until
 
 
 def nearly_whole(plan: Plan) -> int:
@@ -119,12 +119,22 @@ class Copies:
             await until(lambda: fetcher.has(third), self._piece_store.changed[fetcher.series], timeout_s=head_start_s)
         if copy.is_decided() and not fetcher.has(range(plan.merge.pieces)):
             await self._context.until_settled()
-        pieces = await fetcher.obtain(range(plan.merge.pieces))
+        watch = self._context.tasks.spawn(self._watch_relays(copy))
+        try:
+            pieces = await fetcher.obtain(range(plan.merge.pieces))
+        finally:
+            watch.cancel()
         if await self._offload(lambda: contribution_digest(pieces)) != copy.record.digest:
             raise RunFailed(f"the copy of {self._context.name(copy.record.site)} does not match its digest")
         copy.checked = True
         self.changed.fire()
         self._context.emit("holding", of=self._context.name(copy.record.site), digest=copy.record.digest.hex())
+
+    async def _watch_relays(self, copy: Copy) -> None:
+        merge, arrived = self._context.plan.merge, self._piece_store.changed[copy.keep_fetcher.series]
+        while not copy.is_decided():
+            if not await change(arrived, deadline=now() + merge.store_s + merge.grace_s) and not copy.is_decided():
+                copy.bypass_silent_relays()
 
     def _release(self, copy: Copy) -> None:
         if copy.keeping:

@@ -37,6 +37,7 @@ class Copy:
         self.sent: list[tuple[int, Purpose, list[int]]] = []  # to whom, what for, and which pieces
         self.progress: dict[int, int] = {}  # how many pieces each keeper had, when this site last asked it
         self.lost_by: set[int] = set()
+        self._bypassed: set[int] = set()  # keepers that answer, but have passed nothing on
         self._routed_for: object = None  # a keeper is asked again and again, and routing every piece is costly
         series, merge = copy_series(record.site, record.digest), context.plan.merge
         fetcher = partial(
@@ -104,6 +105,13 @@ class Copy:
                 pieces.difference_update(sent)
         return pieces
 
+    def bypass_silent_relays(self) -> None:
+        """Turn to the contribution's site, unless that is silent too. A relay cannot tell that its downlink crawls."""
+        silent, site = self.keep_fetcher.silent_sources(), self.record.site
+        if silent and site not in silent and self._context.health.is_working(site):
+            self._bypassed.update(silent)
+            self.keep_fetcher.move_from(silent)
+
     def close(self) -> None:
         self.sum_fetcher.close()
         self.keep_fetcher.close()
@@ -120,6 +128,7 @@ class Copy:
         first = [] if owed else [self._relay(piece)]
         if context.me in substitutes and not owed:  # or each would pull all of it from what may be its last holder
             first.insert(0, substitutes[0])
+        first = [keeper for keeper in first if keeper not in self._bypassed]
         holders = [*first, self.record.site, *rotated(self._original_keepers(), piece), *substitutes]
         if (self.announced or self.is_decided()) and not owed:
             holders.insert(0 if self.comes_from_cell() else len(holders), first_worker(context, piece))

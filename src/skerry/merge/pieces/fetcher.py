@@ -219,8 +219,11 @@ class PieceFetcher:
         if transfer.source == self._context.me:
             missing = (piece for piece in transfer.pieces if piece not in self._held)
             return any(piece not in self._wanted or self._source(piece) != transfer.source for piece in missing)
-        has_failed = not self._context.health.is_working(transfer.source)
-        return has_failed and self._source(transfer.pieces[0]) not in (transfer.source, None)
+        health = self._context.health
+        if health.is_working(transfer.source) or (other := self._source(transfer.pieces[0])) in (transfer.source, None):
+            return False
+        # A slow source may be the last holder, and it pays again for whatever is under way when a pull is cancelled.
+        return not (health.is_up(transfer.source) and other in self._idle and other in self._refused_until)
 
     def _batches(self, pieces: list[int]) -> Iterator[list[int]]:
         """Batches shrink after a restart and while many are absent, since a crash loses every unfinished batch."""
