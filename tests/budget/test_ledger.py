@@ -53,3 +53,13 @@ def test_no_history_of_restarts_forgets_bulk_bytes(history):
             ledger.charge(step, Purpose.SUM)
             sent += step
         assert sent <= ledger.spent <= BUDGET - PLAN.margin_bytes
+
+
+def test_the_allowance_for_a_lost_disk_does_not_make_the_next_tranche_larger():
+    def first_tranche_bytes(ledger):
+        ledger.catch_up(20_000)
+        return ledger.next_tranche(0) - ledger.spent
+
+    intact = Ledger(PLAN, BUDGET)
+    intact.open(20_000, {})
+    assert first_tranche_bytes(Ledger(PLAN, BUDGET)) == first_tranche_bytes(intact)

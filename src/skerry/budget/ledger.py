@@ -146,7 +146,7 @@ class Ledger:
         if self.spent > self._bulk_limit:  # only control bytes are left, and the margin covers a few of those
             is_due = min(self.spent, self._control_limit) > self.witnessed + self._plan.margin_bytes // 4
             return min(self.spent, self._control_limit) if is_due else None
-        size = max(self._least_tranche, min(self._plan.tranche_bytes, self.spent - self._inherited))
+        size = max(self._least_tranche, min(self._plan.tranche_bytes, self.this_incarnation.total()))
         forfeitable = max(4 * self._step, int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room)
         if self._committing and self.is_inherited:  # one restart makes the next likely
             forfeitable = 3 * self._step
