@@ -79,13 +79,11 @@ the busiest site still goes to its cap, and leaves the rest to its peers: the me
 
 ## What is left
 
-Seeds from 8,000,000 at `a14f8c5` found these. About one in 1,500 also broke in the align stage, for one cause that has been
+Seeds from 8,000,000 at `a14f8c5` left one open. About one in 1,500 also broke in the align stage, for one cause that has been
 mended since.
 
 | Seed | Fault |
 | --- | --- |
-| 8005176, 8015800 | Sites restart five or six times in the merge, mostly with lost disks, and one runs dry |
 | 8015196 | Seven sites of nine die or lose their pieces. Two last holders both collect, and cannot pay. Letting the second give way did not help |
-| 8003537 | After a spell at 3% of its rate, a keeper relays nothing for minutes, and a sound site misses the storing deadline. A keeper should turn to the contribution's site when its relay delivers nothing |
-| 8004267 | Out of budget after many restarts, and not traced |
-| 8000850, 8004255 | An idle site named no wait. One such gap has been closed since, and we have not shown that it was this one |
+
+Seven more have been traced and mended since: see [running dry](running-dry.md#pulls-that-led-nowhere).

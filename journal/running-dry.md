@@ -170,4 +170,28 @@ next tranche, some 200 bytes later, and stayed within its cap.
 The audit's last run showed that a site can still wait its two grace periods for members that are long dead: 103 s from the manifest
 to the model. We suspect that a site which was itself cut off forgets since when they have been down.
 
+## Pulls that led nowhere
+
+Seeds from 8,000,000 at `a14f8c5` left eight open outside the align stage. We replayed each at that commit with one change
+added, since a seed's meaning moves with the code. We had blamed restarts for most, because the checker's message does.
+
+| Seeds | Cause | Change, and what it gained by itself |
+| --- | --- | --- |
+| 8003537 | A keeper's downlink was backed up while its uplink was sound, so it never called itself slow. It held its fellows' pulls for the thirds that it relays, and three sound sites were excluded. | A keeper that has got nothing for the storing time and a grace period turns to the contribution's site, unless that is silent too. The story excluded three sites, and now none. |
+| 8015800 | The restarts were in another cell. The last holder of four contributions was slow, and its peers cancelled their pulls whenever a refusal by an empty holder expired. It paid for each again. | A pull stays with a slow source that is up, if the other source has turned the site down and sent nothing since. In the story the holder sends 3.8 C in place of 7.3. |
+| 8005176 | A site restarted with the decisions on its disk, and began its sums before it heard that its peers had finished. Nothing withdrew them, so it dialled across the fleet, for up to 350 kB a life. | The site compares its work with what it has begun, and not with what it would begin now. |
+| 8001362, 8004267 | A finished site forfeited its prepaid bytes with its disk, and restarted three more times. The allowance for a lost disk counted as traffic, so the next tranche was four times the smallest. | Tranches grow with the bytes that were sent. That saves about 160 kB at each lost disk. |
+| 8000850, 8004255 | Undecided members were not named just after a quorum returned. | `bbaf0c9` alone mends both. |
+
+The first three changes leave the window as it was, on three seeds of `timing --sites 48 --slow 10% --killed 10%`. We also
+tried smaller tranches at a finished site. That did not save 8004267 by itself, and no seed needed it with the rest.
+
+Three weaknesses remain:
+
+- **Seed 8015196 never finishes.** Seven sites of nine die or lose their pieces, and two last holders both collect. A
+  collector sends no copies, so neither gets the other's.
+- **A site whose downlink alone crawls keeps its share of the sum.** The fleet then finishes late, by 690 s in 8003537.
+- **A finished site that loses its disk has only a few restarts left,** since it forfeits what it prepaid. The last change
+  moves that limit, and does not remove it.
+
 [Testing](../docs/testing.md) has the counts for the current code.
