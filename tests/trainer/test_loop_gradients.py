@@ -10,6 +10,7 @@ from torch import nn
 
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.graphs import GraphWatch
+from skerry.trainer.optimizers import OptimizerWatch
 
 FEATURES, TARGETS = torch.randn(4, 8, 3, generator=torch.Generator().manual_seed(0)).split(2, dim=2)
 BATCHES = list(zip(FEATURES, TARGETS, strict=True))
@@ -122,18 +123,20 @@ def test_withheld_rows_give_their_loss_without_dropout_and_no_gradient(body):
 
 
 @pytest.mark.parametrize("rivals", [False, True])
-def test_two_optimizers_give_a_gradient_only_if_they_follow_one_loss(rivals):
+def test_two_optimizers_take_part_only_if_they_follow_one_loss(rivals):
     model = new_model()
     first, second = torch.optim.SGD(model[:2].parameters()), torch.optim.SGD(model[2:].parameters())
-    aligner = Recorder(model, wanted_rows=16)
-    gradients = LoopGradients(model, itertools.cycle(BATCHES), [], GraphWatch(model), MagicMock(), BATCHES)
-    for batch in gradients.add_to(aligner, lambda: True):
-        loss_of(model, batch).backward()
-        first.step()
-        if rivals:
-            (-loss_of(model, batch)).backward()
-        second.step()
-    assert (len(aligner.added), len(aligner.withheld)) == ((0, 0) if rivals else (2, 2))
+    watch = OptimizerWatch(model)
+    with watch.watching(lambda _: None):
+        for batch in BATCHES:
+            loss_of(model, batch).backward()
+            first.step()
+            if rivals:
+                (-loss_of(model, batch)).backward()
+            second.step()
+    gradients = LoopGradients(model, iter(BATCHES), [], GraphWatch(model), MagicMock(), (), watch.rivalry)
+    assert len(list(gradients.add_to(MagicMock(wanted_rows=32), lambda: True))) == (0 if rivals else 4)
+    assert not any(parameter._post_accumulate_grad_hooks for parameter in model.parameters())
 
 
 def test_a_slow_loop_gives_one_batch_when_time_is_up():

@@ -10,6 +10,7 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from skerry.trainer.gradients import GradientMean
+from skerry.trainer.rivalry import Rivalry
 
 
 @dataclass
@@ -27,7 +28,7 @@ class OptimizerWatch:
 
     def __init__(self, model: nn.Module, named: Iterable[Optimizer] = ()) -> None:
         """A `named` optimizer keeps the same pace even if it trains something else, such as a critic."""
-        self._named = set(named)
+        self._named, self.rivalry = set(named), Rivalry()
         self.screens = False  # whether even a lone batch's gradient is checked, which makes a GPU wait
         self.skipped = False  # a gradient of the current batch was not finite, and was left out
         self._weights = set(model.parameters())
@@ -59,11 +60,17 @@ class OptimizerWatch:
                 after_step(optimizer)
 
         with register_optimizer_step_pre_hook(self._before), register_optimizer_step_post_hook(after):
-            yield
+            try:
+                yield
+            finally:
+                self.rivalry.stop()
 
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        if self._updates_due is None or (optimizer not in self._named and self._weights.isdisjoint(parameters)):
+        if optimizer not in self._named and self._weights.isdisjoint(parameters):
+            return
+        self.rivalry.note_step(optimizer, parameters)
+        if self._updates_due is None:
             return
         watched = self._watched.setdefault(optimizer, _Watched(GradientMean(()), self._updates_due - self._ends_update))
         is_due = self._ends_update or self._updates_due > watched.updates_made  # a loop may not step with every batch

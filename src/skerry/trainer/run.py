@@ -137,7 +137,9 @@ class Run(Recording):
             schedulers = self._trainee.schedulers(self._optimizers.optimizers)
             shift = ClassShift(lambda: site_task(self._bundle), self._trainee.model, site_info(self._bundle))
             withheld = self._sample if withheld is None else withheld
-            gradients = LoopGradients(self._trainee.model, batches, schedulers, self._graphs, shift, withheld)
+            gradients = LoopGradients(
+                self._trainee.model, batches, schedulers, self._graphs, shift, withheld, self._optimizers.rivalry
+            )
             yield from self._align(gradients)
         yield from self._align(self.gradients)
 
@@ -244,7 +246,7 @@ class Run(Recording):
         """What follows a step, and may change the weights."""
         if self._owes_mixer:
             self._owes_mixer = False
-            self._trainee.mixer.after_step(self.progress)
+            self._trainee.mixer.after_step(self.progress, momentum=not self._optimizers.rivalry)
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
 

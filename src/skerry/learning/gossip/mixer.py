@@ -128,14 +128,15 @@ class Mixer:
         if not self._catch_up.age:
             self._catch_up.compare(rounds_gone)
 
-    def after_step(self, progress: float) -> None:
+    def after_step(self, progress: float, *, momentum: bool = True) -> None:
         self._progress = progress
         self.core.after_step()
         self.scales.after_step(progress)
         self._buffers.after_step(progress)
         silence = progress * self._plan.rounds - self._tally.last_round
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
-        self._outer_step.after_step(progress, float(self._optimizer.param_groups[0].get("lr") or 0), trust)
+        rate = float(self._optimizer.param_groups[0].get("lr") or 0)
+        self._outer_step.after_step(progress, rate, trust if momentum else 0.0)
 
     def stop(self) -> None:
         """Call when the model goes back to its user."""

@@ -26,6 +26,7 @@ from skerry.learning.align.sample import BatchSample
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.effort import rows_in
 from skerry.trainer.graphs import GraphWatch
+from skerry.trainer.rivalry import Rivalry
 
 MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then never will
 
@@ -47,26 +48,26 @@ class LoopGradients:
         graphs: GraphWatch,
         shift: ClassShift,
         withheld: Iterable[Any] = (),
+        rivalry: Rivalry | None = None,
     ) -> None:
         self._graphs, self._shift, self._withheld, self._losses = graphs, shift, withheld, LossWatch()
-        self._is_sampled = isinstance(withheld, BatchSample)
+        self._rivalry, self._is_sampled = rivalry, isinstance(withheld, BatchSample)
         batches = (withheld.others() if isinstance(withheld, BatchSample) else None) or batches
         self._model, self._schedulers = model, set(schedulers)
         self._batches = (batch for batch in batches if not isinstance(batch, Exception))
         self._parameters = set(model.parameters())
         self._taken: dict[Tensor, Tensor] = {}
         self._has_stepped, self._accumulates = False, True
-        self._first_to_step: set[Optimizer] = set()  # after a backward pass
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
         """This round's gradients, and then the losses on withheld rows that the aligner wants."""
-        if self._has_rivals:
+        if self._rivalry:
             return
         wanted_rows = aligner.wanted_rows
         is_stale = self._graphs.allow_abandoned()  # a forward pass from before the weights moved is still open
         self._shift.tell(aligner)
         with self._diverted():
-            while (step := (yield from self._step(self._batches))).batches and not self._has_rivals:
+            while (step := (yield from self._step(self._batches))).batches:
                 if not is_stale:
                     aligner.add_gradient(step.rows, math.nan if self._is_sampled else step.loss / step.batches)
                     wanted_rows -= step.rows
@@ -74,15 +75,10 @@ class LoopGradients:
                 is_stale = False
                 if wanted_rows <= 0 or not has_time():
                     break
-        if math.isfinite(step.loss) and not (self._has_rivals or self._graphs.is_pending()) and self._withheld_count:
+        if self._withheld_count and math.isfinite(step.loss) and not self._graphs.is_pending():
             for each in aligner.unscored_passes():
                 aligner.add_withheld_loss(each, *(yield from self._withheld_loss()))
         self._graphs.abandon()
-
-    @property
-    def _has_rivals(self) -> bool:
-        """Whether optimizers follow different losses, as in a GAN. No one loss could then steer or judge a pass."""
-        return len(self._first_to_step) > 1
 
     def _step(self, batches: Iterator[Any]) -> Generator[Any, None, _Step]:
         """Follows the loop to its next step, however many batches it adds up, and leaves the gradient in `.grad`."""
@@ -136,9 +132,6 @@ class LoopGradients:
             with torch.enable_grad():
                 loss = closure()
             args, kwargs = args[:1], kwargs | {"closure": lambda: loss}
-        if self._losses.is_fresh:
-            self._first_to_step.add(optimizer)
-            self._losses.is_fresh = False
         scale = getattr(optimizer, "grad_scale", None)  # a fused optimizer unscales for itself
         for parameter in held:
             if parameter.grad is not None and parameter in self._parameters:

@@ -14,7 +14,6 @@ from torch.amp import GradScaler
 
 class LossWatch:
     def __init__(self) -> None:
-        self.is_fresh = False  # set by each backward pass
         self._losses: list[Tensor] = []
         self._scale = 1.0
 
@@ -30,7 +29,6 @@ class LossWatch:
         def backward(tensors: Any, grad_tensors: Any = None, *args: Any, **kwargs: Any) -> None:
             if threading.current_thread() is thread and isinstance(tensors, Tensor) and grad_tensors is None:
                 self._losses.append(tensors.detach().float() / self._scale)
-                self.is_fresh = True
             plain_backward(tensors, grad_tensors, *args, **kwargs)
 
         def scale(scaler: GradScaler, outputs: Any) -> Any:
