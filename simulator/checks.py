@@ -117,15 +117,14 @@ class Checks:
         require(not unsaved(), f"saved: {unsaved()} are in the model, but were never saved")
 
     def _could_be_saved(self, site: int) -> bool:
-        """Its pieces exist, it and three other members run, and none is down to its bytes for latecomers."""
+        """Its pieces exist, and it and three other members run and are not down to their bytes for latecomers."""
         if self._is_lost(self._plan.sites[site].name):
             return False
         machines = [self._fleet.machines[member] for member in self._fleet.topology.members(site)]
-        running = {machine.site: machine for machine in machines if machine.life}
         merge = self._plan.merge
         least_bytes = LATE_DOWNLOADS * billed_bytes(self._plan, merge.total_bytes) + merge.batch_bytes
-        rooms = [machine.life.site.account.ledger.bulk_room for machine in running.values() if machine.life]
-        return site in running and len(running) > KEEPERS and min(rooms) > least_bytes
+        able = [m.site for m in machines if m.life and m.life.site.account.ledger.bulk_room > least_bytes]
+        return site in able and len(able) > KEEPERS
 
     def _watch_waits(self) -> None:
         """From now on, at growing intervals: a site whose commit has stood still since the last look says why."""

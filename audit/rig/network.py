@@ -127,3 +127,7 @@ class Network:
     def clamp_segments(self, size_bytes):
         """New connections carry only so much in each packet."""
         nft(f"add rule ip faults loss tcp flags syn tcp option maxseg size set {size_bytes}")
+
+    def mend(self):
+        """End all loss, resets and clamping. Cuts stay."""
+        nft("flush chain ip faults loss")

@@ -143,6 +143,41 @@ def align_restart(stage):
     claim_one_correction(fleet, fleet.others([wiped]), passes)
 
 
+def align_aborts(stage):
+    """In the passes, some site's connections are all aborted twice a second. The passes go on."""
+    fleet = stage.fleet(sites=8, **LONG_STAGE)
+    fleet.start()
+    passes = in_passes(stage, fleet)
+    fleet.note("aborts")
+    while not any(site.events("aligned") for site in fleet.sites):
+        stage.random.choice(fleet.sites).host.abort_connections()
+        time.sleep(0.5)
+    claim_one_correction(fleet, fleet.sites, passes)
+
+
+def align_running_low(stage):
+    """On a tight budget, tiny packets make aligning cost more than planned. It stops short of the commit's bytes."""
+    fleet = stage.fleet(sites=6, budget="4 models", kbit_s=4000, round_trip_s=0.01, gossip="none", duration_s=150)
+
+    def reconnect():
+        for site in fleet.sites:
+            site.host.abort_connections()
+
+    fleet.start()
+    fleet.at(1, plus_s=-5)
+    fleet.note("small packets")
+    stage.network.clamp_segments(size_bytes=88)
+    reconnect()
+    fleet.first_event("aligned")
+    sent = max(site.sent_bytes() for site in fleet.sites)
+    stage.network.mend()
+    reconnect()
+    held = sum(fleet.plan["budget"][f"{part}_bytes"] for part in ("margin", "last_reserve", "merge", "observer"))
+    room = fleet.plan["sites"][0]["budget_bytes"] - held
+    fleet.claim("aligning came near its limit", sent > 0.9 * room, f"{sent} of {room} bytes")
+    claim_one_correction(fleet, fleet.sites, passes=0)
+
+
 def align_own_loop(stage):
     """Every site runs a loop of its own, with AdamW. In the passes, one program is killed and run again."""
     fleet = stage.fleet(sites=6, **LONG_STAGE)
@@ -190,4 +225,6 @@ SCENARIOS = [
     align_pauses,
     align_trainers,
     align_own_loop,
+    align_aborts,
+    align_running_low,
 ]
