@@ -1,12 +1,15 @@
 """Hard cases of the align stage. Every story also passes the checks of the commit's promises."""
 
+import asyncio
 from collections import Counter
+from unittest import mock
 
 import pytest
 
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
 from skerry.merge.align.tree import Tree
+from skerry.net.packets import Packets
 from skerry.planning.forecast import forecast
 from tests.simulator.telling import contributors, run_to, status, story
 
@@ -191,3 +194,33 @@ def test_a_region_that_goes_dark_is_found_in_a_few_rounds_time():
         run_to_round(fleet, 5, site=1)
         assert log_of(fleet, 1).end.absent == set(range(0, 32, 4))
         assert fleet.now_s - began_s < 12 * fleet.plan.align.pass_s
+
+
+def test_passes_that_cost_far_more_than_planned_still_come_to_a_last_one():
+    with story(6, passes=96, budget_models=3, rate_bytes_s=10**6, round_trip_s=0.02) as (fleet, _):
+        run_to(fleet, "aligning")
+        for machine in fleet.machines:
+            machine.life.transport._packets = Packets(700)
+            fleet.record(machine, "FAULT costly packets")
+        run_to(fleet, "aligned")
+        for machine in fleet.machines:
+            machine.life.transport._packets = Packets(0)
+        assert len(corrections(fleet)) == 1
+        assert all(event.fields["complete"] and event.fields["rounds"] > 16 for event in fleet.events("aligned"))
+
+
+def test_late_answers_do_not_move_a_right_clock():
+    with aligning(6) as (fleet, _):
+        site = fleet.machines[0].life.site
+        try_ask, errors_s = site.peers.try_ask, []
+
+        async def late(*arguments, **options):
+            answer = await try_ask(*arguments, **options)
+            await asyncio.sleep(0.8 * fleet.plan.link.patience_s)
+            return answer
+
+        with mock.patch.object(site.peers, "try_ask", late):
+            while fleet.now_s < fleet.plan.cutoff_s:
+                fleet.run_for(60)
+                errors_s.append(abs(status(fleet, 0).clock_error_s))
+        assert max(errors_s) < 0.1

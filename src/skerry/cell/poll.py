@@ -57,7 +57,8 @@ class Poll:
         if vote and vote.granted:
             self.tally.add(member, vote)
             if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
-                self.clock_offsets_s.append(vote.clock_unix_s - now())
+                # From the call's middle, so that no delay makes a reading wrong by more than the clock's tolerance.
+                self.clock_offsets_s.append(vote.clock_unix_s - (asked_at + now()) / 2)
         elif vote and (vote.incarnation or vote.memory):
             self.refusal = vote
         if context.peers.is_up(member):  # otherwise its probes do the backing off

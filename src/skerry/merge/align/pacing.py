@@ -12,12 +12,22 @@ ROUNDS_REMEMBERED = 9
 OVERDUE = 1.5  # in typical rounds
 LISTENING_SHARE = 0.2  # of a pass's bytes: what it costs only to fetch the totals
 SPARE_ROUNDS = 2  # the stage aims to end with the bytes and the time for this many to spare
+LEAST_PASSES_MEASURED, COSTLY = 16, 1.25  # a site's share of the relaying varies from one pass to the next
 
 
 class Pacing:
     def __init__(self, plan: AlignSchedule, patience_s: float) -> None:
         self._plan, self._patience_s = plan, patience_s
         self._durations_s: deque[float] = deque(maxlen=ROUNDS_REMEMBERED)
+        self._pass_bytes: float = plan.pass_bytes
+        self._first: tuple[int, int] | None = None  # a round, and the bytes that were left after it
+
+    def note_bytes(self, round: int, left_bytes: int) -> None:
+        """Passes may cost far more than planned, as on a path that loses packets or takes only small ones."""
+        first_round, first_bytes = self._first = self._first or (round, left_bytes)
+        if round - first_round >= LEAST_PASSES_MEASURED:
+            mean_bytes = (first_bytes - left_bytes) / (round - first_round)
+            self._pass_bytes = mean_bytes if mean_bytes > COSTLY * self._plan.pass_bytes else self._plan.pass_bytes
 
     def note(self, round: int, duration_s: float) -> None:
         if round:
@@ -48,5 +58,5 @@ class Pacing:
     def rounds_left(self, round: int, left_s: float, left_bytes: int) -> int:
         """Counting this one, and at least one."""
         by_time = left_s / self.typical_s(max(round, 1)) - SPARE_ROUNDS
-        by_bytes = left_bytes / self._plan.pass_bytes - SPARE_ROUNDS
+        by_bytes = left_bytes / self._pass_bytes - SPARE_ROUNDS
         return max(1, int(min(self.planned_left(round), by_time, by_bytes)))

@@ -180,6 +180,7 @@ class Align:
             contributing.cancel()
         if not log.end.was_empty:  # or it waited for trainers, and says nothing of the next
             self._pacing.note(round, now() - self._catch_up.round_began)
+        self._pacing.note_bytes(round, self._room_bytes())
         self._sums = []
         log.append(totals)
 
