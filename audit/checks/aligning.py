@@ -30,7 +30,8 @@ def ends_in_time(record):
             stops = [
                 event["time"]
                 for event in life["events"]
-                if event["event"] == "aligned" or (event["event"] == "decided" and event["of"] == machine.site)
+                if event["event"] in ("aligned", "failed", "stopped")
+                or (event["event"] == "decided" and event["of"] == machine.site)
             ]
             stopped = min([*stops, life.get("ended", life["events"][-1]["time"])])
             if stopped > due:
