@@ -224,3 +224,14 @@ def test_late_answers_do_not_move_a_right_clock():
                 fleet.run_for(60)
                 errors_s.append(abs(status(fleet, 0).clock_error_s))
         assert max(errors_s) < 0.1
+
+
+def test_a_site_that_is_storing_can_still_pay_for_the_totals_that_it_could_before_and_no_more():
+    with aligning(6) as (fleet, _):
+        run_to(fleet, "aligned", site=0)
+        ledger = fleet.machines[0].life.site.account.ledger
+        room_bytes = ledger.align_room
+        run_to(fleet, "saved", site=0)
+        assert ledger.align_room < 0
+        assert ledger.affords(room_bytes // 2, Purpose.PASSES, bulk=True)
+        assert not ledger.affords(room_bytes + fleet.plan.align.pass_bytes, Purpose.PASSES, bulk=True)

@@ -16,6 +16,7 @@ from collections import Counter
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import BudgetPlan
 
+COMMIT_PURPOSES = Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD
 STRANGERS_SHARE = 0.01
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
 FORFEIT_SHARE = 0.2  # of what is left for the commit: the most that one restart in it may forfeit
@@ -165,8 +166,9 @@ class Ledger:
         match purpose:
             case Purpose.GOSSIP:
                 return self.align_room - self._plan.align_bytes
-            case Purpose.PREVIEW | Purpose.PASSES:
-                return self.align_room
+            case Purpose.PREVIEW | Purpose.PASSES:  # a peer may still need the last totals once the commit has begun
+                committed = sum(self.this_incarnation[each] for each in COMMIT_PURPOSES)
+                return self.align_room + min(committed, self._plan.merge_bytes)
             case Purpose.EARLIER_RUN:
                 return self.align_room if bulk and not self._finished else bulk_room
             case Purpose.OBSERVER if self._finished:

@@ -129,8 +129,9 @@ class Align:
         if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
             totals = await log.totals(name.round) or []
             total = totals[name.slice] if name.slice < len(totals) else None
-        refusals_bytes = self._schedule.pass_bytes / 8
-        if total and name.lineage in (None, total.lineage) and self._room_bytes() > len(total.payload) + refusals_bytes:
+        needed_bytes = len(total.payload if total else b"") + self._schedule.pass_bytes // 8  # the rest is for refusals
+        can_pay = self._context.account.affords(needed_bytes, Purpose.PASSES, bulk=True)
+        if total and name.lineage in (None, total.lineage) and can_pay:
             return AlignReply(len(log), total)
         forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
