@@ -2,12 +2,13 @@
 
 The audit checks five promises: one model, saved means in the model, steps count once, delay or exclusion but never a
 guess, and bytes within budget. It was written from those, the manual, `--help` and the files that the commands leave
-behind, without reading `src/`, the simulator or the other tests. `audit/` imports nothing from skerry.
+behind, without reading `src/`, the simulator or the other tests. The part on [aligning](#aligning) is by a second auditor, who
+wrote none of the product beforehand but did read it. `audit/` imports nothing from skerry.
 
 ```sh
 python -m audit                                   # every scenario; --help describes them
 python -m audit --seed 1 --seeds 20 random-faults
-pytest tests/audit                                # one scenario, and 17 doctored records that must fail
+pytest tests/audit                                # one scenario, and 24 doctored records that must fail
 python -m audit.machines --help                   # the same checks on machines of your own
 ```
 
@@ -53,8 +54,8 @@ died for good is held to its last ceiling.
 ## Findings
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a
-kernel's count over budget. Finding 9 broke promise 2: a site said "saved" too early. It is fixed. **Findings 10 and 11 are
-open,** and break no promise.
+kernel's count over budget. Finding 9 broke promise 2: a site said "saved" too early. It is fixed. **Findings 10, 11 and
+15 are open,** and break no promise. Findings 12 to 15 are under [aligning](#aligning).
 
 | | Scenario | What happened | State |
 | --- | --- | --- | --- |
@@ -128,6 +129,82 @@ All on one 32-core machine. Up to `f4f48d1`, other work kept it at a load of 60 
 | `resets` and `damaged-disks`, seeds 2071 to 2074 at `de343a1` | All 8 passed. One `damaged-disks` took 221 s, and the others 141 to 161 s |
 
 Seven scenarios were added in `81dee9c`, and `salvage` and `replaced-machine` in `7d4868c`. Their first runs are not listed.
+
+## Aligning
+
+What is promised comes from [Aligning](../docs/aligning.md) and [Guarantees](../docs/guarantees.md). The rig now reads each
+site's kernel counter five times a second, and each line of results says how many passes the fleet took.
+
+| Promise | Check on every record | Scenarios aimed at it |
+| --- | --- | --- |
+| Promises 1 to 4 do not rest on aligning, and the cap holds | All of the above | All ten `align-` scenarios |
+| It ends by the plan's time | `ends_in_time`, within 2 s | `align-even-split`, `align-latecomer`, `trickle` |
+| It spares the commit's bytes | `spares_the_commit`, by the kernel | `align-running-low` |
+| Passes advance no steps, optimizer or scheduler | `passes_take_no_steps`, `steps_count_once` | `align-own-loop` |
+| The manifest names each contribution's correction | `corrections_are_listed`; `corrections_are_carried`, from the stored pieces and the site's checkpoints | `align-uneven-split`, `align-trainers` |
+| It goes on while sites die, stall or restart | `aligns_when_undisturbed`, and claims that passes follow the fault | `align-kills`, `align-pauses`, `align-restart`, `align-aborts` |
+| A dead or hung trainer, or unsound gradients, stay local | Finite weights | `align-trainers` |
+| Only a majority goes on, and `status` names the wait | | `align-even-split`, `align-uneven-split` |
+| Every surviving contributor ends saved | `survivors_are_saved` | All |
+| One rebooted peer tells a latecomer, after the default linger | `told` | `align-latecomer` |
+| The final model carries nothing of skerry's | `averaged` | All |
+
+| | Scenario | What happened | State |
+| --- | --- | --- | --- |
+| 12 | `align-restart`, seed 4118 | All sites were killed at pass 15 of 152. Daemons were back in 4 s and trainers in 15 s. In between the daemons ran the other rounds empty, so **no site had a correction**, with 64 s of the stage unused | Fixed in `b9816d4`. The simulator had missed it, because its trainers started with their daemons |
+| 13 | `align-running-low`, seed 5204 | Passes cost over twice their plan. The fleet paced them by the planned cost, ran out at pass 58 without a last one, idled for 20 s and committed two corrections. The commit's bytes were spared | Fixed in two steps. Since `9c43c32` a site paces by what its passes have cost. The seed then failed again: peers that had begun the commit refused to hand out the last total, because its bytes counted against aligning's. They no longer do |
+| 14 | `trickle`, seed 5203 | A site behind a link at 1% stopped aligning 3.2 s late. Its peers' clock readings had all come late, and had pulled its right clock back | Fixed in `9c43c32`: a reading counts from the middle of its call |
+| 15 | `aborts-and-crashes`, seeds 4117 and 5203 | With a million weights and 16 slices, and one of 8 sites losing its connections every 0.5 s, the fleet took 1 and 0 of 70 passes on idle links. `resets` took 9 or 10 of 70. With one slice, `align-aborts` takes 141 of 152 | **Open.** The commit is unharmed. The scenario fails `aligns_when_undisturbed` whenever no pass at all is made |
+
+Finding 15 also shows in the simulator, so it is not for want of processors. A broken call takes an addend out of its slice's
+sum, and makes both ends pass each other over until a poll, and polls back off. A round needs every slice. Two quick cures
+were tried there, on two seeds each. Sending a broken addend once more gave 0 and 2 rounds of 41. With that, not passing over
+a child whose call broke gave 0 and 0. Neither was kept.
+
+### What aligning did to the older scenarios
+
+They kept passing, but several no longer tested what they said.
+
+| Scenario | What had changed | It now |
+| --- | --- | --- |
+| `random-faults` | Its twelve faults all fell in aligning | Has a twin, `random-commit-faults` |
+| `even-split`, `flapping`, `running-dry`, `siege` | They were timed from the cutoff, so less of each fell in the commit | Are timed from the commit's latest start |
+| All that are lossless | Every site contributes the same best pass, so a wrong weight would not move the average | `plain-merge` and `killed-in-training` do not align |
+| `killed-in-training` (failed, seed 4117) | Training had shrunk from 106 to 58 s, too short for five restarts. Passes would also hide the site's own weights | Does not align, which restores both |
+| `blackout` (failed, seed 4117) | The lean commit ended 0.9 s after the manifest, before the kill. The rig then stopped nodes that had only just been started | Has a model of four times the size, and demands that nobody had finished |
+
+### Runs
+
+All on ten shared cores of a busy machine.
+
+| Run | Result |
+| --- | --- |
+| The 39 older scenarios, seed 4117 at `c86c081` | 37 passed. `killed-in-training` and `blackout` were wrong, as above |
+| Eight new ones, seed 4118 | Finding 12. The rig crashed on a contributor without a correction, and `align-pauses` ran out of passes before its second pause |
+| Those on a plan with more passes, `plain-merge` and `random-commit-faults`, seed 4118, with the fix | All 10 passed |
+| All 49, seed 5203 at `6b5ce59` | 46 passed. Findings 14 and 15. In `two-copies`, `ends_in_time` took a node that had exited for one that was still aligning |
+| `align-aborts` and `align-running-low`, seed 5204 | Finding 13. That seed failed after the first fix, and passed after the second. `trickle`, seed 5203, passed after its fix |
+
+### Changes to checkers and fault tests since 0.2.1
+
+| Change | As strict as before? |
+| --- | --- |
+| The simulator excuses no seed that runs out of budget | Stricter. But that edit dropped `--finish`, so **no random seed had an order** from `ac60144` until `abb9fae`. The test now demands that orders arrive |
+| Its new checks of waits and of aligning | Stricter |
+| Its check that survivors are saved | New. One poor member excused a whole cell. It now takes a poor site, or fewer than three able peers. No exemption was used in 309 seeds |
+| Its faults' times | Where a seed aligns, 30% of faults fall in the commit by time, against 45% before. A quarter of the seeds do not align |
+| Four stories pinned to about 12 bits | Yes: they run as before. At the default precision none shows a fault. One kills all four holders of a contribution that is by then saved, one starves itself by a formula for 12 bits, one is over before its fault, and one sends 3.94 copies where 3.9 are allowed |
+| The flickering cell's added flaps | Looser, since they hand the site what it should notice. The story now also runs without them |
+| `has_many_absent` in place of `is_settled`; the planted bugs | Yes: the same under new names |
+| The audit's reader of the grid | Yes: it imports nothing from skerry, and still compares bit for bit |
+| The audit's exception for `skerry.scales:` | Yes: it demands that they change nothing. It now also demands that the final model lacks them |
+| The planner's tests | Looser: any plan could pass by not aligning, and three bounds had gone. The plan must align again, the commit's floor is at most 1 T, gossip gets at least 1.5 M (it was 1.8), and a stated amount of gossip is honoured |
+| `test_unplanned.py` | Looser: it had left the default plan. That hid a refusal whose advice no longer worked. Both are mended. A buffer that changes unplanned can need a larger budget than in 0.2.1 |
+| The budget that `plan` must refuse, 0.2 models in place of 1 | Yes: 1 model is now enough |
+
+Promise 5 has a new exception, for a finished site that serves latecomers alone and whose disk is then rolled back. It does
+narrow the cap over all of a site's lives. It follows from letting one rebooted peer hand over the model, since that peer
+cannot tell an old disk from a sound one. The audit does not test it.
 
 ## On separate machines
 
@@ -278,16 +355,20 @@ lingering. At `2c804c4` it was looser than the old one in two ways. At `de343a1`
   after one second of a pause, a slow link or greedy gossip at the start of the run, and after rot on an empty shelf. The
   real sites exit promptly in all four cases. So this is a gap in the check, and no fault of theirs was seen.
 
+`fe4e20f` then narrowed the excuse to faults that can hide a site and are not over by the cutoff. That is never looser, and
+closes the gap for random seeds. Stories do not record the end of a fault, so in a story a brief pause still excuses a linger.
+
 ## Not checked
 
 - **Torn blocks.** The machines' power loss never half-writes a 4 KiB block, and any fsync saves all renames. So a missing
   fsync of a folder would go unseen.
+- **Aligning on separate machines,** with delay or power loss; that `heldout()` steers nothing; BatchNorm in the passes.
 - **Accuracy**, fleets over 12 sites, cells of 32, and outages over 190 s.
 - **That no training row leaves its site,** and that most bytes go to the merge.
 - **A real VPN.** The audit sets `packet_overhead` to 0 B, so the default of 80 B meets no tunnel. Nor does it use host
   names or IPv6, or spend the observer's allowance.
 - **Two releases in one fleet,** an upgrade in mid-run, and a next run from `init_from`.
-- Half-precision, tied and frozen tensors; `skerry.join`; `doctor` and `verify`; a replaced observer's key; a start on a
+- Half-precision, tied and frozen tensors; `doctor` and `verify`; a replaced observer's key; a start on a
   full disk; an impostor that listens at a site's address.
 - That a wiped site takes its peers' model before it gossips. Only its events and bytes are checked.
 - A cell that cannot afford two copies, a last holder that makes its cell's sums (`collecting`), and an exclusion for
