@@ -30,6 +30,7 @@ from skerry.waiting import Signal, now, race, until
 SHORT_SHARE = 0.25
 RELAYING_ROUNDS = 1.75  # a site that can afford fewer gives up relaying, while it can still finish the round
 ROUNDS_AHEAD = 2
+LAGGING_SHARE = 0.25  # of the first storing deadline
 INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
 
 
@@ -142,8 +143,10 @@ class Align:
         return self._sums[name.slice] if is_current and name.slice < len(self._sums) else None
 
     async def _until_left_behind(self) -> None:
+        """Only so long that the site can still store before its cell may exclude it for having frozen nothing."""
+        merge = self._context.plan.merge
         await until(lambda: self._commit_began, self._changed)
-        await asyncio.sleep(self._context.plan.merge.grace_s)
+        await asyncio.sleep(min(merge.grace_s, LAGGING_SHARE * (merge.own_fault_deadline_s or merge.store_deadline_s)))
 
     async def _take_rounds(self) -> None:
         log, catch_up = self.log, self._catch_up
