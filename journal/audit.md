@@ -54,8 +54,9 @@ died for good is held to its last ceiling.
 ## Findings
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a
-kernel's count over budget. Finding 9 broke promise 2: a site said "saved" too early. It is fixed. **Findings 10, 11 and
-15 are open,** and break no promise. Findings 12 to 15 are under [aligning](#aligning).
+kernel's count over budget. Finding 9 broke promise 2: a site said "saved" too early. It is fixed. Finding 16
+excluded a healthy site, and is fixed. **Findings 10, 11, 15 and 17 are open,** and break none of the five promises. Findings 12
+to 17 are under [aligning](#aligning).
 
 | | Scenario | What happened | State |
 | --- | --- | --- | --- |
@@ -155,6 +156,8 @@ site's kernel counter five times a second, and each line of results says how man
 | 13 | `align-running-low`, seed 5204 | Passes cost over twice their plan. The fleet paced them by the planned cost, ran out at pass 58 without a last one, idled for 20 s and committed two corrections. The commit's bytes were spared | Fixed in two steps. Since `9c43c32` a site paces by what its passes have cost. The seed then failed again: peers that had begun the commit refused to hand out the last total, because its bytes counted against aligning's. They no longer do |
 | 14 | `trickle`, seed 5203 | A site behind a link at 1% stopped aligning 3.2 s late. Its peers' clock readings had all come late, and had pulled its right clock back | Fixed in `9c43c32`: a reading counts from the middle of its call |
 | 15 | `aborts-and-crashes`, seeds 4117 and 5203 | With a million weights and 16 slices, and one of 8 sites losing its connections every 0.5 s, the fleet took 1 and 0 of 70 passes on idle links. `resets` took 9 or 10 of 70. With one slice, `align-aborts` takes 141 of 152 | **Open.** The commit is unharmed. The scenario fails `aligns_when_undisturbed` whenever no pass at all is made |
+| 16 | `align-running-low`, seed 5207 | A healthy site missed the last total, and went on aligning for a grace period of 15 s after its cell had begun the commit. The first storing deadline was 13 s, so **it was excluded** for having frozen nothing | Fixed in `1c611fa`: it lags by at most a quarter of that deadline. A simulator story holds that |
+| 17 | `align-running-low`, seeds 5207 to 5209 | Aligning ended at its byte limit, just as all connections were aborted. One or two sites missed the last total, or had another, so the manifest lists two or three corrections | **Open.** The manifest names each, and the average is exact. The scenario demands one correction, and so fails on about half of its seeds |
 
 Finding 15 also shows in the simulator, so it is not for want of processors. A broken call takes an addend out of its slice's
 sum, and makes both ends pass each other over until a poll, and polls back off. A round needs every slice. Two quick cures
@@ -184,6 +187,8 @@ All on ten shared cores of a busy machine.
 | Those on a plan with more passes, `plain-merge` and `random-commit-faults`, seed 4118, with the fix | All 10 passed |
 | All 49, seed 5203 at `6b5ce59` | 46 passed. Findings 14 and 15. In `two-copies`, `ends_in_time` took a node that had exited for one that was still aligning |
 | `align-aborts` and `align-running-low`, seed 5204 | Finding 13. That seed failed after the first fix, and passed after the second. `trickle`, seed 5203, passed after its fix |
+| `align-running-low`, seeds 5205 to 5209 at `fdb1b83` | 2 of 5 passed. Findings 16 and 17 |
+| All 51, seed 6311 at `fdb1b83` | Stopped within a minute, before any result, for the fix of finding 16 |
 
 ### Changes to checkers and fault tests since 0.2.1
 
