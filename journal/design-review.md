@@ -147,7 +147,7 @@ An import contract forbids cycles, and holds. No code remains for 0.1.0 or 0.2.0
 | Before | Now |
 | --- | --- |
 | `trainer/run.py` both paced the loop and read the daemon's messages | `trainer/inbox.py` has the second |
-| *Ashore*, *life*, *shelf* and *meeting* remained in names, comments, messages and the manual | The observer, an incarnation, the piece store, an exchange or a handshake |
+| *Ashore*, *life*, *shelf* and *meeting* remained in names, comments, messages and the manual | The observer, an incarnation, the piece store, an exchange or a handshake. Three seeds gave the same trace before and after the simulator's renaming |
 | `learning/` had no map, and that of `merge/` lacked aligning | Each `__init__.py` has one |
 | The manual's overview showed the last release's merge, budget and folders | It shows today's, and where to start on three common changes |
 | The changelog listed aligning as a feature only | It also gives the steps for a user's own loop, for alerts, and for turning it off |

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from simulator.disk import Platter
-from simulator.fleet import Event, Fleet, Life, Machine
+from simulator.fleet import Event, Fleet, Incarnation, Machine
 from simulator.stand_ins import weight_of, weights_after
 from skerry.budget.meter import Purpose
 from skerry.daemon.site import Site
@@ -72,20 +72,21 @@ class Checks:
         fleet = self._fleet
         decisions = [event.fields["outcome"] for event in fleet.events("decided")]
         if "contributed" not in decisions and len(self._decided) == len(fleet.machines):
-            for machine in (m for m in fleet.machines if m.life and not m.failure):
+            for machine in (m for m in fleet.machines if m.incarnation and not m.failure):
                 last_start = fleet.events("started", machine.site)[-1]
                 knows = any(event.time_s >= last_start.time_s for event in fleet.events("manifest", machine.site))
                 require(knows, f"progress: nobody contributed, and site-{machine.site} has not found that out")
-            if any(m.life and not m.failure for m in fleet.machines) and self._may_have_been_away():
+            if any(m.incarnation and not m.failure for m in fleet.machines) and self._may_have_been_away():
                 fleet.run_for(fleet.plan.merge.linger_s)
                 self.safety(harmed=set(range(len(fleet.machines))))  # who was excluded has been judged already
             require(
-                all(m.failure or not m.life for m in fleet.machines), "progress: nobody contributed, yet sites wait"
+                all(m.failure or not m.incarnation for m in fleet.machines),
+                "progress: nobody contributed, yet sites wait",
             )
             return "nobody contributed"
         for machine in fleet.machines:
             require(not machine.failure, f"progress: site-{machine.site} gave up: {machine.failure}")
-        stalled = {m.site: m.life.ask(Site.status) for m in fleet.machines if m.life and not m.final}
+        stalled = {m.site: m.incarnation.ask(Site.status) for m in fleet.machines if m.incarnation and not m.final}
         if not stalled:
             return "finished"
         waits = {waiting.what for status in stalled.values() for waiting in status.waiting}
@@ -123,21 +124,21 @@ class Checks:
         machines = [self._fleet.machines[member] for member in self._fleet.topology.members(site)]
         merge = self._plan.merge
         least_bytes = LATE_DOWNLOADS * billed_bytes(self._plan, merge.total_bytes) + merge.batch_bytes
-        able = [m.site for m in machines if m.life and m.life.site.account.ledger.bulk_room > least_bytes]
+        able = [m.site for m in machines if m.incarnation and m.incarnation.site.account.ledger.bulk_room > least_bytes]
         return site in able and len(able) > KEEPERS
 
     def _watch_waits(self) -> None:
         """From now on, at growing intervals: a site whose commit has stood still since the last look says why."""
         fleet = self._fleet
 
-        def look(gap_s: float, looks: int, before: dict[Life, tuple[int, bool]]) -> None:
+        def look(gap_s: float, looks: int, before: dict[Incarnation, tuple[int, bool]]) -> None:
             seen = {}
             for machine in fleet.running():
-                assert machine.life
-                status = machine.life.ask(Site.status)
-                if status.phase in ("storing", "summing", "spreading") and not machine.life.process.paused:
-                    seen[machine.life] = state = len(machine.piece_db.history), bool(status.waiting)
-                    if state == before.get(machine.life) and not status.waiting:
+                assert machine.incarnation
+                status = machine.incarnation.ask(Site.status)
+                if status.phase in ("storing", "summing", "spreading") and not machine.incarnation.process.paused:
+                    seen[machine.incarnation] = state = len(machine.piece_db.history), bool(status.waiting)
+                    if state == before.get(machine.incarnation) and not status.waiting:
                         self._faults.append(f"waits: {status.site} has been idle for {gap_s:.0f} s, and names no wait")
             if looks:
                 fleet.timeline.after(1.3 * gap_s, look, 1.3 * gap_s, looks - 1, seen)
@@ -152,7 +153,7 @@ class Checks:
         before = (event for event in fleet.history if event.time_s < fleet.cutoff_s)
         healed = sum(event.name.removeprefix("END OF ") in HIDING_FAULTS for event in before)
         return (
-            any(not machine.life and not machine.failure for machine in fleet.machines)
+            any(not machine.incarnation and not machine.failure for machine in fleet.machines)
             or max(times_s) - min(times_s) > fleet.plan.link.patience_s
             or struck > healed
         )
@@ -204,7 +205,7 @@ class Checks:
         forgotten_bytes = self._fleet.network.sent_bytes[site].total() - spent_bytes
         require(
             forgotten_bytes <= self._plan.budget.margin_bytes,
-            f"budget: site-{site} has forgotten {forgotten_bytes} bytes of its earlier lives, more than the margin",
+            f"budget: site-{site} has forgotten {forgotten_bytes} bytes from before its restart, more than the margin",
         )
 
     def _stays_within_budget(self) -> None:
@@ -283,15 +284,15 @@ class Checks:
         return len(self._fleet.events("started", machine.site)) - 1 > MOST_RESTARTS
 
     def _is_spent(self, machine: Machine) -> bool:
-        assert machine.life
-        return not machine.life.site.account.affords(2 * self._plan.merge.batch_bytes, Purpose.SUM, bulk=True)
+        assert machine.incarnation
+        return not machine.incarnation.site.account.affords(2 * self._plan.merge.batch_bytes, Purpose.SUM, bulk=True)
 
     def _is_lost(self, name: str) -> bool:
         """Whether some piece of a decided contribution is on the disk of no running site."""
         decided = next(event.fields for event in self._fleet.events("decided") if event.fields["of"] == name)
-        shelves = [machine.piece_db.values for machine in self._fleet.running()]
+        piece_dbs = [machine.piece_db.values for machine in self._fleet.running()]
         keys = self._keys(self._index[name], bytes.fromhex(decided["digest"])) if "digest" in decided else []
-        return not all(any(piece_db.get(key) for piece_db in shelves) for key in keys)
+        return not all(any(piece_db.get(key) for piece_db in piece_dbs) for key in keys)
 
     def _keys(self, site: int, digest: bytes) -> list[str]:
         return [piece_key(copy_series(site, digest), piece) for piece in range(self._plan.merge.pieces)]

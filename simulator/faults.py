@@ -29,9 +29,9 @@ class Trouble:
         fleet, machine = self.fleet, self.fleet.machines[site]
         disk = disk if disk == "intact" or self._may_forget(site) else "intact"
         self._note("crash", [site], power_loss=power_loss, disk=disk)
-        if disk == "torn" and machine.life:
-            machine.life.control_db.tear()
-            machine.life.piece_db.tear()
+        if disk == "torn" and machine.incarnation:
+            machine.incarnation.control_db.tear()
+            machine.incarnation.piece_db.tear()
         fleet.crash(machine, power_loss=power_loss)
         if disk != "intact":
             self._forgetful.add(site)
@@ -76,11 +76,11 @@ class Trouble:
 
     def pause(self, site: int) -> Heal:
         self._note("pause", [site])
-        life = self.fleet.machines[site].life
-        if not life:
+        incarnation = self.fleet.machines[site].incarnation
+        if not incarnation:
             return lambda: None
-        life.process.pause()
-        return life.process.resume
+        incarnation.process.pause()
+        return incarnation.process.resume
 
     def fill_disk(self, site: int) -> Heal:
         self._note("full disk", [site])
@@ -94,7 +94,7 @@ class Trouble:
         set_full(True)
         return lambda: set_full(False)
 
-    def rot_shelf(self, site: int, share: float) -> Heal:
+    def rot_pieces(self, site: int, share: float) -> Heal:
         self._note("rot", [site], share=share)
         self.fleet.machines[site].piece_db.corrupt(self.fleet.now_s, share, self.fleet.random)
         return lambda: None

@@ -1,6 +1,6 @@
 """A simulated fleet: machines that run the shipped `Site`, and the history of what they report.
 
-A machine outlives its processes. It has the disks, the link and the wall clock; each start makes a new life on it.
+A machine outlives its processes. It has the disks, the link and the wall clock; each start is a new incarnation.
 """
 
 import asyncio
@@ -64,13 +64,13 @@ class Machine:
     trainer_broken: bool = False
     trainer_start_s: float = 0.0  # how long after its daemon a trainer is ready to align
     trainer_behind: bool = False  # for good, so that it gossips until its meter says no
-    life: "Life | None" = None  # while a process runs
+    incarnation: "Incarnation | None" = None  # while a process runs
     failure: str | None = None  # why its last process gave up
     final: Final | None = None
     at_crash_point: Callable[[str], None] | None = None  # called at each write, sync and send
 
 
-class Life:
+class Incarnation:
     """One run of a site's daemon."""
 
     def __init__(self, fleet: "Fleet", machine: Machine) -> None:
@@ -97,8 +97,8 @@ class Life:
         )
         self.site = site = Site(fleet.plan, machine.site, host)
         trainer = StandInTrainer(fleet.plan, lambda: machine.trainer_behind)
-        self._courier = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
-        site.route(Gossip, self._courier.follow)
+        self._relay = GossipRelay(fleet.plan, machine.site, trainer, site.peers, site.clock, site.account, random)
+        site.route(Gossip, self._relay.follow)
         self.learner = learner
         process.create_task(self._run())
 
@@ -119,12 +119,12 @@ class Life:
         finally:
             training.cancel()
             if self.process.alive:
-                self._machine.life = None
+                self._machine.incarnation = None
                 self.process.call_soon(self.process.crash)
 
     async def _train(self) -> None:
         await self.site.caught_up.wait()
-        await self._courier.run()
+        await self._relay.run()
         if self.site.align and (schedule := self._fleet.plan.align) and self.learner.may_align:
             if self._machine.trainer_start_s:
                 self.learner.may_align = False
@@ -171,7 +171,7 @@ class Fleet:
         self.clones: list[Machine] = []
         self.platters: list[tuple[int, Platter]] = []  # every disk that a site has ever had
         self.history: list[Event] = []
-        self.finals: list[Final] = []  # every model that any life wrote
+        self.finals: list[Final] = []  # every model that any incarnation wrote
         self.watchers: list[Callable[[Machine, Event], None]] = []
 
     @property
@@ -187,23 +187,23 @@ class Fleet:
         return [event for event in self.history if event.name == name and site in (None, event.site)]
 
     def start(self, machine: Machine) -> None:
-        if not machine.life:
+        if not machine.incarnation:
             self.network.dark.discard(machine.site)
             self.platters += [(machine.site, machine.control_db), (machine.site, machine.piece_db)]
             machine.failure = None
-            machine.life = Life(self, machine)
+            machine.incarnation = Incarnation(self, machine)
 
     def crash(self, machine: Machine, *, power_loss: bool = False) -> None:
         """Stop its process between two instructions. Writes that were not synced are lost."""
-        if life := machine.life:
-            machine.life = None
-            life.process.crash()
-            life.transport.vanish(quietly=power_loss)
+        if incarnation := machine.incarnation:
+            machine.incarnation = None
+            incarnation.process.crash()
+            incarnation.transport.vanish(quietly=power_loss)
         if power_loss:
             self.network.dark.add(machine.site)
 
     def running(self) -> list[Machine]:
-        return [machine for machine in (*self.machines, *self.clones) if machine.life]
+        return [machine for machine in (*self.machines, *self.clones) if machine.incarnation]
 
     def run_for(self, duration_s: float) -> None:
         self.timeline.run(self.now_s + duration_s)
@@ -223,7 +223,9 @@ class Fleet:
 
     def finish(self, within_s: float) -> bool:
         """Run until every running site holds the final model, and return whether they all do."""
-        return self.run_until(lambda: all(m.life.site.finished.is_set() for m in self.machines if m.life), within_s)
+        return self.run_until(
+            lambda: all(m.incarnation.site.finished.is_set() for m in self.machines if m.incarnation), within_s
+        )
 
 
 @contextmanager

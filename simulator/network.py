@@ -73,7 +73,7 @@ class Network:
         self.one_way_s = self.plan.link.round_trip_s / 2
         self.listeners: list[list[Any]] = [[] for _ in self.plan.sites]  # the transports at each site's address
         self.dark: set[int] = set()  # sites without power, whose kernel does not even refuse a connection
-        self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.sites]  # over all lives and copies
+        self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.sites]  # over all restarts and copies
 
     def passes(self, source: int, target: int, *, dialling: bool = False) -> bool:
         for cut in self.cuts:

@@ -24,8 +24,8 @@ def give_order(fleet: Fleet, site: int, cutoff_s: float, *, forged: bool = False
         with suppress(Refusal):
             await transport.handler(ORDERER, msgspec.msgpack.encode(Finish(order)))
 
-    if (life := machine.life) and (transport := life.transport) in fleet.network.listeners[site]:
-        life.process.create_task(deliver())
+    if (incarnation := machine.incarnation) and (transport := incarnation.transport) in fleet.network.listeners[site]:
+        incarnation.process.create_task(deliver())
 
 
 def draw_orders(fleet: Fleet, random: Random) -> None:

@@ -210,7 +210,7 @@ class Storm:
         holders = [site, *self._fleet.topology.keepers(site)[:KEEPERS]]
         for holder in self._random.sample(holders, self._random.choice([3, 4])):
             self._die(holder)
-            self.trouble.rot_shelf(holder, 1)
+            self.trouble.rot_pieces(holder, 1)
         return lambda: None
 
     def _restart_everyone(self, site: int) -> Heal:
@@ -228,7 +228,7 @@ class Storm:
         return self.trouble.clone(site, self._random.choice(["intact", "old", "empty"]))
 
     def _rot(self, site: int) -> Heal:
-        return self.trouble.rot_shelf(site, self._random.choice([0.05, 0.5, 1]))
+        return self.trouble.rot_pieces(site, self._random.choice([0.05, 0.5, 1]))
 
     def _some_sites(self, site: int, most_share: float) -> list[int]:
         pool = self._random.choice([range(len(self._fleet.machines)), self._fleet.topology.members(site)])

@@ -112,7 +112,7 @@ def weight_of(site: int) -> int:
 
 
 class StandInLearner:
-    """Every life freezes different weights, as a site may that lost its disk, so a second count would show."""
+    """Every incarnation freezes different weights, as a site may that lost its disk, so a second count would show."""
 
     def __init__(self, layout: Layout, site: int, steps: int, freeze_s: float, on_final: OnFinal) -> None:
         self._layout, self._site, self._steps, self._freeze_s, self._on_final = layout, site, steps, freeze_s, on_final

@@ -78,13 +78,13 @@ def main(sites, slices, variant, killed, real_size, seed):
         fleet.timeline.calls_left *= 100
         fleet.run_for(100)
         for machine in fleet.machines:
-            machine.life.learner.gradient_s = work_s
+            machine.incarnation.learner.gradient_s = work_s
         chance = random.Random(seed)
         for number, machine in enumerate(chance.sample(fleet.machines, round(killed * sites))):
             at_s = plan.cutoff_s + chance.uniform(align.preview_s, align.expected_s)
             fleet.timeline.at(at_s, lambda m=machine, silent=number % 2: fleet.crash(m, power_loss=silent))
         fleet.run_until(lambda: fleet.history[-1].name == "aligned", align.duration_s)
-        ended = fleet.machines[fleet.events("aligned")[0].site].life.site.align.log.positions[1:]
+        ended = fleet.machines[fleet.events("aligned")[0].site].incarnation.site.align.log.positions[1:]
         times_s = [after.elapsed_s - before.elapsed_s for before, after in itertools.pairwise(ended)]
         sent = [each[Purpose.PASSES] / len(times_s) for each in fleet.network.sent_bytes]
         click.echo(

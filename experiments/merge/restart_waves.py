@@ -36,7 +36,7 @@ def main(kind: str, sites: int, seed: int) -> None:
         trouble = Trouble(fleet)
         fleet.run_for(plan.cutoff_s - 5 * T_S)
         for machine in fleet.machines:
-            machine.life.ask(
+            machine.incarnation.ask(
                 lambda site: site.account.record(site.account.ledger.bulk_room - start_bytes, Purpose.STRANGERS)
             )
         before = [sent.copy() for sent in fleet.network.sent_bytes]
@@ -48,7 +48,7 @@ def main(kind: str, sites: int, seed: int) -> None:
         fleet.run_for(9.2 * T_S)
         finished = fleet.finish(5 * T_S)
         sent = [now - then for now, then in zip(fleet.network.sent_bytes, before, strict=True)]
-        rooms = [machine.life.site.account.ledger.bulk_room for machine in fleet.machines]
+        rooms = [machine.incarnation.site.account.ledger.bulk_room for machine in fleet.machines]
         fleet.run_for(4 * T_S if finished else 0)
         click.echo(f"finished: {finished}; saved: {len({event.site for event in fleet.events('saved')})}")
         click.echo(f"kB left at the median site: {median(rooms) // 1000}")

@@ -37,7 +37,7 @@ def contributors(fleet):
 
 
 def status(fleet, site):
-    return fleet.machines[site].life.ask(Site.status)
+    return fleet.machines[site].incarnation.ask(Site.status)
 
 
 def holders(fleet, site):

@@ -21,7 +21,7 @@ def aligning(sites=12, **setting):
 
 
 def log_of(fleet, site):
-    return fleet.machines[site].life.site.align.log
+    return fleet.machines[site].incarnation.site.align.log
 
 
 def run_to_round(fleet, round, site=0):
@@ -54,7 +54,7 @@ def duration_s(fleet):
 def test_every_site_is_in_every_sum_and_the_plan_knows_the_bytes_and_the_time(sites, cell_size):
     with aligning(sites, cell_size=cell_size) as (fleet, _):
         assert all_passes_by(fleet, sites)
-        assert all(machine.life.learner.heard == [sites] * (PASSES + 1) for machine in fleet.machines)
+        assert all(machine.incarnation.learner.heard == [sites] * (PASSES + 1) for machine in fleet.machines)
         sent = [each[Purpose.PREVIEW] + each[Purpose.PASSES] for each in fleet.network.sent_bytes]
         expected = forecast(fleet.plan).bytes_by_purpose
         assert sum(sent) / sites == pytest.approx(expected["preview"] + expected["passes"], rel=0.1)
@@ -70,7 +70,7 @@ def test_a_dead_root_costs_one_wait_and_its_own_addends(silently, cell_size):
         fleet.run_for(fleet.plan.align.pass_s / 3)
         trouble.crash(root, power_loss=silently)
         assert all_passes_by(fleet, 17)
-        heard = fleet.machines[(root + 1) % 18].life.learner.heard
+        heard = fleet.machines[(root + 1) % 18].incarnation.learner.heard
         assert min(heard) == 17
         assert duration_s(fleet) < 1.3 * fleet.plan.align.expected_s + 3 * fleet.plan.link.patience_s
 
@@ -80,7 +80,7 @@ def test_a_site_that_dies_before_the_preview_leaves_no_hole_in_it():
         run_to(fleet, "cutoff")
         trouble.crash(3, power_loss=True)
         assert all_passes_by(fleet, 11)
-        assert set(fleet.machines[0].life.learner.heard) == {11}
+        assert set(fleet.machines[0].incarnation.learner.heard) == {11}
 
 
 @pytest.mark.parametrize("share", [0.3, 0.45, 0.6, 0.75])
@@ -93,7 +93,7 @@ def test_a_paused_root_that_wakes_up_follows_the_fleets_totals(share):
         run_to_round(fleet, 8, site=(root + 1) % 12)
         resume()
         assert all_passes_by(fleet, 12)
-        assert fleet.machines[0].life.learner.heard[-1] == 12
+        assert fleet.machines[0].incarnation.learner.heard[-1] == 12
 
 
 @pytest.mark.parametrize("disk", ["intact", "empty"])
@@ -104,7 +104,7 @@ def test_a_restarted_site_copies_the_rounds_that_it_missed_and_is_counted_again(
         run_to_round(fleet, 8)
         restart()
         assert all_passes_by(fleet, 12)
-        assert 12 in fleet.machines[0].life.learner.heard[9:]
+        assert 12 in fleet.machines[0].incarnation.learner.heard[9:]
 
 
 def test_the_smaller_side_of_a_partition_takes_no_pass_and_says_why():
@@ -161,7 +161,7 @@ def test_daemons_that_restart_sooner_than_their_trainers_do_not_use_up_the_passe
         for restart in [trouble.crash(site) for site in range(12)]:
             restart()
         assert all_passes_by(fleet, 12)
-        assert fleet.machines[0].life.learner.heard.count(12) >= PASSES - 6
+        assert fleet.machines[0].incarnation.learner.heard.count(12) >= PASSES - 6
 
 
 def test_a_site_without_a_trainer_relays():
@@ -176,7 +176,7 @@ def test_a_site_without_a_trainer_relays():
 def test_slow_trainers_get_fewer_passes_and_the_last_one_is_still_known_to_be_the_last():
     with aligning(duration_s=600) as (fleet, _):
         for machine in fleet.machines:
-            machine.life.learner.gradient_s = fleet.plan.link.patience_s
+            machine.incarnation.learner.gradient_s = fleet.plan.link.patience_s
             fleet.record(machine, "FAULT slow trainer")
         assert fleet.plan.align.duration_s < PASSES * fleet.plan.link.patience_s
         assert len(corrections(fleet)) == 1
@@ -200,18 +200,18 @@ def test_passes_that_cost_far_more_than_planned_still_come_to_a_last_one():
     with story(6, passes=96, budget_models=3, rate_bytes_s=10**6, round_trip_s=0.02) as (fleet, _):
         run_to(fleet, "aligning")
         for machine in fleet.machines:
-            machine.life.transport._packets = Packets(700)
+            machine.incarnation.transport._packets = Packets(700)
             fleet.record(machine, "FAULT costly packets")
         run_to(fleet, "aligned")
         for machine in fleet.machines:
-            machine.life.transport._packets = Packets(0)
+            machine.incarnation.transport._packets = Packets(0)
         assert len(corrections(fleet)) == 1
         assert all(event.fields["complete"] and event.fields["rounds"] > 16 for event in fleet.events("aligned"))
 
 
 def test_late_answers_do_not_move_a_right_clock():
     with aligning(6) as (fleet, _):
-        site = fleet.machines[0].life.site
+        site = fleet.machines[0].incarnation.site
         try_ask, errors_s = site.peers.try_ask, []
 
         async def late(*arguments, **options):
@@ -229,7 +229,7 @@ def test_late_answers_do_not_move_a_right_clock():
 def test_a_site_that_is_storing_can_still_pay_for_the_totals_that_it_could_before_and_no_more():
     with aligning(6) as (fleet, _):
         run_to(fleet, "aligned", site=0)
-        ledger = fleet.machines[0].life.site.account.ledger
+        ledger = fleet.machines[0].incarnation.site.account.ledger
         room_bytes = ledger.align_room
         run_to(fleet, "saved", site=0)
         assert ledger.align_room < 0

@@ -20,12 +20,12 @@ SMALL = {"parameters": 200_000, "rate_bytes_s": 125_000, "round_trip_s": 1.2, "p
 
 def spend(fleet, site, leaving_bytes):
     """As if the site had sent all but this much of what it may send, a little at a time."""
-    budget, life = fleet.plan.budget, fleet.machines[site].life
+    budget, incarnation = fleet.plan.budget, fleet.machines[site].incarnation
     limit_bytes = fleet.plan.sites[site].budget_bytes - budget.margin_bytes - leaving_bytes
-    while (left_bytes := limit_bytes - life.site.account.ledger.spent) > 0:
+    while (left_bytes := limit_bytes - incarnation.site.account.ledger.spent) > 0:
         amount = min(left_bytes, max(left_bytes // 4, 2000))
         fleet.network.sent_bytes[site][Purpose.UPKEEP] += amount
-        life.ask(lambda running, amount=amount: running.account.record(amount, Purpose.UPKEEP))
+        incarnation.ask(lambda running, amount=amount: running.account.record(amount, Purpose.UPKEEP))
         fleet.run_for(3 * fleet.plan.link.round_trip_s)
 
 
@@ -89,7 +89,7 @@ def test_a_last_holder_that_cannot_send_four_contributions_sends_their_sum(sites
         group = holders(fleet, 0)
         assert fleet.run_until(lambda: all(fleet.events("stored", site) for site in group), within_s=HOUR_S)
         for site in group[1:]:
-            trouble.rot_shelf(site, share=1)
+            trouble.rot_pieces(site, share=1)
         assert contributors(fleet) == set(range(sites))
         assert fleet.events("collecting", 0)
 
@@ -145,7 +145,7 @@ def test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_en
         merge = fleet.plan.merge
         with mock.patch.object(Copy, "is_orphan", return_value=True):  # as after false signs of lost disks
             for site in range(12):
-                ledger = fleet.machines[site].life.site.account.ledger
+                ledger = fleet.machines[site].incarnation.site.account.ledger
                 ledger.charge(
                     ledger.bulk_room - round(0.8 * merge.contribution_bytes + merge.total_bytes), Purpose.UPKEEP
                 )
@@ -219,7 +219,7 @@ def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_fr
         trouble.crash(0, power_loss=True)
         flicker(fleet, trouble)
         for peer in prompted:  # which returns site 4 sees of that depends on the calls that it has under way
-            fleet.machines[4].life.ask(lambda site, peer=peer: (site.peers._lost(peer), site.peers._found(peer)))
+            fleet.machines[4].incarnation.ask(lambda site, peer=peer: (site.peers._lost(peer), site.peers._found(peer)))
         assert fleet.run_until(lambda: len(fleet.events("manifest")) == 11, within_s=HOUR_S)
         fleet.run_for(5)
         wait = Waiting("members that may return before it redoes their sums", ("site-0",))

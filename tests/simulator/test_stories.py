@@ -266,7 +266,7 @@ def test_a_keeper_with_a_full_disk_excludes_nobody_else(sites):
 def test_a_site_whose_frozen_pieces_rot_freezes_them_again():
     with story(4) as (fleet, trouble):
         run_to(fleet, "frozen", site=0)
-        trouble.rot_shelf(0, share=1)
+        trouble.rot_pieces(0, share=1)
         assert contributors(fleet) == set(range(4))
 
 
@@ -354,7 +354,7 @@ def test_a_keeper_that_seems_to_come_and_go_does_not_put_off_its_substitute():
         trouble.crash(third)
         for _ in range(9):
             fleet.run_for(0.9 * fleet.plan.merge.grace_s)
-            fleet.machines[0].life.ask(lambda site: site.peers._found(second))
+            fleet.machines[0].incarnation.ask(lambda site: site.peers._found(second))
         assert 0 in contributors(fleet)
 
 
@@ -373,7 +373,7 @@ def test_a_keeper_that_is_down_for_an_instant_is_not_taken_to_be_done(moment, tu
         )
         fleet.run_for(0.01)
         keeper = fleet.topology.keepers(0)[0]
-        fleet.machines[0].life.ask(lambda site: site._tasks.spawn(blink(site.peers, keeper)))
+        fleet.machines[0].incarnation.ask(lambda site: site._tasks.spawn(blink(site.peers, keeper)))
         run_to(fleet, "saved", site=0)
         assert len(fleet.events("acknowledged_by", 0)) == 3
         held = [event for event in fleet.events("holding") if event.fields["of"] == "site-0"]
