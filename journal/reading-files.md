@@ -6,7 +6,7 @@ Logs are in time order, so one fault fills long stretches of a file. CSV cannot 
 group at a time. A shuffle window would leave a site on one class for thousands of steps, and resuming would have to
 rebuild the window. Counting rows and labels needs a full pass over a CSV file anyway. That pass now writes the copy, which
 makes the shuffle exact and the position a step count. The price is a second copy on disk.
-The timings are in `docs/workloads.md`.
+The timings are in `docs/reading-files.md`.
 
 A window was tried only afterwards, in memory: `python -m experiments.training.shuffle_window`. One site makes one pass
 over a log of 24 stretches, each 4,096 rows of one fault, with the `tiny` model.
