@@ -101,6 +101,9 @@ in the middle of one, and the last rounds took four times as long and forked.
 
 ## Wrong turns
 
+- The merge's floor at first counted the time that the plan allows for a gradient, which a crowded rehearsal inflates. The
+  whole merge of 40 sites then seemed to be 1.11 times its floor, and one small run beat its floor. Against bytes and hops
+  alone it is 1.62 times.
 - I took it that a fork is never more than one round deep, and let a lagging site fetch older rounds ahead without naming
   their lineage. But a site that changes sides counts in both majorities. Four of the first few thousand fault seeds then
   handed a trainer a total of another lineage. Each total now carries its lineage, and the log takes no other.
