@@ -18,6 +18,7 @@ from skerry.rehearsal.survey import Survey, survey
 HEADROOM = 1.3
 TIMEOUTS_S = 12.0  # the part of the time after the cutoff that does not shrink when links speed up
 LEAST_DURATION_S = 30.0
+SHORT_REHEARSAL_S = 60.0  # one this short keeps to its deadline, so that its faults strike what they were timed for
 LONG_REHEARSAL_S = 3600.0
 CHECKPOINT_MODELS, DISK_BYTES_S = 2, 50e6
 SITE_BYTES, MODELS_IN_MEMORY = 25_000_000, 8  # what one site's process holds, roughly
@@ -49,12 +50,13 @@ def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
 
 
 def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSchedule:
-    """Sites that share processors get the passes that real ones would, even if that makes the run twice as long."""
+    """Sites that share processors get the passes that real ones would, even if that nearly doubles a long run."""
     if task.sites <= task.cores:
         return align
     crowded_s = task.pass_s(plan.training.batch_size)
     align = replace(align, preview_s=align.preview_s + 4 * crowded_s, pass_s=align.pass_s + crowded_s)
-    return replace(align, duration_s=min(max(align.duration_s, 2 * HEADROOM * align.expected_s), plan.duration_s))
+    wanted_s = min(2 * HEADROOM * align.expected_s, plan.duration_s - SHORT_REHEARSAL_S)
+    return replace(align, duration_s=max(align.duration_s, wanted_s))
 
 
 def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
