@@ -55,8 +55,8 @@ died for good is held to its last ceiling.
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a
 kernel's count over budget. Finding 9 broke promise 2: a site said "saved" too early. It is fixed. Finding 16
-excluded a healthy site, and is fixed. **Findings 10, 11, 15 and 17 are open,** and break none of the five promises. Findings 12
-to 17 are under [aligning](#aligning).
+excluded a healthy site, and is fixed. **Findings 10, 11, 15 and 17 to 19 are open.** In finding 19 a contributor never got
+the model. Findings 12 to 19 are under [aligning](#aligning).
 
 | | Scenario | What happened | State |
 | --- | --- | --- | --- |
@@ -158,6 +158,8 @@ site's kernel counter five times a second, and each line of results says how man
 | 15 | `aborts-and-crashes`, seeds 4117 and 5203 | With a million weights and 16 slices, and one of 8 sites losing its connections every 0.5 s, the fleet took 1 and 0 of 70 passes on idle links. `resets` took 9 or 10 of 70. With one slice, `align-aborts` takes 141 of 152 | **Open.** The commit is unharmed. The scenario fails `aligns_when_undisturbed` whenever no pass at all is made |
 | 16 | `align-running-low`, seed 5207 | A healthy site missed the last total, and went on aligning for a grace period of 15 s after its cell had begun the commit. The first storing deadline was 13 s, so **it was excluded** for having frozen nothing | Fixed in `1c611fa`: it lags by at most a quarter of that deadline. A simulator story holds that |
 | 17 | `align-running-low`, seeds 5207 to 5209 | Aligning ended at its byte limit, just as all connections were aborted. One or two sites missed the last total, or had another, so the manifest lists two or three corrections | **Open.** The manifest names each, and the average is exact. The scenario demands one correction, and so fails on about half of its seeds |
+| 18 | `align-uneven-split`, seed 6311 | A cell of 4 was cut off at pass 12 of 192. The other 8 sites were a majority, yet stood at pass 13 for 49 s, until the deadline. `s01` said that it waited for `s09`, and `s09` for `s01` | **Open.** It looks like a cycle among substitutes for the root, which is not confirmed. All 12 contributed. Seeds 4118 and 5203 went on |
+| 19 | `flapping`, seed 6311 | On 3 models with 10% of packets lost, the flapping site contributed, but **was never saved and never got the model**. Its five peers finished with their bytes spent. Aligning had taken about 18% of each one's budget | **Open.** The caps held, and `status` named a wait. The flapping now lasts about 20 s longer than before, to reach as far into the commit. Seed 5203 passed |
 
 Finding 15 also shows in the simulator, so it is not for want of processors. A broken call takes an addend out of its slice's
 sum, and makes both ends pass each other over until a poll, and polls back off. A round needs every slice. Two quick cures
@@ -189,6 +191,7 @@ All on ten shared cores of a busy machine.
 | `align-aborts` and `align-running-low`, seed 5204 | Finding 13. That seed failed after the first fix, and passed after the second. `trickle`, seed 5203, passed after its fix |
 | `align-running-low`, seeds 5205 to 5209 at `fdb1b83` | 2 of 5 passed. Findings 16 and 17 |
 | All 51, seed 6311 at `fdb1b83` | Stopped within a minute, before any result, for the fix of finding 16 |
+| All 51, seed 6311 at `1c611fa`, 14 at a time: 15 min | **47 passed.** Findings 17, 18 and 19. In `replaced-machine`, the new machine was ready only after the cutoff, 46 s after the old one's death, and was rightly excluded. None was run again |
 
 ### Changes to checkers and fault tests since 0.2.1
 
