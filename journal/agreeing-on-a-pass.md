@@ -99,6 +99,16 @@ share of the stage that is over.
 A site that is nearly spent lists itself as absent while it can still finish the round. Before that, it refused its children
 in the middle of one, and the last rounds took four times as long and forked.
 
+## Open
+
+When a whole cell is cut off, the majority can stall until the deadline: the audit's `align-uneven-split`, seed 6311. A head
+that cannot reach the root turns only to the members of the root's cell. If all of them are gone, every other head takes
+itself for the root, and waits for the others. From reading the code, ranking the other heads after that cell in
+`Tree.candidates` should mend it. That has not been tried.
+
+Slow links still relay, so every pass waits for them. The log could list them as it lists the absent, and the trees keep them
+as leaves.
+
 ## Wrong turns
 
 - The merge's floor at first counted the time that the plan allows for a gradient, which a crowded rehearsal inflates. The

@@ -194,4 +194,15 @@ Three weaknesses remain:
 - **A finished site that loses its disk has only a few restarts left,** since it forfeits what it prepaid. The last change
   moves that limit, and does not remove it.
 
-[Testing](../docs/testing.md) has the counts for the current code.
+## The open seeds
+
+At `9219165` and `f298d47`, which simulate alike, 23,000 seeds ran in blocks from 21,000,000 and 22,000,000. Five broke. Four
+more broke in a run at `fdb1b83` that was stopped part-way, and are marked with a star.
+
+| Seeds | Fault | What is known |
+| --- | --- | --- |
+| 21000190, 22000663, 20012291\* | Out of budget | Not traced |
+| 22005933, 20014293\* | A contributor was never saved | Not traced |
+| 21018111 | 92 kB forgotten | The site's disk was full from the start, and it restarted twice, so nothing recorded its calls |
+| 20002642\*, 20010316\* | 60 and 120 kB forgotten | The first had lost its disk. Not traced further |
+| 22004156 | Aligning took 23 kB of the commit's bytes | Not traced. A site now serves its last totals after the commit has begun, which may be the cause |
