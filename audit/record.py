@@ -30,17 +30,22 @@ def read_metadata(path, key):
         return json.loads(file.metadata()[key])
 
 
-def read_copies(folder):
-    """The pieces of each contribution on the disks under `folder`, by (site index, digest)."""
-    copies = defaultdict(dict)
+def read_series(folder, prefix):
+    """The pieces of each series with that prefix on the disks under `folder`, by the rest of its name."""
+    series = defaultdict(dict)
     for path in folder.rglob("shelf.db"):
         with closing(sqlite3.connect(path)) as piece_db:
             if not piece_db.execute("select 1 from sqlite_master where name = 'entries'").fetchone():
                 continue
-            for key, value in piece_db.execute("select key, value from entries where key like 'copy/%'"):
-                _, index, digest, piece = key.replace("#", "/").split("/")
-                copies[int(index), digest][int(piece)] = value
-    return copies
+            for key, value in piece_db.execute("select key, value from entries where key like ?", [f"{prefix}%"]):
+                name, piece = key.removeprefix(prefix).split("#")
+                series[name][int(piece)] = value
+    return series
+
+
+def read_copies(folder):
+    """The pieces of each contribution, by (site index, digest)."""
+    return {(int(name.split("/")[0]), name.split("/")[1]): each for name, each in read_series(folder, "copy/").items()}
 
 
 class Machine:
@@ -54,7 +59,8 @@ class Machine:
             life["events"] = self.history[life["first_event"] : end]
             for event in life["events"]:
                 event["time"] = event.get("time", 0) - life.get("clock_offset_s", 0)
-        self.final = bundle / "final.safetensors"
+        self.average, self.final = bundle / "average.safetensors", bundle / "final.safetensors"
+        self.gradients = set(read_lines(bundle / "gradients.jsonl"))  # the weights at which it took one, in aligning
 
     def events(self, kind):
         return [event for event in self.history if event["event"] == kind]
@@ -79,11 +85,16 @@ class Machine:
         """On this machine's disks, lost ones included."""
         return read_copies(self.bundle)
 
+    @cached_property
+    def chunk_lists(self):
+        return read_series(self.bundle, "chunks/")
+
 
 class Record:
     def __init__(self, folder):
         self.folder = folder
         self.plan = read_plan(folder)
+        self.settings = json.loads((folder / "settings.json").read_text())
         self.align = self.plan.get("align")
         self.names = [site["name"] for site in self.plan["sites"]]
         self.machines = [Machine(path.parent) for path in sorted(folder.glob("bundles/*/*/machine.json"))]
@@ -91,6 +102,7 @@ class Record:
         self.faults, self.claims, self.views = log["faults"], log["claims"], log["views"]
         self.counters = log.get("counters", [])
         self.finals = sorted(folder.rglob("final.safetensors"))
+        self.averages = sorted(path for path in folder.rglob("average.safetensors") if path.parent.name != "state")
 
     def events(self, kind):
         return [event for machine in self.machines for event in machine.events(kind)]
@@ -105,7 +117,12 @@ class Record:
 
     @cached_property
     def manifest(self):
-        return read_metadata(self.finals[0], "skerry")
+        """The final model's, or else the average's."""
+        return read_metadata((self.finals or self.averages)[0], "skerry")
+
+    @cached_property
+    def struck(self):
+        return {site for fault in self.faults for site in fault["sites"]}
 
     @cached_property
     def contributors(self):
@@ -114,6 +131,16 @@ class Record:
     @property
     def corrections(self):
         return self.manifest.get("corrections", [])
+
+    @property
+    def passes(self):
+        """That were made on the way to the last model."""
+        return max([entry["passes"] for entry in self.corrections or self.events("aligned")], default=0)
+
+    @property
+    def planned_passes(self):
+        sums = self.align["sums"]
+        return sums["laps"] * (len(self.plan["cells"]) // sums["width"]) * sums["turn_passes"] + sums["closing_passes"]
 
     @cached_property
     def initial(self):

@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from audit.checks import violations
+from audit.checks import accuracy, violations
 from audit.record import Record
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
@@ -18,9 +18,10 @@ def can_run():
     return subprocess.run(probe, shell=True, env=ENVIRONMENT, capture_output=True).returncode == 0
 
 
-def play(name, folder, seed):
-    """Leave the scenario's records in `folder`."""
-    command = [*UNSHARE, sys.executable, "-m", "audit.rig.stage", name, str(folder.resolve()), str(seed)]
+def play(name, folder, seed, jobs=1):
+    """Leave the scenario's records in `folder`. So many `jobs` share this process's cores."""
+    cores = len(os.sched_getaffinity(0)) / jobs
+    command = [*UNSHARE, sys.executable, "-m", "audit.rig.stage", *map(str, (name, folder.resolve(), seed, cores))]
     stage = subprocess.run(command, env=ENVIRONMENT, cwd=Path(__file__).parents[1], capture_output=True, text=True)
     return [f"the audit itself failed: {stage.stderr}"] if stage.returncode else []
 
@@ -35,16 +36,17 @@ def judge(folder):
 def figures(record):
     sent = max(sum(machine.sent_bytes for machine in record.machines_of(name)) for name in record.names)
     return (
-        f"{len(record.contributors) if record.finals else 0} of {len(record.names)} sites contributed, "
-        f"{aligning(record)}, "
+        f"{len(record.contributors) if record.averages else 0} of {len(record.names)} sites, "
+        f"{min((event['steps'] for event in record.events('frozen')), default=0)} steps or more, "
+        f"{aligning(record)}, {accuracy.figures(record)}, "
         f"{sum(len(machine.lives) for machine in record.machines)} lives, "
-        f"at most {sent / record.plan['sites'][0]['budget_bytes']:.0%} of the budget"
+        f"{sent / record.plan['sites'][0]['budget_bytes']:.0%} of the budget"
     )
 
 
 def aligning(record):
-    if not record.align:
-        return "no aligning planned"
-    rounds = max((event["rounds"] for event in record.events("aligned")), default=0)
-    carriers = sum(bool(entry.get("correction")) for entry in record.contributors.values()) if record.finals else 0
-    return f"{carriers} with a correction, {max(0, rounds - 1)} of {record.align['sums']['passes']} passes"
+    if not (record.align and record.finals):
+        return "no seal"
+    sealed = f"pass {record.corrections[0]['best_pass']}" if record.corrections else "none"
+    reason = f" ({record.manifest['cut_short']})" if record.manifest.get("cut_short") else ""
+    return f"{record.passes} of {record.planned_passes} passes{reason}, sealed {sealed}"

@@ -14,15 +14,17 @@ from skerry.cli.output import console
 from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
+from skerry.formats.score import IN_POINTS
 from skerry.planning.forecast import forecast
 from skerry.rehearsal.baseline import Baseline
 from skerry.rehearsal.capacity_check import allow_for_crowding, fitting_duration_s
 from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.rehearsal import Options, run_plan, sped_up, with_budget
-from skerry.tensors.files import read_manifest
-from skerry.verify.record import BASELINE_FILE, RunRecord, read_json
+from skerry.verify.record import BASELINE_FILE, read_json
+from skerry.verify.summary import Summary
 
 KILLED_SHARE = 0.05
+BASELINES = Path(__file__).with_name("baselines")
 
 
 @click.command()
@@ -33,7 +35,7 @@ KILLED_SHARE = 0.05
 @out_option
 @click.option("--task", default="skerry.tasks.turbine", show_default=True)
 @click.option("--steps", type=int, help="In place of the reference fleet's.")
-@click.option("--baseline", type=click.Path(exists=True, path_type=Path), help="An earlier run's baseline.json.")
+@click.option("--baseline", type=click.Path(exists=True, path_type=Path), help="In place of a stored one.")
 @click.option("--align/--no-align", default=True, show_default=True)
 @click.option("--kill/--no-kill", default=True, show_default=True)
 @click.option("--own-loop", is_flag=True, help="Train with AdamW in a loop of the user's own.")
@@ -61,6 +63,7 @@ def accuracy(
     fleet = sped_up(fleet, fleet.run.duration_s / (duration_s or fitting_duration_s(fleet)))
     plan, surveyed = surveyed_plan(fleet)
     faults = _kills(allow_for_crowding(plan, fleet, surveyed)) if kill else Faults()
+    baseline = baseline or stored_baseline(task, len(plan.sites), plan.seed)
     script = Path(__file__).with_name("own_loop.py")
     loop = f"{sys.executable} {script} {task} {{bundle}} {{index}} {{count}} {{seed}} {fleet.training.steps}"
     options = Options(faults, baseline=not baseline, loop=loop if own_loop else None)
@@ -69,28 +72,37 @@ def accuracy(
         if baseline:
             shutil.copyfile(baseline, folder / BASELINE_FILE)
         best = read_json(folder / BASELINE_FILE, Baseline)
-        finished = RunRecord(folder).finished
-        corrections = read_manifest(finished[0].final_path).corrections if finished else ()
-        figures = {
-            "accuracy": summary.accuracy,
-            "gap": summary.accuracy and best.accuracy - summary.accuracy,
-            "balanced_gap": summary.balanced_accuracy and best.balanced_accuracy - summary.balanced_accuracy,
-            "passes": corrections[0].passes if corrections else 0,
-            "best_pass": corrections[0].best_pass if corrections else 0,
-            "corrections": len(corrections),
-        }
-        conclude(folder, summary, figures)
+        conclude(folder, summary, gaps(summary, best))
+
+
+def stored_baseline(task: str, sites: int, seed: int) -> Path | None:
+    path = BASELINES / f"{task.removeprefix('skerry.tasks.')}-{sites}-{seed}.json"
+    return path if path.exists() else None
+
+
+def gaps(summary: Summary, best: Baseline) -> dict[str, float | None]:
+    names = [name for name in IN_POINTS if name in summary.score and name in best.score]
+    keys = {"accuracy": "gap", "balanced_accuracy": "balanced_gap"}
+    gaps = {keys.get(name, f"{name}_gap"): best.score[name] - summary.score[name] for name in names}
+    return {name: summary.score[name] for name in names} | gaps
 
 
 def _kills(plan: Plan) -> Faults:
-    """Half of them while the fleet aligns, and so does a small fleet's only one."""
+    """A third of them in each stage of the merge. A small fleet's only one dies while it aligns."""
     sites = len(plan.sites)
     killed, commit_s = max(1, round(KILLED_SHARE * sites)), forecast(plan).commit_floor_s
-
-    def kill(count: int, at: str, spread_s: float) -> dict[str, object]:
-        return {"kind": "kill", "sites": f"{100 * count / sites}%", "at": at, "spread": f"{spread_s} s"}
-
-    if plan.align is None:
-        return faults_of(kill(killed, "cutoff", commit_s))
-    aligning = kill(killed - killed // 2, "aligning", plan.align.expected_s)
-    return faults_of(aligning, *([kill(killed // 2, "aligned", commit_s)] if killed > 1 else []))
+    stages = [(killed, "cutoff", commit_s)]
+    if align := plan.align:
+        third = killed // 3
+        stages = [
+            (third, "cutoff", commit_s),
+            (killed - 2 * third, "averaged", align.expected_s),
+            (third, "sealing", 0),
+        ]
+    return faults_of(
+        *(
+            {"kind": "kill", "sites": f"{100 * count / sites}%", "at": at, "spread": f"{spread_s} s"}
+            for count, at, spread_s in stages
+            if count
+        )
+    )

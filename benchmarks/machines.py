@@ -17,15 +17,26 @@ from pathlib import Path
 
 import click
 
+from benchmarks.accuracy import gaps, stored_baseline
+from benchmarks.figures import passes_option, rate_option, round_trip_option
 from benchmarks.memory import watch_daemons
-from benchmarks.rehearsals import FLEET, REAL_SIZE_FLEET, REAL_SIZE_STEPS, merge_only, surveyed_plan
+from benchmarks.rehearsals import (
+    FLEET,
+    REAL_SIZE_FLEET,
+    REAL_SIZE_STEPS,
+    surveyed_plan,
+    with_link,
+    with_passes,
+    with_steps,
+)
 from skerry.cli.local import print_summary
 from skerry.cli.options import budget_option, seed_option, sites_option
 from skerry.cli.output import console
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import load_fleet, with_budget
-from skerry.fleet.units import Budget, parse_duration
+from skerry.fleet.units import Budget, Span, parse_duration, parse_span
 from skerry.ops.provision import observer_folder, write_bundles
+from skerry.rehearsal.baseline import Baseline
 from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.forks import Job, in_fork
 from skerry.rehearsal.launcher import Launcher, Setup
@@ -50,6 +61,11 @@ def main() -> None:
 @sites_option
 @seed_option
 @budget_option
+@rate_option
+@round_trip_option
+@passes_option
+@click.option("--task", help="In place of the reference workload.")
+@click.option("--align-time", type=parse_span, help="As under [merge].")
 @click.option("--real-size", is_flag=True, help="The merge of 50M parameters, after a few steps.")
 @click.option("--duration", "duration_s", type=parse_duration, help="Shortens the training. The links stay as slow.")
 @click.option("--start-in", "start_in_s", type=parse_duration, default="90s", show_default=True)
@@ -61,6 +77,11 @@ def deal(
     sites: int | None,
     seed: int | None,
     budget: Budget | None,
+    rate_bytes_s: float | None,
+    round_trip_s: float | None,
+    passes: int | None,
+    task: str | None,
+    align_time: Span | None,
     real_size: bool,
     duration_s: float | None,
     start_in_s: float,
@@ -68,18 +89,23 @@ def deal(
     first_port: int,
 ) -> None:
     """Write bundles for sites dealt evenly to the hosts. The last quarter of the hosts are the region "outer"."""
-    fleet = load_fleet(REAL_SIZE_FLEET if real_size else FLEET, sites, seed)
+    fleet = with_link(load_fleet(REAL_SIZE_FLEET if real_size else FLEET, sites, seed), rate_bytes_s, round_trip_s)
     fleet, dealt = with_budget(fleet, budget) if budget else fleet, []
     for index, site in enumerate(fleet.sites):
         host = index * len(hosts) // len(fleet.sites)
         region = "outer" if host >= (1 - OUTER_SHARE) * len(hosts) else "inner"
         dealt.append(replace(site, address=(hosts[host], first_port + index), region=region))
-    run = fleet.run.model_copy(update={"duration_s": duration_s or fleet.run.duration_s})
-    fleet = replace(fleet, sites=tuple(dealt), run=run, merge=fleet.merge.model_copy(update={"linger_s": linger_s}))
+    run = fleet.run.model_copy(
+        update={"duration_s": duration_s or fleet.run.duration_s, "task": task or fleet.run.task}
+    )
+    merge = fleet.merge.model_copy(update={"linger_s": linger_s, "align_time": align_time or fleet.merge.align_time})
+    fleet = replace(fleet, sites=tuple(dealt), run=run, merge=merge)
     plan, surveyed = surveyed_plan(fleet)
-    plan = merge_only(plan, surveyed, REAL_SIZE_STEPS) if real_size else plan
+    plan = with_passes(with_steps(plan, surveyed, REAL_SIZE_STEPS) if real_size else plan, passes)
     plan = write_bundles(fleet, plan, folder.absolute(), start_in_s=start_in_s)
-    click.echo(f"start_unix_s={plan.start_unix_s:.0f} cutoff_s={plan.cutoff_s:.0f} {plan.gossip} {plan.merge}")
+    click.echo(
+        f"start_unix_s={plan.start_unix_s:.0f} cutoff_s={plan.cutoff_s:.0f} {plan.gossip} {plan.merge} {plan.align}"
+    )
 
 
 @main.command()
@@ -122,6 +148,10 @@ def summarise(folder: Path, lost: tuple[str, ...]) -> None:
             record.write_json(site.folder / record.LAUNCH_FILE, record.Launch(lost=True))
     summary = conclude(folder, observer.task, sum(site.launch.peak_memory_bytes for site in sites))
     print_summary(summary)
+    if baseline := stored_baseline(observer.task, summary.sites, summary.seed):
+        shutil.copyfile(baseline, folder / record.BASELINE_FILE)
+        figures = gaps(summary, record.read_json(baseline, Baseline))
+        click.echo(" ".join(f"{name}={value:.2f}" for name, value in figures.items()))
     sys.exit(0 if summary.succeeded else 1)
 
 

@@ -1,12 +1,74 @@
-"""Peak resident memory, as the kernel records it."""
+"""Peak resident memory, as the kernel records it, of a whole run of four `skerry node` programs on this machine.
 
+python -m benchmarks.memory --hidden 3072
+"""
+
+import socket
+import subprocess
+import sys
 import time
-from contextlib import suppress
+from collections import Counter
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from skerry.daemon.snapshot import read_snapshot
+import click
 
-LOOK_EVERY_S = 0.5
+from benchmarks.rehearsals import run_folder
+from skerry.daemon.snapshot import read_snapshot
+from skerry.fleet.bundle import FINAL_FILE, Bundle
+from skerry.planning.forecast import forecast
+
+SITES, LOOK_EVERY_S = 4, 0.5
+SKERRY = sys.executable, "-m", "skerry"
+TASK = """
+from skerry.tasks import turbine
+from skerry.tasks.turbine import heldout, site_data, site_heldout
+
+def build_model():
+    return turbine.build_model(hidden=({hidden}, {hidden}))
+"""
+FLEET = """
+run = {{ name = "memory", task = "task.py", start = "in 30 s", duration = "{duration}", budget = "5 models" }}
+training = {{ steps = 64 }}
+link = {{ up = "400 Mbit/s", down = "400 Mbit/s", round_trip = "10 ms" }}
+merge = {{ linger = "1 s" }}
+sites = {{ file = "sites.csv" }}
+"""
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--hidden", default=1024, help="The width of the model's two hidden layers.")
+@click.option("--duration", default="3 min")
+def main(hidden: int, duration: str) -> None:
+    with run_folder() as folder, ExitStack() as stack:
+        with ExitStack() as sockets:
+            ports = [
+                sockets.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(SITES)
+            ]
+        (folder / "task.py").write_text(TASK.format(hidden=hidden))
+        (folder / "fleet.toml").write_text(FLEET.format(duration=duration))
+        (folder / "sites.csv").write_text("name,address\n" + "".join(f"s{port},127.0.0.1:{port}\n" for port in ports))
+        subprocess.run([*SKERRY, "provision", "fleet.toml", "--out", "run"], cwd=folder, check=True)
+        bundles = sorted(folder.glob("run/sites/*"))
+        nodes = [stack.enter_context(subprocess.Popen([*SKERRY, "node", bundle])) for bundle in bundles]
+        for node in nodes:
+            stack.callback(node.terminate)
+        peaks = Counter[str]()
+        while all(node.poll() is None for node in nodes):
+            for node in nodes:
+                with suppress(OSError, IndexError):  # it has ended
+                    daemon, trainer = peak_memory_bytes(node.pid), sum(map(peak_memory_bytes, _children(node.pid)))
+                    peaks |= Counter(daemon=daemon, trainer=trainer)
+            time.sleep(LOOK_EVERY_S)
+        if not any((bundle / FINAL_FILE).exists() for bundle in bundles):
+            raise click.ClickException("The run gave no model.")
+        expected = forecast(Bundle.open(bundles[0]).plan)
+    figures = {"model": expected.model_bytes, **peaks, "site": peaks.total(), "planned": expected.memory_bytes}
+    click.echo(" ".join(f"{name}_MB={amount / 1e6:.0f}" for name, amount in figures.items()))
+
+
+def _children(pid: int) -> list[int]:
+    return [int(child) for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
 
 
 def peak_memory_bytes(pid: int) -> int:
@@ -22,3 +84,7 @@ def watch_daemons(folder: Path, until: Path) -> int:
                 most_bytes = max(most_bytes, peak_memory_bytes(snapshot.pid))
         time.sleep(LOOK_EVERY_S)
     return most_bytes
+
+
+if __name__ == "__main__":
+    main()

@@ -1,5 +1,6 @@
 """What the benchmarks that rehearse a whole fleet have in common."""
 
+import dataclasses
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,17 +9,17 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from skerry.fleet.config import Fleet
-from skerry.formats.gossip import GossipPlan
 from skerry.formats.plan import Plan
-from skerry.planning.gossip import gossip_bytes
+from skerry.planning.gossip import DEFAULT_STEPS, gossip_bytes
 from skerry.planning.planner import make_plan
+from skerry.rehearsal.capacity_check import HEADROOM
 from skerry.rehearsal.faults import Fault, Faults
 from skerry.rehearsal.survey import Survey, survey
 from skerry.verify.verdict import Verdict
 
 FLEET = Path(__file__).with_name("fleet.toml")
 REAL_SIZE_FLEET = Path(__file__).with_name("real-size.toml")
-SHORT_STEPS, REAL_SIZE_STEPS, LEAST_TRAINING_S = 2, 4, 15.0
+REAL_SIZE_STEPS, LEAST_TRAINING_S = 4, 15.0
 
 
 def surveyed_plan(fleet: Fleet) -> tuple[Plan, Survey]:
@@ -26,28 +27,39 @@ def surveyed_plan(fleet: Fleet) -> tuple[Plan, Survey]:
     return make_plan(fleet, surveyed.layout, surveyed.initial_digest, surveyed.parent), surveyed
 
 
-def merge_only(plan: Plan, surveyed: Survey, steps: int = SHORT_STEPS, passes: int | None = None) -> Plan:
-    """The same merge after a few steps. What gossip would have spent leaves the budget, so repairs get no extra.
+def with_link(fleet: Fleet, rate_bytes_s: float | None, round_trip_s: float | None) -> Fleet:
+    """None keeps the fleet's own."""
+    link = fleet.link if round_trip_s is None else fleet.link.model_copy(update={"round_trip_s": round_trip_s})
+    rates = {"up_bytes_s": rate_bytes_s, "down_bytes_s": rate_bytes_s} if rate_bytes_s else {}
+    return dataclasses.replace(fleet, link=link, sites=tuple(dataclasses.replace(s, **rates) for s in fleet.sites))
 
-    With few steps, the correction is most of every contribution. So they are as alike as after gossip, and their sum is
-    as large.
+
+def with_steps(plan: Plan, surveyed: Survey, steps: int) -> Plan:
+    """The same core and merge, after so many steps and their share of the gossip, in the time that those need here.
+
+    What the other exchanges would have spent leaves the budget, so repairs get no extra.
     """
-    cutoff_s = max(LEAST_TRAINING_S, 2 * surveyed.training_s(steps))
-    unspent_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
-    if (align := plan.align) and passes:
-        cut_bytes = max(0, align.sums.passes - passes) * align.pass_bytes
-        sums = replace(align.sums, passes=min(passes, align.sums.passes))
-        align = replace(align, sums=sums, allowance_bytes=align.allowance_bytes - cut_bytes)
-        plan = replace(plan, align=align, budget=replace(plan.budget, align_bytes=plan.budget.align_bytes - cut_bytes))
-        unspent_bytes += cut_bytes
+    gossip = replace(plan.gossip, rounds=plan.gossip.rounds * steps // (plan.training.steps or DEFAULT_STEPS))
+    planned_bytes, sent_bytes = (gossip_bytes(each, plan.link.packet_overhead_bytes) for each in (plan.gossip, gossip))
+    gossip_s = 3 * sent_bytes / min(site.up_bytes_s for site in plan.sites)
+    cutoff_s = max(LEAST_TRAINING_S, gossip_s, HEADROOM * surveyed.training_s(steps))
     return replace(
         plan,
         cutoff_s=cutoff_s,
         duration_s=plan.duration_s - plan.cutoff_s + cutoff_s,
-        sites=tuple(replace(site, budget_bytes=site.budget_bytes - unspent_bytes) for site in plan.sites),
+        sites=tuple(replace(site, budget_bytes=site.budget_bytes - planned_bytes + sent_bytes) for site in plan.sites),
         training=replace(plan.training, steps=steps),
-        gossip=GossipPlan(),
+        gossip=gossip,
     )
+
+
+def with_passes(plan: Plan, passes: int | None) -> Plan:
+    """The same commit, and then so many passes in each turn and in the closing, in one lap. 0 leaves aligning out."""
+    if passes is None or not (align := plan.align):
+        return plan
+    laps = min(1, align.sums.laps)
+    sums = replace(align.sums, laps=laps, turn_passes=laps * passes, closing_passes=passes)
+    return replace(plan, align=replace(align, sums=sums) if passes else None)
 
 
 def faults_of(*faults: dict[str, object]) -> Faults:

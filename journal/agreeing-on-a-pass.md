@@ -1,5 +1,8 @@
 # Agreeing on a pass
 
+This is the design of one sum, from when all sites made every pass. [Taking turns](taking-turns.md) kept its trees and its log, and
+replaced its deadline and its short timeouts. The experiment that it names is in edf8ae2.
+
 ## The problem
 
 Aligning needs some hundreds of fleet-wide sums in a row, each of 7 kB at the stand-in's size and 400 kB at the real one.
@@ -98,16 +101,6 @@ share of the stage that is over.
 
 A site that is nearly spent lists itself as absent while it can still finish the round. Before that, it refused its children
 in the middle of one, and the last rounds took four times as long and forked.
-
-## Open
-
-When a whole cell is cut off, the majority can stall until the deadline: the audit's `align-uneven-split`, seed 6311. A head
-that cannot reach the root turns only to the members of the root's cell. If all of them are gone, every other head takes
-itself for the root, and waits for the others. From reading the code, ranking the other heads after that cell in
-`Tree.candidates` should mend it. That has not been tried.
-
-Slow links still relay, so every pass waits for them. The log could list them as it lists the absent, and the trees keep them
-as leaves.
 
 ## Wrong turns
 

@@ -3,6 +3,7 @@
 A plain average of sites that gossiped in pairs ends up to 40 points below centralized training. A first study showed that
 a few hundred all-site sums of low-rank gradients win much of that back, but it chose the rate, the rows and the loss for
 each task by its held-out score, and took two sums for a step. This entry records how the passes came to need no settings.
+It describes commit edf8ae2, where all sites made every pass from a preview. [Turns](turns.md) came next.
 
 Every figure is held-out accuracy from **one run**, and repeats of `provinces` differ by about a point. Unless a row says
 otherwise, there are 256 passes. Three rigs were used, and their figures do not compare with each other:

@@ -88,6 +88,22 @@ A second reader checked the core and the fleet's BatchNorm, by small experiments
 Undoing steps in place of blanking gradients left 4 merged sites as accurate, over two seeds: 71.3 and 73.8 against 70.6
 and 73.4 with AdamW, and 70.7 and 73.8 against 70.9 and 73.9 with momentum. It costs a copy of the weights outside the core.
 
+## A user's loop, and files
+
+A third reader checked what 0.4.0 added, with PyTorch 2.13 and pyarrow 27. The systemd unit had not changed since 0.3.0.
+
+| Assumption | Experiment | Verdict |
+| --- | --- | --- |
+| An optimizer does nothing without gradients | Three passes with each of 14 in `torch.optim`, and AdamW fused and `foreach` | Holds for the weights, and the pass gets the right gradient. LBFGS alone changes its state |
+| The global step hooks run in a compiled `step` | `torch.compile(backend="eager")`, of the method and around it | Holds, with a graph break and PyTorch's warning about it |
+| A scheduler's steps can be undone through its attributes | 13 kinds, with rates as numbers and as tensors, at three batches an update | Holds: the rates of a plain loop, to 1e-6 |
+| pyarrow's cast takes only plain numbers | `inf`, `1e39`, `0x10`, `1_000`, `1d3`, `1 000` and Arabic digits | Holds: each is refused by its place |
+| Parquet's types keep their meaning | Decimals, float16, null integers and bools, a float32 code of -999.9, group numbers over 2**53 | Holds. A null in a column of lists is refused, even with `missing="drop"` |
+| Times order the rows | Seconds to nanoseconds, zones, the end of summer time, 30 February, 20 µs apart | Holds. Times with and without a zone in one column are refused |
+| A possessive repeat of a group works in every Python 3.11 | The tests on Debian 12's 3.11.2; CPython's issue 100061 | **Fixed.** Before 3.11.5 it loses its place, so `read_rows` refused valid quoted files |
+| A task file that has changed is run anew | The tests, with Python's bytecode cache on | **Fixed.** An edit of the same size within a second ran the old code |
+| The floors still work | 1,004 tests without root on two cores, with Python 3.11.2, PyTorch 2.6 and pyarrow 16 | Holds, but for those two faults, the tests' own use of a newer `tarfile`, and one test that timed out at a load of 1,400 |
+
 ## A GPU
 
 These three were found by reading, before we had a GPU. `tests/trainer/test_cuda.py` covers them, and its 12 tests passed

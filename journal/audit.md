@@ -8,7 +8,7 @@ wrote none of the product beforehand but did read it. `audit/` imports nothing f
 ```sh
 python -m audit                                   # every scenario; --help describes them
 python -m audit --seed 1 --seeds 20 random-faults
-pytest tests/audit                                # one scenario, and 24 doctored records that must fail
+pytest tests/audit                                # one scenario, and 35 doctored records that must fail
 python -m audit.machines --help                   # the same checks on machines of your own
 ```
 
@@ -50,6 +50,130 @@ In `running-dry` a site really sends 98% of its budget. Elsewhere none came clos
 says little. `meter_misses_nothing` therefore demands that the kernel's count never passes the meter by more than the
 plan's margin. Without strangers, the meter of a site that never restarted was 0.2 to 2% above the kernel. A site that
 died for good is held to its last ceiling.
+
+## Average, turns and seal
+
+A third auditor, who wrote none of the product but did read it, listed the promises again when the merge was rebuilt. They
+come from the design brief (B) and from [Guarantees](../docs/guarantees.md) and [Aligning](../docs/aligning.md) (D). The table above
+still holds, and now concerns `average.safetensors`. All later sections tell of the earlier order.
+
+| | Promise | Check on every record | Scenarios aimed at it |
+| --- | --- | --- | --- |
+| B | Both files are byte-identical wherever they are | `identical`, `digests` | All |
+| B | Each listed site's own model is in the average once, at its weight, and no other is | `averaged`, bit for bit; `own_models`, against each site's last checkpoint | All |
+| B | The final model is that average plus the one sealed correction, or none | `corrected`, bit for bit from the stored chunks | All |
+| B | The fleet seals once. No timeout makes the average final, and a site that reaches nobody writes nothing | `sealed_once` | `seal-split`, `seal-proposers`, `turn-rivals`, `turn-cut-off`, `align-latecomer` |
+| B | A vote needs the bytes on disk, and any holder serves them | `held_by_a_quorum`, at the end only | `seal-forgotten`, `handover-lost`, `seal-full-disks` |
+| B | A node with an old or empty disk catches up before it votes or answers | `catches_up_first`, `sealed_once` | `seal-power-cut`, `seal-forgotten`, `turn-kills` |
+| B | Killing, pausing, cutting off or restarting costs time, never a right answer | All checks | `random-faults`, `random-turn-faults`, `random-seal-faults` |
+| B | A majority of cells can seal, and a dark cell learns the result later | `survivors_finish` | `cell-lost`, `handover-lost`, `turn-cut-off` |
+| B | One finished neighbour gives a latecomer its outcome and both files | `told`, `survivors_finish` | `seal-latecomer`, `turn-latecomer`, `align-latecomer` |
+| B | `fetch` works when only the average exists | | `finish-in-turn` |
+| B | The manifest lists who shaped the correction | `shapers_are_true`, `passes_are_true`, by notes that the task itself keeps of its gradients | `align-trainers`, `handover-lost` |
+| B | The bytes that ship beat the average, judged by over half of the weight | `judged`; `no_worse_than_its_average`, by 0.3 point or two standard errors on 10,000 fresh rows | All; `seal-weight-away`, `seal-trainers` |
+| B | A fault that heals costs no accuracy | `no_worse_than_its_twin`, by 2 points | `turn-long-split`, `turn-power-cut`, `handover-crashes`, `align-even-split`, `align-restart` |
+| B | Whatever cuts aligning short is named in the manifest, `status` and `verify` | `cuts_are_named` | `finish-in-turn`, `align-running-low`, `cell-lost` |
+| B | `finish` closes aligning and seals at once | | `finish-in-turn` |
+| B | Aligning cannot spend the seal's bytes, nor gossip the commit's | `spares_the_seal`, `spares_the_commit`, by the kernel | `align-running-low` |
+| B | The cap holds for whole packets over all lives, and running low blocks nobody | `within_budget` | `running-dry`, `drained`, `flapping` |
+| B | Wrong clocks cost only time | | `pauses-and-clocks`, `align-pauses` |
+| B | Non-finite or exploding weights never leave a site | `averaged`, `corrected` | `bad-user-code`, `align-trainers` |
+| B | No site is special | | `seal-proposers`; victims are drawn at random |
+| B | A user's own loop takes part, and passes advance none of its steps | `passes_take_no_steps` | `align-own-loop` |
+| B | A site that was refused for its data adds nothing | | `align-refused` |
+| B | No text from a row is sent | `errors_stay_home`, for an exception that quotes one | `align-trainers` |
+| B | The merge gets over half of the bytes | | The three calm ones |
+| D | A damaged file costs no more than a lost disk, also in aligning | `no_crashes`, and all of the above | `turn-rot` |
+| D | Two copies of a site contribute once and get one model, also in aligning and the seal | `listed`, `sealed_once` | `turn-two-copies` |
+| D | A fleet that waits says for what | | `turn-long-split`, `seal-split`, `align-even-split` |
+
+The brief also promises the following, which the audit does not check: accuracy within 2 points of a centralized baseline; that no row is
+inside the encrypted traffic; that no byte is sent only for the merge's share; that a slow peer is not redialled; that `heldout()` steers
+nothing; that judging gives up after ten minutes; a loop's constraints on its weights; the best earlier model; the summary and the alerts.
+
+Faults in aligning strike *skewed* fleets, whose sites have ten times the rows, nearly nine in ten of one class. Their average scores
+about 88 and their final model about 95, so lost passes show. Three such fleets have a calm twin. The older scenarios keep their
+rows, and are compared with their own average only. In fleets with turns the audit edits the plan to make them one cell wide.
+
+| Deleted | Why | In its place |
+| --- | --- | --- |
+| `ends_in_time` | Aligning has no deadline | A split now outlasts the planned time, and must cost no pass |
+| `corrections_are_listed`, `corrections_are_carried` | No site adds a correction of its own | `corrected`, `sealed_once`, `own_models` |
+| `random-commit-faults` | The commit begins at the cutoff again, so it was `random-faults` | `random-turn-faults`, `random-seal-faults` |
+| `align-uneven-split` | It demanded that nobody finish without a cell, and now a majority must | `turn-cut-off` |
+| The death "in the preview" of `align-kills` | There is none | It comes at the average |
+| The exclusion in `align-latecomer` | A site that is cut off in the passes has already contributed | `seal-latecomer` is excluded, and told |
+
+### What it found
+
+No run gave two models, a wrong average, a final model other than the average plus its correction, a false list of shapers, or passed a cap.
+
+| | Scenario | What happened | State |
+| --- | --- | --- | --- |
+| 20 | `one-crash` | A run of 175 s was planned with 0.26 s of training, since aligning took the rest | Fixed. The scenario now lasts 215 s, and is skewed |
+| 21 | `align-trainers`, seed 7101 | One site's weights exploded in the passes. Its gradients spoiled every pass, none was sealed, and no reason was named: 83.4, against about 93 | Fixed: such a site sits out |
+| 22 | Many, seed 7101 | Passes stopped for doing harm, yet the manifest said that more would help | Fixed |
+| 23 | `align-aborts`, `resets`, `aborts-and-crashes`, seed 7101 | With connections breaking now and then, aligning stood still, once for 15 minutes, and **there was no final model**. This is finding 15, which the deadline had hidden | Fixed: a broken call is made again |
+| 24 | `finish-on-one-side`, seed 7101; `siege`, `knocking` and `knocking-bare`, seed 8233 | **The final model was 0.9 to 4.0 points below its own average.** These fleets withhold 26 to 58 rows, on which it seemed 7 to 10 points better. The best pass is picked on the rows that then judge it | Fixed in `e670d69`: few rows must show a clear lead. Such fleets now seal none |
+| 25 | `turn-rivals`, seeds 7101 and 8233 | Two of three cells could not reach each other, so one was skipped to the end. That is named, and cost 2.0 and 2.2 points against the twin. A cell lost for good cost 1.5 and 2.5 | Fixed in `718ef09`: 0.5 on seed 11327. A lost cell still cost 2.2, and is named |
+| 26 | `align-running-low`, seed 8233 | The seal chose none on 47 rows, though the candidate was 2 points better. This is the other side of finding 24 | **Open,** and now the rule: it failed again on seed 11327 |
+| 27 | `turn-cut-off`, seed 9417 | A dark cell cost two turns, so the fleet made 379 of 561 passes and ended 1.3 points below its twin, and **no reason was named**. The closing stopped for lack of gain, which clears any earlier reason | Fixed in `718ef09` |
+| 28 | `turn-rot`, seed 10302 | The trainer's copy of the average had no digest. Once it had rotted, the trainer worked on it, and crashed in each later turn. Both files were right | Fixed in `aab9186` |
+| 29 | `seal-proposers`, seed 11327 | Two of the three struck sites shared a cell of four. **Nothing was sealed in 240 s,** though running sites had 68% of the weight. By reading, a cell without a quorum adds no scores, and the other cells had 45%. Judging would then wait its ten minutes and seal none, which costs 7 points here. That end was not seen | **Open** |
+| 30 | `seal-weight-away`, seed 11327 | Three of eight sites, with over half of the weight, were cut off from pass 13 until the seal. The rest waited three minutes and made all passes. The model ended **3.0 points below its twin, with no reason named** | **Open** |
+| 31 | `two-copies`, seed 11327 | Both copies of two sites entered the closing. It made one pass in 100 s. The spare copies then exited, and for 135 s more all eight waited for "a majority of members, for pass 2". **There was no final model** when the rig gave up. The cause is unknown | **Open** |
+
+| Run | Result |
+| --- | --- |
+| All 68, seed 7101 | 42 passed. Findings 21 to 25, three mistakes of the rig, and two stories whose timing a load of 60 upset |
+| Nine, seed 7102 | 8 passed. In `seal-forgotten` the seal was over before the rig had stopped the fleet |
+| All 68, seed 8233 at `47328bb` | 60 passed. Findings 24 to 26. In `damaged-labels` and `killed-in-training` restarts were too slow for the story, and `blackout` struck too late |
+| Three machines, a cell on each, seed 7103, before the fix of finding 23 | Passed, with all 561 passes. Two cells were frozen in their turns, all machines lost power and their unsynced writes, and did so again inside the seal. Two voters came back empty. Bytes were not counted |
+| All 68, seed 9417 at `bc62e82`, five at a time on each of 15 machines | **59 passed.** Finding 27. In eight, the machines were so crowded that trainers started after the cutoff, and their sites were rightly excluded. Five of those never reached their faults |
+| Twelve, seed 10301 at `5b57b85`, three at a time on three busy cores | 10 passed. `align-trainers` fell short of its steps, and `random-turn-faults` was at pass 537 of 561 and moving when the rig gave up |
+| Five new ones and `bad-user-code`, seed 10302 | 3 passed. Finding 28, and three mistakes of the audit: it took a copy found on an old disk for taking part, had no sound checkpoint to compare, and forbade an exception's text that stands in the source |
+| All 76, seed 11327 at `ed6491e`, ten at a time on 14 cores beside other work: 29 min | **71 passed.** Findings 26 and 29 to 31. In `blackout` the average took 0.5 s from the manifest, and the fault came after it. None was run again. Half of the fleets sealed none, so they test no correction |
+| Twelve machines with three fleets, seeds 11801 to 11803 at `ed6491e`, 50 ms round trip | All passed, with all 884 passes, final scores of 95.4 to 95.9 and at most 69% of the budget by the kernel. The fleets were frozen just after "saved", in a turn and in the seal. All machines lost power, and one in each cell its disk. They lost power again 70 s later, when two fleets were in their turns |
+| Twelve other machines, seed 11804 | Passed, with all passes and 95.8. Twelve random faults, of which two fell after the seal: four power losses, one with a lost disk, four pauses and four partitions |
+
+The audit's own mistakes: slow links did not lengthen the seal, so at first most of its faults came after the decision, and it now runs in slow
+motion. It also read the status of a wiped site, stopped a node that was still starting, and wanted "saved" from a cell with no third keeper.
+`cuts_are_named` at first forbade a fleet to stop for lack of gain. It now lets a fleet of like sites leave out a quarter of the closing.
+
+### Changes to checkers and fault tests since 0.3.0
+
+| Change | As strict as before? |
+| --- | --- |
+| The simulator's check that aligning spares the seal | It left out the commit's bytes. Mended. It allows one margin past the hold-back, which is still clear of the seal's bytes |
+| Its new ending, "waiting for a lost correction" | Any stale vote excused any stall of the seal. It now takes the sealed or the binding correction, and a specific wait. It is still an ending without a model that 0.3.0 did not have |
+| Its comparison of models, and its checks of waits, shapers and passes | Values for bytes, no look at aligning, one check that could be empty, and 0.8 for 0.9. All mended |
+| Its check for "nobody contributed" | Unchanged, and sound |
+| The flickering cell; the power cut of all; the restart of all | They had lost a real cut, a tenth of the passes and a bound in time. All are back, and the first then found a bug |
+| The other stories of aligning and of running low; the rehearsed split | Yes |
+| Connections that keep breaking, a new story | Its bound at four aborts a second fell from 48 to 36 passes after it got 41. That case now only guards against getting worse. The cases at 48 and 64 passes are for fewer aborts |
+| The tests of scales | Looser in three ways: a site that trained alone may move the fleet's scales, the late site's readings are near the others', and the bound is 0.3 spreads for 0.05 |
+| The planner's tests; `verify` | The floor of 1.5 M for gossip is gone. A silent excluded site no longer keeps `verify` from passing "budget" and "told" |
+
+### Later changes, read by a fourth auditor
+
+That reader wrote none of the product, and none of these changes.
+
+| Change | As strict as before? |
+| --- | --- |
+| The simulator's check for "nobody contributed" (`09cbd77`, `3bd8610`) | Yes. Every running site must now have learned the manifest, which is new. Sites may stay for `linger` only if one may have been away, and safety is checked again afterwards. The check of fairness still forbids excluding a healthy site |
+| `cuts_are_named` (`e55d12a`, `00ab9f9`) | Looser than its first draft, which forbade the documented stop for lack of gain. What remains is narrow: like sites, a best pass that is not the last, and at most a quarter of the closing |
+| `seal-latecomer` (`572bbc5`) | No: it moved to a fleet without turns. `turn-latecomer` (`00ab9f9`) brings that back, with cells of five for four |
+| Judging by over half of the weight (`82cc0c2`) | Stricter, in the checker and in its story |
+| The quicker simulator (`b422a8c`) | Yes. It drops context variables, which no protocol code uses |
+| What counts as a lost contribution (`e45251b`) | Stricter: a piece in a sum or a checkpoint is no longer lost. Stand-ins now have checkpoints, so the stories of a last holder destroy those too |
+| Crossing dials in the simulator (`8797e2f`) | The simulated dial got cheaper, as the real one did, and a test on real sockets holds that |
+| Connections that keep breaking (`718ef09`) | Stricter: the first bound of 48 passes holds, and the eased case is gone. Part of that gain comes through the simulated dial above |
+| New stories up to `ed6491e`; `verify`'s readers (`da95531`) | Yes: the stories only add, and the readers only moved |
+| Leaving before the last roll call (`718ef09`) | Yes: staged anew, with the same assertion |
+| The seal's paired test (`e670d69`) | Yes: the tests of the old bar went with it, and those of the new one try both sides of it. But the audit's fleets of like sites now mostly seal none, so only skewed ones test a correction's bytes. `align-running-low` is unchanged, and has a skewed twin |
+
+The fourth auditor's own changes had another reader. `00ab9f9` and `1e4d97e` were found at least as strict: the longer lead changes only the time
+before the run begins, and each result now shows that training took place.
 
 ## Findings
 

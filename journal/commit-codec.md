@@ -10,7 +10,7 @@ points and `places` 8.
 
 ## How it was measured
 
-`python experiments/merge/commit_codes.py` trains a simulated fleet for 1,024 steps, aligns it, loses 5% of the sites, and commits
+`python experiments/merge/commit_codes.py`, which last ran at `edf8ae2`, trains a simulated fleet for 1,024 steps, aligns it, loses 5% of the sites, and commits
 the rest in each way. Bits are for each value of the whole model. *Error* is the distance from the exact average, over that
 average's change. Each cell is one fleet on seed 7, with the aligner as it was before `2df2fcf`. Costs under 0.15 point are noise.
 

@@ -180,3 +180,137 @@ An import contract forbids cycles, and holds. No code remains for 0.1.0 or 0.2.0
 - **Stored names keep the old words:** `books.db`, `shelf.db`, `occupant.json`, the events' `life` and the checkpoints' `meetings`.
   So do the audit, whose records use them, and the model check.
 - **`tasks/` holds both the loader and the workloads,** because fleet files name the workloads.
+
+## A fifth review, for 0.4.0
+
+A fifth reader, who wrote none of this release, read the new merge, the aligner, most of the trainer, `tasks/`, `data/`, `verify/`
+and the planner. Of `net/`, `cell/`, the commit and gossip it read mostly what had changed, and of the launcher nothing.
+
+### Faults
+
+Each has a test. All were found by reading, and all were new in this release.
+
+| Fault | What a user saw | Fix |
+| --- | --- | --- |
+| The screen pulled in targets that a loss masks by their value, such as `y != -9999` | A wrong model, and status 0. R² fell from 100 to -9 | [Such marks pass](bad-data.md#the-screen) where most rows have one |
+| A site whose name the plan lacked was told that its key was retired | A site that was new in the next run exited, if any neighbour still lingered in the last | Only a caller from an earlier run is told so |
+| The trainer's port holds one question, and the seal could ask two | The first was never answered, so a later proposer waited ten minutes or more | One at a time |
+| Sites with no rows to judge by counted as judges | If all abstained, a correction shipped unjudged | They carry no weight, and then none is sealed |
+| `skerry local` scored without the fleet file's `loss` | No accuracy, for class labels stored as floats | It is passed on |
+| A batch with a wild reading came back as a plain `dict` | A loop that used its own class of batch failed in mid-run | It keeps its class |
+| The watch on a loop's loss expected both arguments of `mul` by position | `x.mul(other=3)` raised an `IndexError` in the user's loop | Either way works |
+
+Two are open:
+
+- **A model that masks a feature by a code** meets that code pulled in while it trains, and raw afterwards. No setting turns the screen off.
+- **A correction cannot hold a scalar at its clamp,** since its grid is coarser than the tensor's range. One that was clamped at 0 ended
+  below 0 in 3 of 12 trials, by up to 0.0003. By the code, a loop's check of its constraints then rejects the whole correction.
+
+The masked targets, the plain `dict` and the masked features are of one kind: skerry changes a user's batch where it can only guess what its values mean.
+
+### Size
+
+The aim was no growth, and it was missed by 6,400 lines: 34,800 became 41,200. This review took out repeats and added fixes, and left
+the count where it was.
+
+| Lines | 0.3.0 | Now | What came |
+| --- | --- | --- | --- |
+| `merge/` | 3,175 | 5,280 | Turns with their batons and roll calls, the seal, the store of chunks |
+| `trainer/` | 2,549 | 3,417 | Judging, the trial of standardising, more habits of users' loops |
+| `formats/` | 1,049 | 1,863 | Their messages, scores that can be pooled, migration |
+| `tasks/`, with the workloads | 3,516 | 4,042 | The screen, partial parents, two workloads |
+| `learning/` | 4,327 | 4,853 | Whitening, the panel |
+| `verify/` | 1,294 | 1,646 | A second decoder for corrections, and whether a model is of use |
+
+Little of it is dead. `vulture`, and a count of each module's names, fields and optional parameters, found one unused parameter. A search for
+five repeated lines gave 33 pairs, of which 7 were the same to the letter: six in the workloads, and one list of arguments. So the source can
+shrink much only by dropping a feature. By one count of both trees, learning's named numbers went from 151 to 180, and places that
+catch every exception from 28 to 39.
+
+| Before | Now |
+| --- | --- |
+| The workloads stood among the loader and the tracer | `workloads/` |
+| Eleven workloads wrote the same three functions for rows, and two shared out GeoNames alike | `data_hooks` and `geonames.py`. All their rows have the same digests |
+| Saving and restoring a model's modes three times, its buffers twice, and the random generators twice | `tasks/undo.py` |
+| `Run` also split a loop's rows, sampled them, and chose where gradients come from | `trainer/aligning/source.py` |
+| A fleet's `SiteInfo` four times, the choice of device three times, and twice a tensor's change, a batch's bytes and the type of a loss | Once |
+| `congestion`, `method` and `precision` did not say what their other values gain | They do, in `fleet/config.py` |
+
+Fleet files and stored bundles name the workloads as `skerry.tasks.turbine`, and tasks import `skerry.tasks.loading`. Both must go on working:
+
+| Option | Cost |
+| --- | --- |
+| Move the loader out | Nearly every file that runs PyTorch changes its imports, and two shims stay for ever |
+| Move the workloads, and leave a shim for each | 18 files that say nothing |
+| **Move the workloads, and add their folder to `skerry.tasks.__path__`** | One line. A type checker knows them only as `skerry.workloads`, and a module that is imported by both names loads twice |
+
+### What was left
+
+- **Guessing at a user's loop has grown,** where the aim was to take the user's word. `trainer/aligning/` went from 376 lines to over 800.
+  Asking for `loss` in `join` would remove much of that, and break programs that give none.
+- **`merge/align/` has 2,100 lines, where it had 940,** and is the hardest part to read. Only `course`, `steering`, `pacing` and `tree` are pure.
+  `stage.py` and `rounds.py` keep their state in tasks and signals, so a story can test them and a table of events cannot.
+- **Three clips of a running norm** differ in their memory, and **two rules for extra bits** in their cap. Making them one would change results.
+- **`grid_v1.py` still encodes,** since a stopped run of format 1 may have saved some contributions and not others.
+- **`verify` has its own `LARGEST_EXACT_BUFFER`,** now equal to the codec's, because it shares no arithmetic with the merge.
+- **`Follower` empties and refills the very dict that the aligner holds as its average,** to free memory between turns. Nothing in the aligner says so.
+- **One word for two ideas:** *turn* is also a message of gossip, and *seal* a manifest's checksum. `Offer`, `Handover`, `Addend`, `Survey` and `Tally` each name two or three classes.
+- `Run` still also rolls weights back, and `tensors.addends.add` still ignores its `seed`, for the reasons above.
+
+## A sixth review, for 0.4.0
+
+A sixth reader, who wrote none of the code, read the commands, rehearsals, `ops/`, `verify/`, the report, the daemon, the planner, the codec, the fleet file,
+the trainer, and most of `tasks/` and `learning/`. Of `merge/`, `net/` and `budget/` it read little more than the last changes, and of the file parsers and the tracer nearly nothing.
+
+### Faults
+
+| Fault | What a user saw | Fix |
+| --- | --- | --- |
+| A finished site ended its trainer, and took that for a failure | "the trainer was killed" in a healthy run | [It is `done`](month-two.md#tried-again-on-real-nodes) |
+| Python before 3.11.5 loses its place in a possessive group. Found by the audit | On Debian 12's own Python, `read_rows` refused `1,"a",2` | Each such group ends in a branch that fails. The tests of files and fleets pass on 3.11.2 |
+| A task ran from cached bytecode. Found by the audit | An edit of the same size, within the same second, was ignored | The task's own file is compiled each time. Modules beside it are still cached |
+| The daemon hashed its parent through a memory map | By the code, a bad sector would kill it. Not provoked | Files are read |
+
+### Size
+
+**The aim of 34,800 lines is missed by about 7,100, and this review removed none on balance.** With its fixes and comments, it added 24.
+
+`vulture` finds nothing dead. Nor does a search by qualified name for functions, fields and optional parameters: about 20 lines serve only benchmarks and tests. Of five pairs of six repeated
+lines, two are lists of arguments and three are alike in shape only. Coverage was not measured. No hand-written part was found that a library does in one call. What is left to cut is a feature:
+
+| Could go | Lines | Why it stays |
+| --- | --- | --- |
+| `read_rows`, with the rest of `data/` | 2,240 | Documented, and most of it answers some real export |
+| The workloads | 1,220 | Fleet files and stored bundles name them, and every published figure runs on them |
+| The learning simulator, to `benchmarks/` | 860 | No `skerry` command reaches it, but 0.3.0 offered it for users' own tasks. A move would take it out of the wheel, and delete nothing |
+| Following a loop's optimizers, schedules and losses | 780 | Requiring `loss` in `join` would remove perhaps half, and break programs that give none |
+| The grid of format 1 | 120 | A run of that format that stopped in training or in its merge must finish |
+
+All five together would not reach the aim.
+
+### Beside the models of style
+
+| Point | Verdict |
+| --- | --- |
+| Pure protocols, visible durability, simulating what ships | Kept. The contracts hold, and no file has over 340 lines. The median has 85 |
+| A datum's way | **Mended:** a contribution is rounded once and averaged, and the correction is rounded apart from it |
+| Taking a user's word | **Still worse.** `unittest.mock` is gone and `join` takes `loss`, but the screen, the trial of standardising and the watch on loops all guess. A plain search finds 46 places that catch every exception |
+| One optimizer | **Not done:** aligning has its own, beside the chain |
+| State that can be saved | Mended: a hand-over holds it, and a log replays a turn |
+| Accuracy in tests | In part: one test runs at 5 models, on 12 sites |
+| No second trainer for old plans | Done. Four branches on version 1 remain, one of them in the trainee |
+| One word for one idea | *Pass* no longer means an epoch in the feed, the planner or the baseline, but for two stored keys. In `fleet/` a row of the roster has fields, since a cell is a group of sites. `Parent` and `Segment` each name one class. About 30 other names of classes still occur twice, in different packages |
+| Decisions that explain themselves | Kept: waits, exclusions and a short aligning are named |
+| Switches | `keep_outliers`, `billing`, `[overlay]`, kernel links and trainers in processes now say what they gain, why they are off and when to turn them on, as the other four did |
+
+| Before | Now |
+| --- | --- |
+| `verify/summary.py` also worked out each site's bytes, for the promises and the report | `verify/traffic.py` |
+| The summary and the baseline were read in three places, and their scores in two ways | `verify/record.py` |
+| Three times the plan of a survey and a visitor's silent log, and twice a file's digest and the removal of a folder | Once |
+
+### What was left
+
+- **Three files have two jobs:** `tasks/model.py` builds the initial model and converts states, `fleet/units.py` parses and prints, and `Run` paces and rolls back. The first two have dozens of importers, which were being changed.
+- **`Merge` sets `mend_average` on the trainer's port from outside,** once it has the average. An argument would show that duty.
+- **`Aligner` takes a `shared` model only for the learning simulator.**

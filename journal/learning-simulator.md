@@ -16,3 +16,13 @@ model only, and does not run the code that ships.
 
 A trial costs what its sites' steps cost. 600 sites of `tiny` with 1,024 steps took 206 s on 8 AMD EPYC cores, and 96 sites
 of `turbine` with 2,048 steps took 619 s on 4. `device=cuda` has not been timed.
+
+## Pooling a cell
+
+With turns, a run has 4,800 passes of 33 sites, and coding each site's addend takes an hour. `align.pooled=true` lets each cell act as one
+site, which draws its rows from its members in proportion, and takes a sixth of that. It leaves out the rounding of single sites' addends.
+On `provinces` the two stayed together for the 11 turns that were compared: 39.9, 57.0, 65.4 and 68.3 with single sites after 1, 5, 7 and 11
+turns, and 37.7, 55.8, 64.1 and 67.9 pooled. On `turbine`, seed 1, 600 real nodes and the pooled simulator both scored 92.4.
+
+An average of 600 sites takes 17 to 55 minutes on 8 cores, so `cache` keeps it. With `align = false`, gossip trains all of a model's weights, and
+600 sites of `gearbox` or `wakes` died near their end on a machine of 32 GB, probably for lack of memory.

@@ -1,7 +1,8 @@
 # A real long link
 
-**Decision:** on a long link the receiver tells each sender a pace, and the paces add up to its link (`net/shares.py`).
-Sites then store at 232 kB/s of a possible 236, where grants alone gave 150. Short links keep [grants alone](transport.md).
+**Decision:** one scheduler, [grants](transport.md), for all links. On a long one a sender spreads what it owes over a round trip. Most of this
+page is about the scheduler that came before that, in which the receiver told each sender a pace (`net/flow/shares.py` at `edf8ae2`).
+[The last section](#one-scheduler) says how it was replaced.
 
 ## The problem
 
@@ -32,7 +33,7 @@ So our first guess, that grants need a connection of their own, was wrong. They 
 none need be. Earlier, BBR had stored at 50 to 77 kB/s. Limiting each socket to what the others leave (`f97e0a5`) had given
 129 to 150: a sender cannot know what else arrives at the receiver.
 
-## What ships
+## Paces
 
 A fixed third would slow a lone transfer, so the receiver divides its link four times a round trip, by urgency and by what
 each sender lately sent. The pace travels as a grant for call 0, which release 0.2.0 ignores. A link is long from 0.3 s
@@ -87,3 +88,29 @@ windows. The gauge now watches for 40 round trips first, which changes nothing a
 dials. When both directions shared one connection, the peers' grants waited behind their data in the emulated downlink, so
 the slow site had too little to send to feel any strain. A real link would have delayed its acknowledgements. A flooded
 emulated downlink now counts as strain. Before, 12 of 30 trials had not noticed after 25 s; now all 30 do within 6 s.
+
+## One scheduler
+
+Two schedulers were two things to tune and to explain. We first tried paces everywhere, with their round trip stretched to cover the queue. Cells are time
+and overhead at 500 kbit/s and 0.1 s, with 6 s of payload, one trial each.
+
+| | store | sum | latecomer | sum with two slow sites |
+| --- | --- | --- | --- | --- |
+| Grants | 1.15, 11% | 1.16, 12% | 1.00, 11% | 1.46, 17% |
+| Paces, as if the round trip were 0.3 s | 1.16, 18% | 2.02, 86% | 1.19, 135% | 3.65, 99% |
+| As if 1 s | 1.14, 13% | 1.53, 33% | 1.22, 86% | 2.84, 47% |
+
+Thirty senders at an even pace all send their first frames together, and a small answer is over before any feedback. So grants had to stay. What they lacked on a
+long link was only that a sender paid its debt at once. If it pays at its debt divided by a fixed time, the senders' rates add up to that of the grants, with no message
+and no estimate. At 2 Mbit/s and a real 1.2 s, with 40 s of payload:
+
+| Queue | | store | sum | latecomer | one sender |
+| --- | --- | --- | --- | --- | --- |
+| 40 ms | Paces | 1.15, 7% | 1.23, 14% | 1.15, 16% | 1.56, 7% |
+| | Debts paid over a quarter of a round trip | 1.39, 11% | 1.34, 14% | 1.10, 11% | 1.17, 8% |
+| | Over half of one | 1.34, 11% | 1.31, 14% | 1.10, 10% | 1.28, 7% |
+| | **Over a whole one** | 1.14, 8% | 1.20, 12% | 1.11, 10% | 1.47, 7% |
+| 500 ms | Paces | 1.09, 7% | 1.07, 8% | 1.07, 9% | 1.56, 7% |
+| | **Over a whole one** | 1.09, 7% | 1.09, 8% | 1.06, 8% | 1.47, 7% |
+
+A lone sender is held back by its two pulls, which no longer cover the delay. So a long link now has three under way. The change removed about 200 lines.

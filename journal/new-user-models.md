@@ -64,9 +64,6 @@ The last two lines should be equal, and we have not found why they differ.
 | `record_accuracy` with a tensor | `TypeError` | It works |
 | `site_data` returns a list of dicts | Refused | 94.2; central 93.1 |
 
-An idle site still takes its targets for flags if no held-out rows show otherwise. All zeros are just what a site without faults
-has, and only a decision by the whole fleet could tell the two apart.
-
 ## What worked as it was
 
 | Model or loop | Score | Fleet | Central |
@@ -84,3 +81,36 @@ has, and only a decision by the whole fleet could tell the two apart.
 | Binary labels and one logit | NLL | 0.042 | 0.063 |
 | A loop that breaks at its own step count | Accuracy | 93.1 | 93.3 |
 | A loop that clips, evaluates and keeps a moving average | Accuracy | 93.2 | 93.3 |
+
+## A second round, with bad data
+
+`python experiments/new_users/try_kinds.py FOLDER KIND...` runs each of 34 kinds on 4 real nodes, with 1,024 steps and 3 MB. *Central* is
+the same model and loop by Adam on the pooled rows, without any of skerry's help. Scores are accuracy or 100 × R², of one run each.
+
+| Kind | Before | Now | Central | Cause |
+| --- | --- | --- | --- | --- |
+| `rare_trips` | **-89,057, with status 0** | 99.9 | 99.9 | [The screen](bad-data.md#the-screen) pulled in real readings |
+| `random_features` | **-78, with status 0** | Refused | 98.3 | A random projection outside the state dict. The probe now also runs on a model of another seed |
+| `running_scaler`, `scaler_from_the_first_batch` | Refused, with PyTorch's error | 99.9 | 99.9 | Tracing left its graph on the buffers |
+| `one_site_flips_a_sign` | | **-114, with status 0** | -105 | See below |
+| `unlabelled_rows` | | Status 2 | 89.5 | A site without any label has a loss of NaN, and is named for it |
+| `head_outside_the_model` | | 95.2, but called no better than a constant | 94.9 | A loop's embedding is taken for scores of classes |
+
+The flipped sign is open. That site's targets lie four spreads from the fleet's, which honest sites' do too, and it has a quarter
+of the rows. The withheld R² of 31 shows that something is wrong, but it beats a constant. Telling a site whose *function* differs from one
+whose inputs do would take a second run without it, which we did not build.
+
+| Right at once, or after the fixes of 40658cc and 400502c | Fleet | Central |
+| --- | --- | --- |
+| `masks_a_code`, `masks_compiled`, `masks_in_the_loop` | 93.6, 93.6, 93.8 | 93.5, 93.6, 93.7 |
+| `mixup`, `adversarial`, `lowers_its_rate_on_a_plateau` | 94.1, 95.9, 95.7 | 94.4, 95.8, 95.1 |
+| `clamped_scalar`, `unfreezes_later`, `steps_by_hand`, `drops_its_worst_rows` | 93.9, 99.6, 99.0, 99.4 | 94.0, 99.7, 99.0, 99.6 |
+| `scales_in_the_loop`, `scales_its_targets` | 99.9, 99.9 | 99.9, 99.9 |
+| `heavy_tails`, `heavy_targets`, `poisson_counts`, `ranking` | 99.8, 99.9, 93.2, 98.7 | 99.9, 99.9, 93.4, 98.7 |
+| `routed_experts`, `turbine_embedding`, `alarm_numbers` | 99.6, 99.9, 100.0 | 99.6, 99.8, 100.0 |
+| In raw units: `two_heads_in_a_dict`, `gaps_in_all`, `goes_back_to_its_best`, `lazy_and_orthogonal` | 96.5, 88.7, 99.8, 97.0 | 68.2, 68.5, 78.5, 74.0 |
+| `clock_as_a_feature`, `strains_and_pascals` | 99.9, 99.9 | 0.9, -2,052 |
+| `one_site_swaps_columns`, `spikes_for_a_day` | 99.9, 99.8 | 73.5, 79.5 |
+
+We also read 126 spellings of a SCADA export and of a roster, as spreadsheets and people write them. They gave no crash and no wrong value,
+and each refusal names its cause. A stray line of text in a roster is read as a site without an address.

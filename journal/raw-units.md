@@ -1,7 +1,7 @@
 # Raw units
 
-**Decision:** first and last layers train in standardised coordinates, by means and spreads that sites pool through
-gossip. The commit carries those coordinates, and the scales are folded in once, after the average.
+**Decision:** first and last layers train in standardised coordinates, by means and spreads that
+[the fleet decides](bad-data.md), where a check on real rows shows that this suits the model. The commit carries those coordinates, and the scales are folded in once, after the average.
 
 ## The problem
 
@@ -56,11 +56,42 @@ That failed on real nodes and in no simulation: 90.4 against 99.3, with sites ki
 training had used up the forward passes in which a restarted site watches its loss, so its gradients were a million times
 too large and spoiled the fleet's shared norms. Only backward passes count now, and the same run scores 99.3.
 
+## Prove it, or ask
+
+Scaling at the layer was a guess, and six models showed it wrong with status 0. A rule for each would never end. So a site
+compares the model with itself on rows standardised by hand. If one batch gives the same gradient, within 15%, that settles
+it in 0.1 to 0.2 s. Otherwise it trains for 256 steps, and then for 1,024. In R² on rows that did not train:
+
+| Model | By hand | Scaled | Raw | Outcome | The fleet, before | Now, or with the remedy |
+| --- | --- | --- | --- | --- | --- | --- |
+| One network for all signals | 99.7 | 50.2 | 99.1 | Left alone | 67.6 | 99.2 |
+| Two heads, summed | 99.3 | 0 | 0 | Refused | -142 | 99.8 |
+| A forecast that is fed back | 99.3 | 0 | 0 | Refused | -2,369 | 99.5 |
+| The root of squares, by SGD | 99.3 | 0 | 0.2 | Refused | -0.2 | 99.7 |
+| Dropout on the inputs | 98.0 | 71.6 | 2.2 | Refused | 74.8 | 99.5 |
+| A variational autoencoder | | Same gradient | | Scaled | Refused | 98.9 |
+
+The trials took 2 to 3 s, and 20 s for the recurrent one. Unprepared, they also refused a Gaussian likelihood, a LayerNorm
+on the inputs, a forecaster that normalises each window, and a BatchNorm whose epsilon drowns a column in metres. They
+passed a padded convolution, a transformer, a quantile loss and a sigmoid times the rated power.
+
+A rule on the readings alone cannot do this: the first row and the third have the same data. Making the trial decide
+always would cost every task seconds, and its noise would refuse good ones, so refusal takes a gap of 5 points.
+
+The remedy, `skerry.Standardized`, is two diagonal layers into which the same code folds the scales. A task's loss gets the
+inner model and standardised rows, so it is exactly the trial's first column. I had hoped that it would let the search
+for targets go. It cannot: a loop of a user's own shows its loss in no other way, and such loops work today.
+
+## A parent's scales
+
+A file that was saved again has no manifest, and trained in raw units: -370,854. Its scales are now measured where the
+plan is made, which gives 99.8. The sites cannot do that, since new scales mean new initial weights, and every change is
+coded against those. Any scales keep the parent's function, so the fleet replaces them only where a column's unit has changed.
+
 ## Costs
 
-Rows that are about standard change nothing, bit for bit, and send nothing. The limits are smooth, so that two sites near
-one cannot take different sides. Measuring makes a step of a 1M-weight perceptron 4 to 6 ms longer, for a tenth of the run.
-Scales take 12 bytes a feature in a greeting while they move, and in one of eight afterwards.
+Rows that are about standard change nothing, bit for bit. The limits are smooth, so that two sites near one cannot take
+different sides.
 
 At first the initial digest left the scales out, and a test that damages the initial file got two final models. It now
 skips only scales that change nothing.

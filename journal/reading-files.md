@@ -70,3 +70,29 @@ The rule that columns must be in the order of their names was not enough: `gear_
 Of 77 variants of one export, none was misread. Six changed a turbine's name in one row, which rightly made it another
 turbine. The refusals named their causes, except for a units row of dashes and a date with a month's name, which were
 then mended. Of 45 variants of a roster, one turned a closing line into a site without an address, which is now named.
+
+## Silent misreads
+
+Twelve exports made as new users would make them were all misread or wrongly refused. They came to five decisions.
+
+- **A header holds every column that was asked for.** Before, the row with the most matches won, so one row whose label
+  was the word `fault` became the header of a headerless file. Its 501 rows were lost, and the error about the other
+  columns quoted the row in the observer's `status`. No test can tell every row of words from a header. So any name that
+  came from a file stays out of the text that leaves the site, and only names from the caller are in it.
+- **Gaps are compared as text first, and then as numbers.** A pattern for numbers had missed `-999,9` and `9.99E+37`.
+- **The fullest of the readings that share a time comes first,** by adding its count of gaps to its sort position. A
+  repeat that adds nothing is then a copy, and breaks no window. Merging two half-filled rows was not built.
+- **Copies.** Names alone miss `a (1).csv`, and would drop `a.csv.old`, which some loggers use for rotation. Contents alone
+  would refuse files that are alike on purpose, as one of our own samples is. So names that always mean a backup are left
+  out, a like name with the same first 32 varied rows is refused, and any other such pair gets a note.
+- **Without `time`, nothing orders files.** Each file is then a series of its own, for windows, fills and splits. We could
+  have refused `split` on several files, but the last tenth of each is as honest, and breaks no program. Without `group`,
+  several turbines show in clashing times, in files whose times interleave, or in an unread column that is called like a
+  turbine's or in which a few words take turns. Turbines that are stacked under no such column cannot be seen, so windows
+  with neither argument always carry a note.
+
+Stamps such as `2026030114` are refused with their format and not guessed, because a counter can look the same. Formats
+that pyarrow lacks, such as `%f`, fall back to Python's `strptime` on the distinct stamps.
+
+Of 74 variants of a windowed export after these changes, 45 gave the same rows, 23 were refused with their cause, and six
+changed a turbine's name in one row. None was misread.

@@ -99,3 +99,28 @@ A killed site never logs its last count. Taking its last report would understate
 is about. Each report therefore carries the ceiling that the ledger has reserved, and a killed life counts at that
 ceiling. In the 96-site run with 5 sites killed, that added 2.1 MB to 1,308 MB, all of it counted against the merge's
 share.
+
+## Waiting for turns
+
+The launcher gave up on a fleet whose links ran at a tenth of their speed, while it was making passes: only a list of
+events counted as progress, and no pass is an event. It now also reads each site's pieces and passes from `status.json`.
+Counting bytes instead would have been more general, but a hopeless fleet's retries are bytes too. It also adopts orphans,
+and kills them at its end, since a user's program may start a process in a session of its own.
+
+## Memory in the closing
+
+The peak is the closing, when all sites align at once. Private megabytes a site, for `turbine` (4.1 MB), with 6 to 12 sites a core:
+
+| | Training | Closing | Verdict |
+| --- | --- | --- | --- |
+| As it was | 69 | 94 | |
+| Blocks over 1 MB go straight back to the kernel | 59 | 87 | Passes are 5% slower. On above 200 sites |
+| With that, only 6 trainers of 48 compute at once, by a semaphore | 54 for 59 | 98 for 104 | Too little, for a lock that a paused site can hold |
+| Filling the parent's half-empty pools, or warming torch up, before the fork | No change | | The 17 MB of copied pages are reference counts |
+
+We had guessed that most was passing memory, held by sites that were all in mid-step. It is not: 26 MB is the interpreter, and
+the closing held seven copies of the model.
+
+`d3b5f24` reads the average from its file, and scales and frees a gradient in place. Together they took the closing from 87 to 66 MB, with peaks of 74, among
+12 sites. Four copies remain: the model, the shared weights, the best pass and the remainder. The model cannot double as the shared weights, since a user's
+code may write to it. 53 MB, which 600 sites would need to fit in 32 GB, is out of reach while the interpreter takes half.

@@ -206,3 +206,28 @@ more broke in a run at `fdb1b83` that was stopped part-way, and are marked with 
 | 21018111 | 92 kB forgotten | The site's disk was full from the start, and it restarted twice, so nothing recorded its calls |
 | 20002642\*, 20010316\* | 60 and 120 kB forgotten | The first had lost its disk. Not traced further |
 | 22004156 | Aligning took 23 kB of the commit's bytes | Not traced. A site now serves its last totals after the commit has begun, which may be the cause |
+
+## With turns
+
+Aligning's bytes are now the commit's reserve, which at the default precision is many times the commit itself. Five things changed besides.
+
+| Fault | Change |
+| --- | --- |
+| All three holders of a contribution reached their caps, and its third keeper could not find the pieces that a substitute had added. A survivor stayed unsaved | The keeper also asks the members next in line for each piece |
+| A dead seat's pieces all fell to one holder, since both were dealt by the piece's number | A decided copy is dealt by row as well. The busiest mate sends 3.84 C at most on five seeds, where it sent up to 4.0 |
+| A site that had been cut off forgot since when a member was gone, and waited two more grace periods for it | It counts from when it last heard that member. Nor does it wait for one that has handed its work away |
+| At 10.8 bits, a fifth of the sites ran at half speed, and handed off all their work. They ended with four fifths of their budgets unspent, and a third of the fleet at its cap. Three survivors were never saved | Where bytes are tight, a site hands off its work only below 30% of its rate. The busiest site then sent 83% of its budget in place of 97%, all were saved, and the window was the same |
+| Behind a firewall that forgets connections, handshakes took gossip's last 6 rounds of 128 | Upkeep may take 6% of aligning's bytes first |
+
+A pause before a spare copy turns to the holders gained nothing, because a short cell puts off the substitutes' work too. Collecting [has gone](average-window.md#collecting-has-gone).
+
+At 10.5 bits and without aligning, the budget is still too tight for waves of restarts. Of 64 real sites on 8 cores, two runs each:
+
+| Faults | In the model | Saved | Busiest site |
+| --- | --- | --- | --- |
+| The fleet restarts three times | 64, 64 | 64, 59 | 94% of its budget |
+| A third of it restarts seven times | 64, 62 | 64, 61 | 94 to 95% |
+
+The unsaved were at their caps. The two that were excluded had been killed twice within 10 s, and had not met their cell in between. A site that keeps
+restarting is probed ever less often, so probing it steadily through its grace period might have kept them. With the planner's own choices,
+all 64 were saved in both cases, on 38% of the budget.

@@ -136,4 +136,4 @@ a keeper can fail one call and answer another within two turns of the event loop
 The simulator's checker would have caught that at once. We think that it never arose there because simulated messages come
 at distinct instants, while a real socket hands over several in one read. A site now looks at what its keepers have done, and not at
 why it woke. We read the other nine waits that race, and none infers its winner in that way. A story forces the case.
-The simulator still does not deliver messages in bursts, so the audit remains the only check of such races.
+Three seeds in five now deliver messages in bursts of 5 to 150 ms. That found [a second race](mending.md#what-the-seeds-found) in the same place.

@@ -43,3 +43,19 @@ These have plenty of rows, and so hide overfitting. NASA's C-MAPSS does not: wit
 starved rehearsal (1,700 of 8,192 updates, 5 models, raw units) ended at an RMSE of 23.7, where centralized training has 14.3.
 The sites' training loss fell to 3, and aligning's withheld rows showed an RMSE of 12. They were drawn at random, and a
 random window shares 29 of its 30 readings with its neighbours, so they probably could not see the overfitting.
+
+## Two workloads that need a million weights
+
+The three deep workloads are small, so fixed costs take half of their budgets, and `turbine` does as well with a quarter of its weights. Turns needed a
+test that is like Northwake's: 600 sites of similar sizes, and a model whose weights all matter. `gearbox` stores 3,840 signatures, and `wakes` has sharp
+products of 56 inputs. Both were fixed at `00c2eb6`, before anything was tuned on them, and nothing was tuned on `wakes`.
+
+| 600 sites | `gearbox`, accuracy | `wakes`, 100 × R² |
+| --- | --- | --- |
+| AdamW, 16,000 steps of 256, seed 1: 0.3M, 0.55M and 1.1M weights | 87.3, 93.0, 95.6 | 93.5, 96.2, 97.4 |
+| AdamW, 100,000 steps, seeds 301 and 302 (`experiments/workloads/sizes.py`, with 600 sites and a rate of 0.002) | 99.53, 99.48 | 98.89, 98.94 |
+| `skerry baseline`, seed 301 | Unfinished after 105 minutes | 99.03, after 175,567 steps |
+| `edf8ae2`, simulated, seed 301: the average, and after 256 passes of all sites | 47.9, 74.5 | 66.3, 74.2 |
+
+Our wrong guess was the baseline. We had only the figure for 16,000 steps while we tuned. Six times as many gave `gearbox` four more points, so a
+gap that looked like 3 was nearly 7. The sizes were compared only at 16,000 steps, so a narrower model may come closer with more.

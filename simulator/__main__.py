@@ -1,7 +1,7 @@
 """`python -m simulator`: fault seeds, or with `timing`, the merge at full scale."""
 
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -28,7 +28,9 @@ def _outcome(seed: int, small: bool, finish: bool) -> Outcome:
 @click.option("--seeds", type=_parse_seeds, default="0:100", help="From the first, up to but not including the last.")
 @click.option("--jobs", default=1, help="Processes.")
 @click.option("--seed", type=int, help="Run this one seed instead.")
-@click.option("--trace", is_flag=True, help="With --seed: print every fault and event.")
+@click.option(
+    "--trace", is_flag=True, help="With --seed, print every fault and event; without, each run that was cut short."
+)
 @click.option("--small", is_flag=True, help="Give nine models in ten 200,000 parameters, and not a million.")
 @click.option("--finish", is_flag=True, help="Order each run to finish early, and strike around that moment.")
 @click.pass_context
@@ -46,13 +48,18 @@ def main(
         context.exit(bool(outcome.broken))
     endings: Counter[str] = Counter()
     faults: Counter[str] = Counter()
+    cut_short: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs) as pool:
-        for outcome in pool.map(partial(_outcome, small=small, finish=finish), seeds):
+        for run in as_completed([pool.submit(_outcome, seed, small, finish) for seed in seeds]):
+            outcome = run.result()
             endings[outcome.ending] += 1
             faults += outcome.faults
+            cut_short.update(filter(None, [outcome.cut_short]))
             if outcome.broken:
                 click.echo(f"seed {outcome.seed}, {outcome.setting.sites} sites: {outcome.broken}")
-    for title, counts in ("Faults", faults), ("Endings", endings):
+            elif trace and outcome.cut_short:
+                click.echo(f"cut short, seed {outcome.seed}, {outcome.setting.sites} sites: {outcome.cut_short}")
+    for title, counts in ("Faults", faults), ("Aligning was cut short", cut_short), ("Endings", endings):
         click.echo(f"{title}: " + ", ".join(f"{count:,} {name}" for name, count in counts.most_common()))
     context.exit(bool(endings["broken"]))
 

@@ -2,15 +2,20 @@
 
 import asyncio
 from collections.abc import Iterable
+from functools import reduce
+from operator import or_
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from simulator.stand_ins import StandInLearner, padded, unpadded
+from simulator.stand_ins import StandInLearner, padded, passes_in, stand_in_correction, unpadded
+from skerry.formats.align import TurnReport
+from skerry.formats.chunks import index_of, name_of
 from skerry.formats.events import Emit
-from skerry.formats.manifest import Correction
-from skerry.formats.plan import AlignSchedule
-from skerry.merge.align.trainer_port import Offer, Replay, Totals, TrainerPort
+from skerry.formats.plan import Plan
+from skerry.merge.align.trainer_port import Begin, End, Offer, Totals, TrainerPort
+from skerry.tensors.correction import correction_bytes
 
 
 class Terms(NamedTuple):
@@ -34,6 +39,7 @@ def sites_in(payloads: Iterable[bytes], round: int, lineage: bytes) -> int:
     for terms in map(_decode, filter(None, payloads)):
         if terms[:2] != (round, lineage):
             raise MixedBases(terms, round, lineage)
+        assert not sites & int.from_bytes(terms.sites), "a site is in a sum twice"
         sites |= int.from_bytes(terms.sites)
     return sites
 
@@ -50,21 +56,42 @@ def _decode(payload: bytes) -> Terms:
     return msgspec.msgpack.decode(unpadded(payload), type=Terms)
 
 
-async def follow(port: TrainerPort, schedule: AlignSchedule, site: int, learner: StandInLearner, emit: Emit) -> None:
-    """Leaves the learner its correction."""
-    round, lineage, wanted, learner.aligning = 0, b"", True, True
+def quirk_of(site: int) -> int:
+    """One site in seven rounds in a way of its own."""
+    return site if site % 7 == 5 else 0
+
+
+async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearner, emit: Emit) -> None:
+    """The optimizer's state names the sites whose gradients are in the model, so that a manifest can be checked."""
+    assert plan.align
+    sums, offer, before, shapers = plan.align.sums, Offer(), 0, 0
+    state_bytes = sums.handover_bytes - correction_bytes(plan.layout, sums.correction_bits)
     while True:
-        size, addends = schedule.sums.each_pass if round else schedule.sums.preview, None
-        if wanted:
+        match order := await port.exchange(offer):
+            case Begin(tag, turn, correction, state):
+                assert learner.has_average.is_set()
+                before, shapers = passes_in(correction) if correction else 0, sites_in(state, 0, b"")
+                offer = Offer(tag)
+            case Totals(totals, _, lineage, missed):
+                heard = [sites_in([total], offer.passes, offer.lineage) for total in totals]
+                assert missed == [slice for slice, sites in enumerate(heard) if not sites >> site & 1]
+                learner.heard.append(min(sites.bit_count() for sites in heard))
+                offer, shapers = Offer(offer.tag, offer.passes + 1, lineage), reduce(or_, heard, shapers)
+            case End():
+                passes = before + offer.passes
+                correction = stand_in_correction(plan, offer.lineage, passes, quirk_of(site), is_last=turn.is_closing)
+                losses = 1, learner.loss(before) if before else 1, learner.loss(before + offer.passes)
+                state = [] if turn.is_closing else [encode(0, b"", shapers, state_bytes)]
+                emit("handed_over", digest=name_of(index_of(correction)).hex(), shapers=shapers)
+                report = TurnReport(offer.passes, 1, *losses)
+                offer = replace(offer, addends=None, report=report, handover=(correction, state))
+                continue
+            case _:
+                offer = Offer()
+                continue
+        if order.wanted:
             await asyncio.sleep(learner.gradient_s)
-            addends = [encode(round, lineage, 1 << site, size.addend_bytes / size.slices)] * size.slices
-        answer = await port.exchange(Offer(round, lineage, addends))
-        if isinstance(answer, Replay):
-            emit("replayed", rounds=round)
-            round, lineage, wanted = 0, b"", False
-        elif isinstance(answer, Totals):
-            learner.heard.append(min(sites_in([total], round, lineage).bit_count() for total in answer.totals))
-            round, lineage, wanted = round + 1, answer.lineage, answer.wanted
-        else:
-            learner.finish_aligning(Correction(lineage.hex(), round - 1, round - 1, None, None) if round else None)
-            return
+            size = sums.each_pass
+            offer.addends = [
+                encode(offer.passes, offer.lineage, 1 << site, size.addend_bytes / size.slices)
+            ] * size.slices

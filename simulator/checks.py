@@ -6,37 +6,33 @@ the end.
 
 import traceback
 from collections import Counter
+from collections.abc import Container
+from itertools import pairwise
 
 import msgspec
 import numpy as np
 
+from simulator.broken import Broken, require
 from simulator.disk import Platter
-from simulator.fleet import Event, Fleet, Incarnation, Machine
-from simulator.stand_ins import weight_of, weights_after
+from simulator.fleet import Event, Final, Fleet, Incarnation, Machine
+from simulator.seal_checks import SealChecks
+from simulator.stand_ins import CHECKPOINT, SIGNATURE, weight_of, weights_after
 from skerry.budget.meter import Purpose
 from skerry.daemon.site import Site
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.manifest import Manifest, Record, contribution_digest
 from skerry.formats.messages import Memory
-from skerry.formats.series import copy_series, piece_key
+from skerry.formats.series import TOTALS_PREFIX, copy_series, piece_key
 from skerry.merge.keeping.sender import LATE_DOWNLOADS, billed_bytes
+from skerry.merge.seal.stage import AWAITS_CANDIDATE, AWAITS_SEALED
 
 MOST_RESTARTS = 3  # of one site; with more, a budget may be spent before the merge is done
 OUT_OF_BUDGET = "out of budget after too many restarts"
 HIDING_FAULTS = {"isolate", "one-way cut", "noise", "slow link", "pause", "full disk", "clone"}
 MOST_FAULTS_SHOWN = 5
-WAIT_LOOKS = 16
+WAIT_LOOKS = 22
 ROUNDING_ERROR = 0.02  # of values near 1; dropping or doubling one of 100 sites moves some value by more
 FLOAT_ERROR = 1e-6
-
-
-class Broken(Exception):
-    """A promise did not hold. The message starts with its name."""
-
-
-def require(holds: object, message: str) -> None:
-    if not holds:
-        raise Broken(message)
 
 
 class Checks:
@@ -46,6 +42,8 @@ class Checks:
         self._decided: dict[str, object] = {}
         self._faults: list[str] = []  # seen inside a site's own task, where raising would only stop that site
         self._pieces: dict[tuple[int, bytes], list[bytes]] = {}  # of every contribution that was ever frozen
+        self._sent_before: dict[int, tuple[int, int, int]] = {}  # for aligning, for all else, and too much
+        self.seal = SealChecks(fleet)
         fleet.watchers.append(self._watch)
 
     def safety(self, harmed: set[int]) -> None:
@@ -57,15 +55,16 @@ class Checks:
         require(not (crashes or self._faults), "\n".join([*self._faults, *crashes][:MOST_FAULTS_SHOWN]))
         self._stays_within_budget()
         self._healthy_sites_are_included(harmed)
-        self._aligning_spares_the_commit()
-        if self._fleet.finals:
-            manifest = self._fleet.finals[0].manifest
-            self._one_model(manifest)
+        if self._fleet.averages:
+            manifest = self._fleet.averages[0].manifest
+            self._one_model(self._fleet.averages)
+            self._one_model(self._fleet.finals)
             self._lists_each_site_once(manifest)
             self._keeps_what_was_saved(manifest)
+            self._holds_each_own_model_once(manifest)
             self._is_the_weighted_average(manifest)
             self._tells_the_excluded(manifest)
-            self._aligns_without_faults(manifest)
+            self.seal.safety()
 
     def progress(self) -> str:
         """After healing, everyone finishes, or waits for a contribution whose holders are gone. Says which."""
@@ -90,7 +89,8 @@ class Checks:
         if not stalled:
             return "finished"
         waits = {waiting.what for status in stalled.values() for waiting in status.waiting}
-        lost = [name for name in self._decided if self._is_lost(name)]
+        is_summing = any(status.average_digest is None for status in stalled.values())
+        lost = [name for name in self._decided if is_summing and self._is_lost(name, self._summed(name))]
         first = next(iter(stalled.values()))
         if (
             not lost
@@ -98,6 +98,9 @@ class Checks:
             and any(map(self._is_spent, fleet.running()))
         ):
             return OUT_OF_BUDGET
+        if not lost and self.seal.is_correction_lost():
+            require(waits & {AWAITS_SEALED, AWAITS_CANDIDATE}, f"progress: the correction is lost, not {waits}")
+            return "waiting for a lost correction"
         require(lost, f"progress: sites {list(stalled)} have not finished; {first}")
         require(
             any(f"the contribution of {name}" in waits for name in lost),
@@ -128,20 +131,28 @@ class Checks:
         return site in able and len(able) > KEEPERS
 
     def _watch_waits(self) -> None:
-        """From now on, at growing intervals: a site whose commit has stood still since the last look says why."""
-        fleet = self._fleet
+        """From now on, at growing intervals: a site whose merge has stood still since the last look says why."""
+        fleet, long_s = self._fleet, 2 * self._plan.align.expected_s if self._plan.align else 0
 
         def look(gap_s: float, looks: int, before: dict[Incarnation, tuple[int, bool]]) -> None:
-            seen = {}
+            seen, aligning = {}, {}
             for machine in fleet.running():
                 assert machine.incarnation
                 status = machine.incarnation.ask(Site.status)
-                if status.phase in ("storing", "summing", "spreading") and not machine.incarnation.process.paused:
+                if (
+                    status.phase in ("storing", "summing", "spreading", "sealing")
+                    and not machine.incarnation.process.paused
+                ):
                     seen[machine.incarnation] = state = len(machine.piece_db.history), bool(status.waiting)
                     if state == before.get(machine.incarnation) and not status.waiting:
                         self._faults.append(f"waits: {status.site} has been idle for {gap_s:.0f} s, and names no wait")
+                elif status.phase == "aligning" and not machine.incarnation.process.paused:
+                    aligning[machine.incarnation] = len(machine.piece_db.history), bool(status.waiting)
+            is_still = aligning and aligning.items() <= before.items() and gap_s > long_s  # idle sites wait for no one
+            if is_still and not any(names_a_wait for _, names_a_wait in aligning.values()):
+                self._faults.append(f"waits: aligning has stood still for {gap_s:.0f} s, and no site names a wait")
             if looks:
-                fleet.timeline.after(1.3 * gap_s, look, 1.3 * gap_s, looks - 1, seen)
+                fleet.timeline.after(1.3 * gap_s, look, 1.3 * gap_s, looks - 1, seen | aligning)
 
         look(self._plan.merge.store_s + self._plan.link.patience_s, WAIT_LOOKS, {})
 
@@ -160,6 +171,7 @@ class Checks:
 
     def _watch(self, machine: Machine, event: Event) -> None:
         try:
+            self._aligning_spares_the_seal(machine.site)
             match event.name, event.fields:
                 case "frozen", {"digest": digest}:
                     if not self._pieces:
@@ -170,6 +182,8 @@ class Checks:
                     require(first == event.fields, f"one decision: {first}, and then {event.fields}")
                 case "saved", {"keepers": keepers, "digest": digest}:
                     self._saved_means_three_disks(machine.site, keepers, bytes.fromhex(digest))
+                case "sealed", _:
+                    self.seal.note_sealed(event)
                 case "caught_up", {"bytes_spent": spent}:
                     self._meter_survives(machine.site, spent)
                 case "failed", {"cause": cause}:
@@ -214,19 +228,16 @@ class Checks:
                 sent.total() <= site.budget_bytes, f"budget: {site.name} sent {sent.total()} of {site.budget_bytes}"
             )
 
-    def _aligning_spares_the_commit(self) -> None:
-        budget = self._plan.budget
-        for site, sent in zip(self._plan.sites, self._fleet.network.sent_bytes, strict=True):
-            aligning_bytes = sent[Purpose.PREVIEW] + sent[Purpose.PASSES]
-            room_bytes = site.budget_bytes - budget.last_reserve_bytes - budget.merge_bytes - sent[Purpose.GOSSIP]
-            require(aligning_bytes <= room_bytes, f"aligning: {site.name} sent {aligning_bytes} of {room_bytes}")
-
-    def _aligns_without_faults(self, manifest: Manifest) -> None:
-        if self._plan.align and not any("FAULT" in event.name for event in self._fleet.history):
-            carried = {entry.correction for entry in manifest.contributors}
-            require(len(carried) == 1 and None not in carried, f"aligning: without faults, sites carry {carried}")
-            passes, planned = manifest.corrections[0].passes, self._plan.align.sums.passes
-            require(passes >= 0.8 * planned, f"aligning: without faults, {passes} of {planned} passes")
+    def _aligning_spares_the_seal(self, site: int) -> None:
+        """At each of a site's events. Once it has no room, it may still acknowledge a few of its peers' calls."""
+        budget, sent = self._plan.budget, self._fleet.network.sent_bytes[site]
+        aligning_bytes = sent[Purpose.PASSES] + sent[Purpose.HANDOVER]
+        earlier_bytes, other_bytes, over_bytes = self._sent_before.get(site, (0, 0, 0))
+        held_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.seal_bytes
+        room_bytes = self._plan.sites[site].budget_bytes - held_bytes - other_bytes
+        over_bytes += max(0, aligning_bytes - max(earlier_bytes, room_bytes))
+        self._sent_before[site] = aligning_bytes, sent.total() - aligning_bytes, over_bytes
+        require(over_bytes <= budget.margin_bytes, f"aligning: site-{site} sent {over_bytes} of the seal's bytes")
 
     def _healthy_sites_are_included(self, harmed: set[int]) -> None:
         """A healthy site needs a healthy majority, with two more to keep its contribution, for this to hold."""
@@ -236,11 +247,12 @@ class Checks:
             is_safe = site not in harmed and len(set(members) - harmed) >= max(majority(len(members)), KEEPERS)
             require(event.fields["outcome"] != "excluded" or not is_safe, f"fairness: healthy {event.fields}")
 
-    def _one_model(self, manifest: Manifest) -> None:
-        first = self._fleet.finals[0]
-        for final in self._fleet.finals:
-            same = final.manifest == manifest and final.state["weight"].tobytes() == first.state["weight"].tobytes()
-            require(same, f"one model: site-{final.site} and site-{first.site} differ")
+    def _one_model(self, files: list[Final]) -> None:
+        for first, other in pairwise(files):
+            same = (
+                other.manifest == first.manifest and other.state["weight"].tobytes() == first.state["weight"].tobytes()
+            )
+            require(same, f"one model: the {first.manifest.stage} of site-{other.site} and site-{first.site} differ")
 
     def _lists_each_site_once(self, manifest: Manifest) -> None:
         listed = Counter([entry.site for entry in manifest.contributors] + [entry.site for entry in manifest.excluded])
@@ -252,9 +264,16 @@ class Checks:
             name = self._plan.sites[event.site].name
             require(digests.get(name) == event.fields["digest"], f"saved: what {name} had acknowledged was dropped")
 
+    def _holds_each_own_model_once(self, manifest: Manifest) -> None:
+        weights = {self._index[entry.site]: entry.weight for entry in manifest.contributors}
+        signatures = self._fleet.averages[0].state["weight"] * sum(weights.values()) / SIGNATURE
+        for site in self._index.values():
+            times = signatures[site] / weight_of(site)
+            require(abs(times - (site in weights)) < 0.05, f"average: it holds site-{site}'s model {times:.2f} times")
+
     def _is_the_weighted_average(self, manifest: Manifest) -> None:
         """Near a plain average of the trained weights, and exactly the codec's sum of the frozen bytes."""
-        codec, final = self._fleet.codec, self._fleet.finals[0].state["weight"]
+        codec, final = self._fleet.codec, self._fleet.averages[0].state["weight"]
         entries = {self._index[entry.site]: entry for entry in manifest.contributors}
         weights = [weight_of(site) for site in entries]
         require([entry.weight for entry in entries.values()] == weights, "average: the manifest's weights are wrong")
@@ -287,12 +306,25 @@ class Checks:
         assert machine.incarnation
         return not machine.incarnation.site.account.affords(2 * self._plan.merge.batch_bytes, Purpose.SUM, bulk=True)
 
-    def _is_lost(self, name: str) -> bool:
-        """Whether some piece of a decided contribution is on the disk of no running site."""
-        decided = next(event.fields for event in self._fleet.events("decided") if event.fields["of"] == name)
-        piece_dbs = [machine.piece_db.values for machine in self._fleet.running()]
-        keys = self._keys(self._index[name], bytes.fromhex(decided["digest"])) if "digest" in decided else []
-        return not all(any(piece_db.get(key) for piece_db in piece_dbs) for key in keys)
+    def _is_lost(self, name: str, needless: Container[int] = ()) -> bool:
+        """Whether some piece of a decided contribution is on no running site's disk, nor in its site's checkpoint."""
+        fleet, site = self._fleet, self._index[name]
+        decided = next(event.fields for event in fleet.events("decided") if event.fields["of"] == name)
+        if "digest" not in decided:
+            return False
+        steps = next(e.fields["steps"] for e in fleet.events("frozen", site) if e.fields["digest"] == decided["digest"])
+        if any(m.site == site and m.control_db.values.get(CHECKPOINT) == b"%d" % steps for m in fleet.running()):
+            return False
+        keys = (
+            key for piece, key in enumerate(self._keys(site, bytes.fromhex(decided["digest"]))) if piece not in needless
+        )
+        return not all(any(machine.piece_db.values.get(key) for machine in fleet.running()) for key in keys)
+
+    def _summed(self, name: str) -> set[int]:
+        """The pieces of a contribution that some running site holds as a part of a sum."""
+        prefixes = TOTALS_PREFIX, f"sum/{self._fleet.topology.cell_of(self._index[name])}/"
+        held = (key for machine in self._fleet.running() for key, value in machine.piece_db.values.items() if value)
+        return {int(key.rpartition("#")[2]) for key in held if key.startswith(prefixes)}
 
     def _keys(self, site: int, digest: bytes) -> list[str]:
         return [piece_key(copy_series(site, digest), piece) for piece in range(self._plan.merge.pieces)]

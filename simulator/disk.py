@@ -57,6 +57,11 @@ class SimulatedDisk:
         self._crash_point("write")
         await self._turn()
 
+    async def drop(self, keys: Sequence[str]) -> None:
+        await self._turn()
+        for key in keys:
+            self._platter.values.pop(key, None)
+
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
         await self._turn()
         return [self._platter.values.get(key) for key in keys]

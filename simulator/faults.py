@@ -11,6 +11,7 @@ from typing import Literal
 from simulator.disk import Platter
 from simulator.fleet import Event, Fleet, Machine
 from simulator.network import Cut, Link, Noise
+from simulator.stand_ins import CHECKPOINT
 from skerry.fleet.cells import lost_disks_survived
 
 Heal = Callable[[], None]
@@ -94,9 +95,12 @@ class Trouble:
         set_full(True)
         return lambda: set_full(False)
 
-    def rot_pieces(self, site: int, share: float) -> Heal:
-        self._note("rot", [site], share=share)
-        self.fleet.machines[site].piece_db.corrupt(self.fleet.now_s, share, self.fleet.random)
+    def rot_pieces(self, site: int, share: float, *, checkpoint: bool = False) -> Heal:
+        self._note("rot", [site], share=share, checkpoint=checkpoint)
+        machine = self.fleet.machines[site]
+        machine.piece_db.corrupt(self.fleet.now_s, share, self.fleet.random)
+        if checkpoint:
+            machine.control_db.write(self.fleet.now_s, {CHECKPOINT: None})
         return lambda: None
 
     def isolate(self, sites: Iterable[int], from_sites: Iterable[int] | None = None) -> Heal:
@@ -122,6 +126,28 @@ class Trouble:
         link = self.fleet.machines[site].link
         link.speed = speed
         return lambda: setattr(link, "speed", 1.0)
+
+    def slow_processors(self, sites: Iterable[int], call_s: float) -> Heal:
+        """Slowness that sites share must get none excluded, so it counts as no harm. A callback really takes 30 µs."""
+        fleet, slowed = self.fleet, set(sites)
+        fleet.history.append(Event(fleet.now_s, min(slowed), "FAULT slow processors", {"sites": sorted(slowed)}))
+
+        def set_speed(machine: Machine, call_s: float) -> None:
+            if machine.site in slowed and machine.incarnation:
+                machine.incarnation.process.call_s = call_s
+
+        def follow(machine: Machine, _: Event) -> None:
+            set_speed(machine, call_s)
+
+        def heal() -> None:
+            fleet.watchers.remove(follow)
+            for machine in fleet.running():
+                set_speed(machine, 0)
+
+        for machine in fleet.running():
+            set_speed(machine, call_s)
+        fleet.watchers.append(follow)
+        return heal
 
     def shift_clock(self, site: int, error_s: float) -> Heal:
         self._note("wrong clock", [site], error_s=error_s)

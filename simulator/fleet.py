@@ -16,7 +16,15 @@ from simulator import aligner
 from simulator.disk import Platter, SimulatedDisk
 from simulator.loop import Process, Timeline
 from simulator.network import Link, Network
-from simulator.stand_ins import SizeOnlyCodec, StandInLearner, StandInTrainer, TinyCodec, true_length
+from simulator.stand_ins import (
+    Loss,
+    SizeOnlyCodec,
+    StandInLearner,
+    StandInTrainer,
+    TinyCodec,
+    apply_correction,
+    true_length,
+)
 from simulator.transport import SimulatedTransport
 from skerry.daemon.gossip_relay import GossipRelay
 from skerry.daemon.host import Host
@@ -83,7 +91,10 @@ class Incarnation:
             for platter in (machine.control_db, machine.piece_db)
         )
         steps = 0 if machine.trainer_broken else len(fleet.timeline.processes)
-        learner = StandInLearner(fleet.codec.layout, machine.site, steps, random.uniform(*FREEZE_S), self._publish)
+        layout, freeze_s = fleet.codec.layout, random.uniform(*FREEZE_S)
+        learner = StandInLearner(
+            layout, machine.site, steps, freeze_s, self.control_db, self._publish, lambda n: fleet.loss(n)
+        )
         host = Host(
             self.transport,
             self.control_db,
@@ -123,15 +134,18 @@ class Incarnation:
                 self.process.call_soon(self.process.crash)
 
     async def _train(self) -> None:
+        await asyncio.gather(self._gossip(), self._align())
+
+    async def _gossip(self) -> None:
         await self.site.caught_up.wait()
         await self._relay.run()
-        if self.site.align and (schedule := self._fleet.plan.align) and self.learner.may_align:
-            if self._machine.trainer_start_s:
-                self.learner.may_align = False
-                await asyncio.sleep(self._machine.trainer_start_s)
-                self.learner.may_align = True
-            await self.site.clock.until_cutoff()
-            await aligner.follow(self.site.align.trainer, schedule, self._machine.site, self.learner, self._emit)
+
+    async def _align(self) -> None:
+        await self.learner.start_trainer(self._machine.trainer_start_s)
+        if self.site.align:
+            await aligner.follow(
+                self.site.align.trainer, self._fleet.plan, self._machine.site, self.learner, self._emit
+            )
 
     def _wall_clock(self) -> float:
         return self._fleet.plan.start_unix_s + self._fleet.now_s + self._machine.clock_error_s
@@ -141,6 +155,8 @@ class Incarnation:
             self._fleet.record(self._machine, event, **fields)
 
     def _publish(self, state: State, manifest: Manifest) -> None:
+        if manifest.stage == "average":
+            return self._fleet.averages.append(Final(self._machine.site, state, manifest))
         self._machine.final = Final(self._machine.site, state, manifest)
         self._fleet.finals.append(self._machine.final)
 
@@ -171,7 +187,9 @@ class Fleet:
         self.clones: list[Machine] = []
         self.platters: list[tuple[int, Platter]] = []  # every disk that a site has ever had
         self.history: list[Event] = []
-        self.finals: list[Final] = []  # every model that any incarnation wrote
+        self.averages: list[Final] = []  # that any incarnation wrote
+        self.finals: list[Final] = []
+        self.loss: Loss = lambda passes: 1 / (1 + passes)
         self.watchers: list[Callable[[Machine, Event], None]] = []
 
     @property
@@ -234,11 +252,12 @@ def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec)
     fleet = Fleet(plan, seed, codec_type(plan))
     with (
         mock.patch("skerry.merge.merge.Codec.of", lambda _: fleet.codec),
-        mock.patch("skerry.merge.align.stage.add", aligner.add_terms),
-        mock.patch("skerry.merge.align.stage.len", true_length, create=True),
-        mock.patch(
-            "skerry.merge.keeping.sender.len", true_length, create=True
-        ),  # it prices an answer before sending it
+        mock.patch("skerry.merge.align.rounds.add", aligner.add_terms),
+        mock.patch("skerry.merge.align.rounds.len", true_length, create=True),
+        mock.patch("skerry.merge.merge.correction.apply", apply_correction),
+        mock.patch("skerry.merge.keeping.sender.len", true_length, create=True),  # these price what they send
+        mock.patch("skerry.merge.chunks.len", true_length, create=True),
+        mock.patch("skerry.formats.chunks.len", true_length, create=True),
     ):
         thresholds = gc.get_threshold()
         gc.set_threshold(200_000)  # most of a run's objects live to its end, and looking them over doubles its cost

@@ -6,6 +6,9 @@ lets a process be paused (its callbacks wait) or crashed (they never run, so nei
 A real process wakes up late, finds several sockets readable and timers due, and handles them all before any task that
 they wake gets to run. With `burst_s`, a simulated one likewise wakes only at multiples of that time.
 
+Callbacks take no time, unless a process has a `call_s`. Each then keeps it busy for that long, and what falls due
+meanwhile waits. So work that is caused by lateness makes for more lateness, as on a crowded machine.
+
 Two things would break replay, and are closed here. Tasks hash by their serial number instead of their address, so a
 set of tasks has the same order in every run. And a crashed process's tasks stay referenced until the run is over, so
 the garbage collector never gets to run their clean-up at a moment of its choosing.
@@ -19,23 +22,24 @@ import math
 from asyncio import events
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
-from contextvars import Context, copy_context
+from functools import partial
 from typing import Any
+
+CALLS_A_SLICE = 50
 
 
 class Call:
     """A scheduled callback; what asyncio calls a handle."""
 
-    __slots__ = ("args", "callback", "context", "due_s", "process")
+    __slots__ = ("args", "callback", "due_s", "process")
 
     def __init__(
-        self, process: "Process", callback: Callable[..., object], args: tuple[Any, ...], context: Context | None
+        self, process: "Process", callback: Callable[..., object], args: tuple[Any, ...], due_s: float
     ) -> None:
         self.process = process
         self.callback: Callable[..., object] | None = callback
         self.args = args
-        self.context = context or process.context
-        self.due_s = 0.0
+        self.due_s = due_s
 
     def cancel(self) -> None:
         self.callback, self.args = None, ()
@@ -93,12 +97,14 @@ class Timeline:
             process = call.process
             if call.callback is None or not process.alive:
                 continue
-            if process.paused:
+            if process.paused or process.is_busy:
                 process.held.append(call)
                 continue
             if process is not running:
                 events._set_running_loop(running := process)
-            call.context.run(call.callback, *call.args)
+            call.callback(*call.args)
+            if process.call_s:
+                process.work(1)
 
     def unseen_errors(self) -> list[BaseException]:
         """Those that ended a task, and that nobody awaited."""
@@ -130,12 +136,14 @@ class Process(asyncio.BaseEventLoop):
         super().__init__()
         self.timeline = timeline
         self.origin_s = origin_s
-        self.context = copy_context()
         self.alive = True
-        self.paused = False
+        self.paused = self.is_busy = False
+        self.call_s = 0.0
+        self._owed_calls = 0
         self.held: list[Call] = []
         self._tasks: list[_Task] = []
         self._prune_at = 64
+        vars(self).update(get_debug=bool, create_future=partial(asyncio.Future, loop=self))  # these run no Python
         timeline.processes.append(self)
 
     def pause(self) -> None:
@@ -143,6 +151,20 @@ class Process(asyncio.BaseEventLoop):
 
     def resume(self) -> None:
         self.paused = False
+        self._release()
+
+    def work(self, calls: int) -> None:
+        """Take the processor time of this many callbacks. It is paid in slices, as a scheduler hands it out."""
+        self._owed_calls += calls if self.call_s else 0
+        if self._owed_calls >= CALLS_A_SLICE and not self.is_busy:
+            self.timeline.after(self._owed_calls * self.call_s, self._end_slice)
+            self.is_busy, self._owed_calls = True, 0
+
+    def _end_slice(self) -> None:
+        self.is_busy = False
+        self._release()
+
+    def _release(self) -> None:
         self.timeline.ready.extend(self.held)
         self.held.clear()
 
@@ -177,22 +199,23 @@ class Process(asyncio.BaseEventLoop):
         return future
 
     def at(self, time_s: float, callback: Callable[..., object], *args: object) -> Call:
-        return self.call_at(time_s + self.origin_s, callback, *args)
+        return self._add_timer(time_s + self.origin_s, callback, args)
 
     def time(self) -> float:
         return self.timeline.now_s + self.origin_s
 
     def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
-        call = Call(self, callback, args, context)
-        self.timeline.ready.append(call)
+        self.timeline.ready.append(call := Call(self, callback, args, 0.0))
         return call
 
     def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
-        return self.call_at(self.time() + delay, callback, *args, context=context)
+        return self._add_timer(self.time() + delay, callback, args)
 
     def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> Call:  # type: ignore[override]
-        call = Call(self, callback, args, context)
-        call.due_s = when
+        return self._add_timer(when, callback, args)
+
+    def _add_timer(self, when: float, callback: Callable[..., object], args: tuple[Any, ...]) -> Call:
+        call = Call(self, callback, args, when)
         # A real timer fires a little late. Firing exactly on time would leave rounding to decide who is overdue.
         timeline = self.timeline
         wake_s = due_s = when - self.origin_s + 1e-6

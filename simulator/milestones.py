@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from statistics import median
 
-STEPS = "aligned", "frozen", "stored", "saved", "slow", "manifest", "finished"
+STEPS = "frozen", "stored", "saved", "slow", "manifest", "averaged", "aligned", "sealing", "sealed", "finished"
 
 
 def milestones(first_times_t: Callable[[str], Iterable[tuple[float, str]]]) -> Iterator[str]:

@@ -9,14 +9,15 @@ import msgspec
 from simulator.fleet import GENUINE, Fleet
 from skerry.formats.messages import ORDERER, Finish, Order
 from skerry.net.transport import Refusal
+from skerry.planning.forecast import forecast
 
 CERTIFICATE_BYTES = 320
 
 
-def give_order(fleet: Fleet, site: int, cutoff_s: float, *, forged: bool = False) -> None:
+def give_order(fleet: Fleet, site: int, cutoff_s: float, *, forged: bool = False, quick: bool = False) -> None:
     """Hand it to one site, if that is running. The real command tells three, so this is the harder case."""
     machine = fleet.machines[site]
-    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), b"forged" if forged else GENUINE)
+    order = Order(cutoff_s, bytes(CERTIFICATE_BYTES), b"forged" if forged else GENUINE, quick)
     if not forged:
         fleet.cutoff_s = min(fleet.cutoff_s, cutoff_s)
 
@@ -29,7 +30,10 @@ def give_order(fleet: Fleet, site: int, cutoff_s: float, *, forged: bool = False
 
 
 def draw_orders(fleet: Fleet, random: Random) -> None:
-    """One order, and perhaps a forged one before it and a repeat after it, each to a site drawn at random."""
+    """One order, and perhaps a forged one before it and a repeat after it, each to a site drawn at random.
+
+    In one run of three, a quick order follows at some time in the merge.
+    """
     patience_s = fleet.plan.link.patience_s
     fleet.cutoff_s = random.uniform(0.2, 1) * fleet.plan.cutoff_s
     moments_s = {
@@ -40,3 +44,6 @@ def draw_orders(fleet: Fleet, random: Random) -> None:
     for cutoff_s, forged in list(moments_s.items())[: random.randint(1, 3)]:
         site = random.randrange(len(fleet.machines))
         fleet.timeline.at(max(0, cutoff_s - patience_s), partial(give_order, fleet, site, cutoff_s, forged=forged))
+    if fleet.plan.align and random.random() < 1 / 3:
+        order = partial(give_order, fleet, random.randrange(len(fleet.machines)), fleet.cutoff_s, quick=True)
+        fleet.timeline.at(fleet.cutoff_s + random.uniform(0, forecast(fleet.plan).window_s), order)

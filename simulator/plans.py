@@ -9,7 +9,7 @@ from skerry.fleet.config import Precision
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import Plan, SitePlan
 from skerry.planning.planner import plan_for
-from skerry.planning.request import PlanRequest
+from skerry.planning.request import PlanRequest, Split
 
 START_UNIX_S = 1_800_000_000.0
 HOUR_S = 3600.0
@@ -32,6 +32,7 @@ class Setting:
     linger_s: float | None = None
     steps: int | None = 96  # they bound the rounds of gossip
     passes: int | None = 0  # the most; 0 does not align, and None leaves it to the planner
+    width: int = 1  # the fewest cells in a turn
     coarse: bool = False  # the fewest pieces, in large batches: the same bytes in far fewer messages
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
 
@@ -69,6 +70,7 @@ class Setting:
                 precision=self.precision,
                 align=self.passes != 0,
                 most_passes=self.passes,
+                split=Split(width=self.width, few_sites=1, few_turns=2, fewest_turns=2),  # small fleets take turns too
                 cell_size=self.cell_size,
                 linger_s=self.linger_s,
             )

@@ -9,13 +9,15 @@ from random import Random
 
 from blake3 import blake3
 
-from simulator.checks import OUT_OF_BUDGET, Broken, Checks
+from simulator.broken import Broken
+from simulator.checks import OUT_OF_BUDGET, Checks
 from simulator.faults import DiskFate, Heal, Trouble
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.loop import Livelock
 from simulator.network import Noise
 from simulator.orders import draw_orders
 from simulator.plans import HOUR_S, Setting
+from simulator.stand_ins import Loss
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.planning.forecast import forecast
 
@@ -25,8 +27,6 @@ BURSTS_S = 0, 0, 0.005, 0.03, 0.15
 DISK_FATES: list[DiskFate] = ["intact", "intact", "intact", "empty", "empty", "old", "old", "corrupt", "torn"]
 TRIGGERS = (
     "caught_up",
-    "aligning",
-    "aligned",
     "frozen",
     "holding",
     "stored",
@@ -36,6 +36,7 @@ TRIGGERS = (
     "manifest",
     "finished",
 )
+LATER_TRIGGERS = "averaged", "turn", "aligned", "sealing", "proposing", "sealed"
 
 
 @dataclass(frozen=True)
@@ -45,16 +46,19 @@ class Outcome:
     ending: str
     broken: Broken | None
     faults: Counter[str]
+    cut_short: str | None  # why aligning was
     fingerprint: str  # of the whole history
 
 
 def draw_setting(random: Random, *, small: bool = False) -> Setting:
     """With `small`, nine models in ten have 200,000 parameters. Upkeep then takes a far larger share of the budget."""
     size = random.random()
-    if size < 0.6:
+    if size < 0.5:
         sites = cell_size = random.randint(4, 7)
-    elif size < 0.95:
+    elif size < 0.8:
         sites, cell_size = random.randint(8, 13), random.choice([4, 4, 5, 6, 8])
+    elif size < 0.95:  # three cells, which may lose one
+        sites, cell_size = random.randint(12, 15), 4
     elif size < 0.99:
         sites, cell_size = random.randint(14, 24), random.choice([5, 7, 8, 16])
     else:
@@ -69,10 +73,17 @@ def draw_setting(random: Random, *, small: bool = False) -> Setting:
         rate_bytes_s=random.choice([62_500, 125_000]),
         round_trip_s=random.choice([0.05, 0.6, 1.2]),
         packet_overhead_bytes=random.choice([0, 60]),
+        duration_s=2 * HOUR_S if lossless else HOUR_S,  # or its commit would leave no time for aligning
         linger_s=2 * SETTLING_S,
         steps=64,
         passes=random.choice([0, 16, 16, 24]),
     )
+
+
+def draw_loss(random: Random) -> Loss:
+    """In one run of five, models are worse than the average from some pass on."""
+    turning = random.choice([0, 8, 16, 32]) if random.random() < 0.2 else math.inf
+    return lambda passes: 1 / (1 + passes) if passes < turning else 2
 
 
 class Storm:
@@ -92,6 +103,8 @@ class Storm:
             self._crash_again_and_again: 1,
             self._die: 3,
             self._lose_holders: 1,
+            self._lose_cell: 2,
+            self._delay_trainers: 2,
             self._restart_everyone: 2,
             self._clone: 2,
             self.trouble.pause: 2,
@@ -102,6 +115,8 @@ class Storm:
             self._cut_one_way: 3,
             self._noise: 3,
             self._slow_down: 2,
+            self._slow_processors: 1,
+            self._stutter: 2,
             self._shift_clock: 3,
             self._break_trainer: 1,
             self.trouble.gossip_greedily: 1,
@@ -114,8 +129,8 @@ class Storm:
     def run(self) -> None:
         """Let the faults strike and pass."""
         self._fleet.run_for(self._fleet.cutoff_s + self._align_s + 4 * self._window_s)
-        if (align := self._fleet.plan.align) and not self._fleet.events("manifest"):
-            self._fleet.run_until(lambda: self._fleet.events("aligned"), align.duration_s)
+        if (align := self._fleet.plan.align) and not self._fleet.events("sealed"):
+            self._fleet.run_until(lambda: self._fleet.events("sealing"), align.duration_s)
             self._fleet.run_for(4 * self._window_s)
         self._over = True
         while self._unhealed:
@@ -128,33 +143,28 @@ class Storm:
         choice = random.random()
         if choice < 0.15:
             fleet.timeline.at(random.choice([random.uniform(0, 5), random.uniform(0, fleet.cutoff_s)]), strike)
-        elif choice < 0.3 and self._align_s:
-            fleet.timeline.at(fleet.cutoff_s + random.uniform(0, self._align_s), strike)
+        elif choice < 0.25 and self._align_s:
+            self._after("averaged", random.uniform(0, self._align_s), strike)
+        elif choice < 0.35 and self._align_s:
+            self._after("sealing", random.uniform(0, 2) * fleet.plan.align.seal_s if fleet.plan.align else 0, strike)
         elif choice < 0.6:
-            self._at_commit(random.uniform(-0.3, 1.5) * self._window_s, strike)
+            fleet.timeline.at(fleet.cutoff_s + random.uniform(-0.3, 1.5) * self._window_s, strike)
         else:
-            name, witness = random.choice(TRIGGERS), random.choice([site, *fleet.topology.keepers(site)[:2]])
+            name = random.choice(LATER_TRIGGERS if self._align_s and random.random() < 0.5 else TRIGGERS)
+            delay_s = random.choice([0, 0, random.uniform(0, 2)])
+            if name == "proposing":  # at whichever site that is
+                return self._after(name, 2 * delay_s, lambda: self._strike(partial(kind, fleet.events(name)[0].site)))
+            self._after(name, delay_s, strike, random.choice([site, *fleet.topology.keepers(site)[:2]]))
 
-            def watch(machine: Machine, event: Event) -> None:
-                if event.name == name and machine.site == witness:
-                    fleet.watchers.remove(watch)
-                    fleet.timeline.after(random.choice([0, 0, random.uniform(0, 2)]), strike)
+    def _after(self, name: str, delay_s: float, strike: Callable[[], None], witness: int | None = None) -> None:
+        """Counted from the next such event at the witness, or at any site."""
 
-            fleet.watchers.append(watch)
+        def watch(machine: Machine, event: Event) -> None:
+            if event.name == name and witness in (None, machine.site):
+                self._fleet.watchers.remove(watch)
+                self._fleet.timeline.after(delay_s, strike)
 
-    def _at_commit(self, delay_s: float, strike: Callable[[], None]) -> None:
-        """Counted from the moment at which the first site has finished aligning, if the plan aligns."""
-        fleet = self._fleet
-
-        def watch(_: Machine, event: Event) -> None:
-            if event.name == "aligned":
-                fleet.watchers.remove(watch)
-                fleet.timeline.after(delay_s, strike)
-
-        if self._align_s and delay_s > 0:
-            fleet.watchers.append(watch)
-        else:
-            fleet.timeline.at(fleet.cutoff_s + self._align_s + delay_s, strike)
+        self._fleet.watchers.append(watch)
 
     def _strike(self, fault: Callable[[], Heal], lasts_s: float | None = None) -> None:
         if self._over:
@@ -205,12 +215,38 @@ class Storm:
             self.trouble.crash(site, power_loss=self._random.random() < 0.5)
         return lambda: None
 
+    def _lose_cell(self, site: int) -> Heal:
+        """For good, as soon as most members of every other cell have the average. A majority of cells is left."""
+        fleet, members = self._fleet, self._fleet.topology.members(site)
+        others = [cell for cell in fleet.plan.cells if cell != members and not self._gone.issuperset(cell)]
+        averaged = {event.site for event in fleet.events("averaged")} - self._gone
+        if len(others) < majority(len(fleet.plan.cells)):
+            return lambda: None
+        if any(len(averaged.intersection(cell)) < majority(len(cell)) for cell in others):
+            self._after("averaged", 0, partial(self._strike, partial(self._lose_cell, site)))
+            return lambda: None
+        self._gone.update(members)
+        for member in members:
+            self.trouble.crash(member, power_loss=True)
+        return lambda: None
+
+    def _delay_trainers(self, site: int) -> Heal:
+        """A restart of everyone or of one cell, after which trainers take long to load their data."""
+        for machine in self._fleet.machines:
+            machine.trainer_start_s = self._random.uniform(1, 8) * self._fleet.plan.link.patience_s
+        return self._restart_everyone(site)
+
     def _lose_holders(self, site: int) -> Heal:
-        """Three or all four of them. Those that the cell cannot spare live on, but lose every piece."""
+        """Three or all four of them. Those that the cell cannot spare live on, but lose every piece.
+
+        Half of the time three lose their checkpoints too, so that the fourth has all there is.
+        """
         holders = [site, *self._fleet.topology.keepers(site)[:KEEPERS]]
-        for holder in self._random.sample(holders, self._random.choice([3, 4])):
+        victims = self._random.sample(holders, self._random.choice([3, 4]))
+        leaves_one = len(victims) == KEEPERS and self._fleet.random.random() < 0.5
+        for holder in victims:
             self._die(holder)
-            self.trouble.rot_pieces(holder, 1)
+            self.trouble.rot_pieces(holder, 1, checkpoint=leaves_one)
         return lambda: None
 
     def _restart_everyone(self, site: int) -> Heal:
@@ -261,6 +297,19 @@ class Storm:
     def _slow_down(self, site: int) -> Heal:
         return self.trouble.slow_down(site, self._random.choice([0.03, 0.25]))
 
+    def _slow_processors(self, site: int) -> Heal:
+        return self.trouble.slow_processors(self._some_sites(site, 1), self._random.choice([0.003, 0.03]))
+
+    def _stutter(self, site: int) -> Heal:
+        """Sites run in short spells, so all that was sent to them meanwhile is delivered in a burst."""
+        period_s = self._random.uniform(0.1, 1) * self._fleet.plan.link.patience_s
+        for each in set(self._some_sites(site, 1)):
+            phase_s = self._random.uniform(0, period_s)
+            for turn in range(self._random.randint(4, 16)):
+                pause = partial(self.trouble.pause, each)
+                self._fleet.timeline.after(phase_s + turn * period_s, self._strike, pause, 0.9 * period_s)
+        return lambda: None
+
     def _shift_clock(self, site: int) -> Heal:
         """At any time, the wrong clocks are a minority of every majority of the cell."""
         members = self._fleet.topology.members(site)
@@ -287,6 +336,7 @@ def run_once(seed: int, small: bool, spare_models: float = 0, *, finish: bool = 
     setting = replace(draw_setting(random, small=small), spare_models=spare_models)
     with simulate(setting.plan(), seed) as fleet:
         fleet.timeline.burst_s = Random(f"bursts {seed}").choice(BURSTS_S)
+        fleet.loss = draw_loss(Random(f"losses {seed}"))
         if finish:
             draw_orders(fleet, Random(f"orders {seed}"))
         checks, storm = Checks(fleet), Storm(fleet, random)
@@ -300,11 +350,13 @@ def run_once(seed: int, small: bool, spare_models: float = 0, *, finish: bool = 
             if verdict == "finished":
                 checks.survivors_are_saved(SETTLING_S)
                 checks.safety(storm.trouble.harmed)
+                checks.seal.came_in_time()
             ending = verdict
         except Broken as error:
             broken = error.with_traceback(None)
         except Livelock as error:
             broken = Broken(f"progress: {error}")
         faults = Counter(event.name.removeprefix("FAULT ") for event in fleet.history if "FAULT" in event.name)
+        cut_short = fleet.finals[0].manifest.cut_short if fleet.finals else None
         fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
-        return Outcome(seed, setting, ending, broken, faults, fingerprint), fleet.history
+        return Outcome(seed, setting, ending, broken, faults, cut_short, fingerprint), fleet.history

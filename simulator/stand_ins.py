@@ -7,16 +7,23 @@ charge for those. So budgets, deadlines and transfer times are those of the plan
 import asyncio
 import re
 import struct
+from array import array
 from collections.abc import Callable, Sequence, Sized
+from contextlib import suppress
 
+import msgspec
 import numpy as np
+from blake3 import blake3
 
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
+from skerry.formats.withheld import Paired, Scored, Withheld
 from skerry.merge.learner import NothingToContribute, Trained
 from skerry.planning.gossip import MESSAGES
+from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
+from skerry.tensors.correction import correction_bytes
 from skerry.tensors.sizes import Sizes
 from skerry.tensors.state import State
 
@@ -25,8 +32,12 @@ _HEADER = struct.Struct(f"<{len(_MARK)}sI")
 _MARKS = re.compile(re.escape(_MARK) + b"(.{4})", re.DOTALL)
 VALUES_A_PIECE = 8
 MARKS_A_PIECE = 4  # a transfer that is cut off keeps only whole marks
+CHECKPOINT = "checkpoint"
+SIGNATURE = 4.0
+CHUNKS = 32  # of a correction
 
-OnFinal = Callable[[State, Manifest], None]
+Publish = Callable[[State, Manifest], None]
+Loss = Callable[[int], float]  # of a correction, by its passes; the average's is 1
 
 
 def padded(body: bytes, size_bytes: float) -> bytes:
@@ -39,7 +50,7 @@ def unpadded(piece: bytes) -> bytes:
 
 
 def true_size(payload: bytes) -> int:
-    return len(payload) + sum(int.from_bytes(size, "little") for size in _MARKS.findall(payload))
+    return len(payload) + sum(array("I", b"".join(_MARKS.findall(payload))) if _MARK in payload else ())
 
 
 def true_start(payload: bytes, size_bytes: float) -> bytes:
@@ -61,7 +72,9 @@ class SizeOnlyCodec:
 
     def __init__(self, plan: Plan) -> None:
         self.pieces = plan.merge.pieces
-        self.layout = Layout((TensorSpec("weight", (VALUES_A_PIECE * self.pieces,), "float32"),))
+        self.layout = Layout(
+            (TensorSpec("weight", (max(VALUES_A_PIECE * self.pieces, 4 * len(plan.sites)),), "float32"),)
+        )
         self.sizes = Sizes.of(plan)
         self._part_bytes = plan.merge.contribution_bytes / self.pieces
         self._sum_bytes = self.sizes.cell_sum_bytes(len(plan.cells[0])) / self.pieces
@@ -102,9 +115,39 @@ class TinyCodec(SizeOnlyCodec):
 
 
 def weights_after(layout: Layout, site: int, steps: int) -> State:
-    """What training gives. No two sites or step counts give the same weights, and no steps give the initial ones."""
-    random = np.random.default_rng([site + 1, steps] if steps else 0)
-    return {tensor.name: random.standard_normal(tensor.shape, np.float32) for tensor in layout.tensors}
+    """What training gives. No two sites or step counts give the same weights, and no steps give the initial ones.
+
+    The first quarter is zero, but for the site's signature at its own index. So an average shows whose models it holds.
+    """
+    values = np.random.default_rng([site + 1, steps] if steps else 0).standard_normal(layout.size, np.float32)
+    values[: layout.size // 4] = 0
+    values[site] = SIGNATURE if steps else 0
+    return {"weight": values}
+
+
+def stand_in_correction(plan: Plan, seed: bytes, passes: int, quirk: int = 0, *, is_last: bool = False) -> list[bytes]:
+    """Chunks of the planned size. Each says which correction it is part of, and where.
+
+    A `quirk` changes one of them, as another kind of processor would.
+    """
+    assert plan.align
+    sums = plan.align.sums
+    size_bytes = correction_bytes(plan.layout, sums.final_bits if is_last else sums.correction_bits) / CHUNKS
+    sizes = [size_bytes - quirk * (place == quirk % CHUNKS) for place in range(CHUNKS)]
+    return [padded(msgspec.msgpack.encode((seed, passes, place)), size) for place, size in enumerate(sizes)]
+
+
+def passes_in(chunks: Sequence[bytes]) -> int:
+    parts = [msgspec.msgpack.decode(unpadded(chunk), type=tuple[bytes, int, int]) for chunk in chunks]
+    seed, passes, _ = parts[0]
+    assert parts == [(seed, passes, place) for place in range(CHUNKS)], "not the chunks of one correction"
+    return passes
+
+
+def apply_correction(average: State, chunks: Sequence[bytes], layout: Layout) -> State:
+    """In place of `tensors.correction.apply`. No two corrections give the same shift."""
+    random = np.random.default_rng([passes_in(chunks), *blake3(b"".join(chunks)).digest(8)])
+    return {"weight": average["weight"] + random.standard_normal(layout.size, np.float32)}
 
 
 def weight_of(site: int) -> int:
@@ -112,36 +155,67 @@ def weight_of(site: int) -> int:
 
 
 class StandInLearner:
-    """Every incarnation freezes different weights, as a site may that lost its disk, so a second count would show."""
+    """Every incarnation freezes different weights, as a site may that lost its disk, so a second count would show.
 
-    def __init__(self, layout: Layout, site: int, steps: int, freeze_s: float, on_final: OnFinal) -> None:
-        self._layout, self._site, self._steps, self._freeze_s, self._on_final = layout, site, steps, freeze_s, on_final
-        self.may_align = steps > 0
+    The last that it froze is its checkpoint, which shares the fate of `disk`.
+    """
+
+    def __init__(
+        self, layout: Layout, site: int, steps: int, freeze_s: float, disk: Disk, publish: Publish, loss: Loss
+    ) -> None:
+        self._layout, self._site, self._steps, self._freeze_s = layout, site, steps, freeze_s
+        self._disk, self._publish, self.loss = disk, publish, loss
+        self.may_align = False  # until its trainer has started
         self.gradient_s = freeze_s / 4
-        self.heard: list[int] = []  # for each round that it applied, the fewest sites in any slice
-        self._correction: Correction | None = None
-        self._aligned = asyncio.Event()
-        self.aligning = False
+        self.heard: list[int] = []  # for each pass that it applied, the fewest sites in any slice
+        self._is_scoring = False
+        self.has_trainer, self.has_average = asyncio.Event(), asyncio.Event()
 
-    def finish_aligning(self, correction: Correction | None) -> None:
-        self._correction = correction
-        self._aligned.set()
+    async def start_trainer(self, delay_s: float) -> None:
+        """A broken one never gets that far."""
+        await (asyncio.sleep(delay_s) if self._steps else asyncio.Future())
+        self.may_align = True
+        self.has_trainer.set()
 
     async def freeze(self) -> Trained:
-        if self.aligning:
-            await self._aligned.wait()
         await asyncio.sleep(self._freeze_s)
         if not self._steps:
             raise NothingToContribute("its trainer is broken")
-        state = weights_after(self._layout, self._site, self._steps)
-        return Trained(state, weight_of(self._site), self._steps, 250.0, self._correction)
+        with suppress(OSError):
+            await self._disk.put({CHECKPOINT: b"%d" % self._steps})
+        return self._trained(self._steps)
+
+    async def checkpoint(self, steps: int) -> Trained | None:
+        await asyncio.sleep(self._freeze_s)
+        return self._trained(steps) if await self._disk.get([CHECKPOINT]) == [b"%d" % steps] else None
+
+    def _trained(self, steps: int) -> Trained:
+        return Trained(weights_after(self._layout, self._site, steps), weight_of(self._site), steps, 250.0)
 
     async def initial(self) -> State:
         return weights_after(self._layout, self._site, 0)
 
+    async def share_average(self, state: State) -> None:
+        self.has_average.set()
+
+    async def is_average_sound(self) -> bool:
+        return True
+
+    async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld:
+        assert self.has_average.is_set() and not self._is_scoring, "a trainer answers one question at a time"
+        self._is_scoring = True
+        try:
+            await self.has_trainer.wait()
+            await asyncio.sleep(self._freeze_s)
+        finally:
+            self._is_scoring = False
+        weight, loss = weight_of(self._site), self.loss(passes_in(correction)) if correction else 1
+        lead = Paired(weight * (1 - loss), weight * (1 - loss) ** 2)  # the same on every row
+        return Withheld(weight, 1, weight, 0, weight, weight, Scored(loss * weight), Scored(weight), lead=lead)
+
     async def publish(self, state: State, manifest: Manifest) -> None:
         await asyncio.sleep(0.01)
-        self._on_final(state, manifest)
+        self._publish(state, manifest)
 
 
 class StandInTrainer:

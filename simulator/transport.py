@@ -17,11 +17,14 @@ from simulator.network import Link, Network
 from simulator.stand_ins import true_size, true_start
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.net.packets import SEGMENT_BYTES, Packets
+from skerry.net.patience import HANDSHAKE_ROUND_TRIPS, Patience, Redials, crossing_s, handshake_s
 from skerry.net.transport import Handler, Parcel, Refusal, Unreachable
+from skerry.waiting import Signal, change, now, until
 
 FRAMING_BYTES = 32  # a frame's header and a TLS record's
 HANDSHAKE_BYTES = 2800  # each side
-HANDSHAKE_ROUND_TRIPS = 3
+HELLO_BYTES = 600  # of those, the dialler's first message
+HANDSHAKE_CALLS = 60  # its processor time at each end, in callbacks
 CHUNK_BYTES = 16384
 CHUNKS_A_PARCEL = 8  # at most, to keep large runs fast
 
@@ -77,11 +80,15 @@ class SimulatedTransport:
         self._timeline = network.timeline
         self._crash_point = crash_point
         self._packets = Packets(network.plan.link.packet_overhead_bytes)
-        self._patience_s = network.plan.link.patience_s
+        self._empty_bytes = self._wire_bytes(0)
+        self.patience = Patience(network.plan.link.patience_s, site, process.time)
+        self._redials = Redials(network.plan)
         self._ends: dict[End, None] = {}
         self._latest: dict[int, End] = {}
         self._dials: dict[int, asyncio.Task[str]] = {}
-        self._felt_slow = False
+        self._greeting: dict[asyncio.Future[bool], SimulatedTransport] = {}  # the dials of others, under way
+        self._connected = Signal()
+        self._felt_speed = 1.0
         self._flows = 0  # of bulk, under way
 
     async def start(self, meter: Meter, handler: Handler) -> None:
@@ -92,27 +99,29 @@ class SimulatedTransport:
     async def call(
         self, peer: int, request: Parcel, *, patience_s: float, expect_bytes: int = 0, arrived: bytearray | None = None
     ) -> bytes:
-        end = await self._connect(peer)
+        end = await self._connect(peer, patience_s)
         answer: asyncio.Future[bytes] = self.process.create_future()
         progress = end.calls[answer] = Progress()
         far = end.other.owner
         watchdog: Call | None = None
 
-        def watch() -> None:
+        def watch(again: Callable[..., None], sent_s: float, due_s: float) -> None:
+            """It is handed itself, as a closure that names itself keeps the whole call until the next collection."""
             nonlocal watchdog
-            if (due_s := end.heard_s + patience_s) > self._timeline.now_s:
-                watchdog = self.process.at(due_s, watch)
+            self.patience.note_lag(self._timeline.now_s - due_s)
+            if (due_s := max(sent_s, end.heard_s) + patience_s + self.patience.extra_s(peer)) > self._timeline.now_s:
+                watchdog = self.process.at(due_s, again, again, sent_s, due_s)
             else:
                 settle(answer, Unreachable("no progress"))
                 cancel()
 
         def cancel() -> None:
-            self._meter.record(self._wire_bytes(0), request.purpose)
-            self._post(Chunk(end, self._wire_bytes(0), request.purpose, partial(far._on_cancel, end.other, answer)))
+            self._meter.record(self._empty_bytes, request.purpose)
+            self._post(Chunk(end, self._empty_bytes, request.purpose, partial(far._on_cancel, end.other, answer)))
 
         try:
             await self._send(end, request, partial(far._on_request, end.other, request.payload, answer))
-            watchdog = self.process.at(self._timeline.now_s + patience_s, watch)
+            watch(watch, self._timeline.now_s, self._timeline.now_s)
             return await answer
         except asyncio.CancelledError:
             cancel()
@@ -124,8 +133,8 @@ class SimulatedTransport:
             if watchdog:
                 watchdog.cancel()
 
-    def is_slow(self) -> bool:
-        return self._felt_slow
+    def is_slow(self, share: float = 0.5) -> bool:
+        return self._felt_speed < share
 
     async def close(self) -> None:
         self.vanish(quietly=False)
@@ -136,46 +145,92 @@ class SimulatedTransport:
             self._network.listeners[self.site].remove(self)
         for end in list(self._ends):
             self._hang_up(end, "closed", quietly=quietly)
+        for accepted, dialler in self._greeting.items():
+            delay_s = dialler._give_up_s() if quietly else self._network.one_way_s
+            dialler.process.call_later(delay_s, settle, accepted, False)
 
-    async def _connect(self, peer: int) -> End:
-        if peer not in self._latest:
-            if peer not in self._dials:
-                self._dials[peer] = self.process.create_task(self._dial(peer))
-            failure = await asyncio.shield(self._dials[peer])
-            if peer not in self._latest:
-                raise OverBudget if failure == "over budget" else Unreachable(failure)
+    async def _connect(self, peer: int, patience_s: float) -> End:
+        """A dial goes on after its callers have given up."""
+        if peer not in self._latest and peer not in self._dials:
+            self._dials[peer] = self.process.create_task(self._dial(peer))
+            self._dials[peer].add_done_callback(lambda _: self._connected.fire())
+        dial, due_s = self._dials.get(peer), now() + patience_s + 2 * HANDSHAKE_ROUND_TRIPS * self._network.one_way_s
+        while peer not in self._latest:
+            assert dial
+            if dial.done():
+                raise OverBudget if dial.result() == "over budget" else Unreachable(dial.result())
+            if (left_s := due_s + HANDSHAKE_ROUND_TRIPS * self.patience.extra_s(peer) - now()) <= 0:
+                raise Unreachable("no reply")
+            await change(self._connected, deadline=now() + left_s)
         return self._latest[peer]
 
     async def _dial(self, peer: int) -> str:
-        network, started_s, retry_s = self._network, self._timeline.now_s, 1.0
+        network, retry_s, cost_bytes = self._network, 1.0, 0
+        give_up_s, syn_bytes = self._timeline.now_s + self._give_up_s(), self._packets.header_bytes + 8
         try:
+            if not self._redials.may_dial(peer, now()):
+                return "left alone"
+            if any(dialler.site == peer for dialler in self._greeting.values()) and await self._is_connected_soon(peer):
+                return "closed"
             while not self._answers_dials(peer):
-                await self._spend(self._packets.header_bytes + 8, Purpose.UPKEEP)
-                await self.process.sleep_until(min(self._timeline.now_s + retry_s, started_s + self._patience_s))
+                await self._spend(syn_bytes, Purpose.UPKEEP)
+                cost_bytes += syn_bytes
+                await self.process.sleep_until(min(self._timeline.now_s + retry_s, give_up_s))
                 retry_s *= 2
-                if self._timeline.now_s >= started_s + self._patience_s:
+                if self._timeline.now_s >= give_up_s:
                     return "timed out"
             if not network.listeners[peer]:
-                await self._spend(self._packets.header_bytes + 8, Purpose.UPKEEP)
+                await self._spend(syn_bytes, Purpose.UPKEEP)
+                cost_bytes += syn_bytes
                 await asyncio.sleep(2 * network.one_way_s)
                 return "refused"
             other = network.random.choice(network.listeners[peer])
-            await self._spend(self._handshake_bytes(), Purpose.UPKEEP)
-            sent_s = self.link.send(self._timeline.now_s, self._handshake_bytes(), bulk=False)
+            hello_bytes = HELLO_BYTES + 3 * self._packets.header_bytes
+            await self._spend(hello_bytes, Purpose.UPKEEP)
+            cost_bytes += hello_bytes
+            await self.process.sleep_until(
+                self.link.send(self._timeline.now_s, hello_bytes, bulk=False) + 3 * network.one_way_s
+            )
+            if await self._is_crossed_by(other):
+                cost_bytes = 0
+                return "closed"
+            await self._spend(rest_bytes := self._handshake_bytes() - hello_bytes, Purpose.UPKEEP)
+            cost_bytes += rest_bytes
+            sent_s = self.link.send(self._timeline.now_s, rest_bytes, bulk=False)
+            self.process.work(HANDSHAKE_CALLS)
             end = End(self)
             end.other = End(other, end)
             accepted: asyncio.Future[bool] = self.process.create_future()
-            other.process.at(sent_s + (2 * HANDSHAKE_ROUND_TRIPS - 1) * network.one_way_s, other._accept, end, accepted)
-            self.process.at(self._timeline.now_s + self._patience_s, settle, accepted, False)
-            if not await accepted:
-                end.open = False
+            other.process.at(sent_s + 2 * network.one_way_s, other._accept, end, accepted)
+            other._greeting[accepted] = self
+            self.process.call_later(handshake_s(self.patience.with_s(peer)), settle, accepted, False)
+            end.open = await accepted
+            del other._greeting[accepted]
+            if not end.open:
                 return "no handshake"
             self._adopt(end)
+            cost_bytes = 0
             return "closed"
         except OverBudget:
             return "over budget"
         finally:
             del self._dials[peer]
+            if cost_bytes:
+                self._redials.note_in_vain(peer, cost_bytes, self.process.time())
+
+    async def _is_crossed_by(self, other: "SimulatedTransport") -> bool:
+        """As in `Connector`, the site with the lower index hangs up on a hello if its own dial gets through."""
+        if other.site > self.site or self.site not in other._dials or not await self._is_connected_soon(other.site):
+            return False
+        other.process.call_soon(other._record, 7 * self._packets.header_bytes, Purpose.UPKEEP)
+        return True
+
+    async def _is_connected_soon(self, peer: int) -> bool:
+        return await until(lambda: peer in self._latest, self._connected, timeout_s=crossing_s(self._network.plan))
+
+    def _give_up_s(self) -> float:
+        """When the kernel does."""
+        return 2 * self.patience.usual_s
 
     def _answers_dials(self, peer: int) -> bool:
         network = self._network
@@ -184,16 +239,22 @@ class SimulatedTransport:
 
     def _accept(self, caller: End, accepted: asyncio.Future[bool]) -> None:
         size_bytes = self._handshake_bytes()
-        is_wanted = caller.open and self in self._network.listeners[self.site]
-        if is_wanted and self._meter.affords(size_bytes, Purpose.UPKEEP, bulk=False):
-            self._record(size_bytes, Purpose.UPKEEP)
+        if self in self._network.listeners[self.site] and self._meter.affords(size_bytes, Purpose.UPKEEP, bulk=False):
+            self._record(size_bytes if caller.open else size_bytes // 2, Purpose.UPKEEP)
+            self.process.work(HANDSHAKE_CALLS)
+            if not caller.open:
+                return
             self._adopt(caller.other)
             sent_s = self.link.send(self._timeline.now_s, size_bytes, bulk=False)
             caller.owner.process.at(sent_s + self._network.one_way_s, settle, accepted, True)
+        else:
+            caller.owner.process.call_later(self._network.one_way_s, settle, accepted, False)
 
     def _adopt(self, end: End) -> None:
         self._ends[end] = None
         self._latest[end.peer] = end
+        self._redials.note_connected(end.peer, self.process.time())
+        self._connected.fire()
 
     def _hang_up(self, end: End, why: str, *, quietly: bool = False) -> None:
         if not end.open:
@@ -264,7 +325,7 @@ class SimulatedTransport:
         try:
             for number in range(chunks):
                 await self._meter.spend(chunk_bytes, parcel.purpose, bulk=True)
-                self._felt_slow = self.link.speed < 0.5
+                self._felt_speed = self.link.speed
                 room: asyncio.Future[None] = self.process.create_future()
                 effect = deliver if number == chunks - 1 else partial(progress.note, number)
                 self._post(Chunk(end, chunk_bytes, parcel.purpose, effect, room))
@@ -295,7 +356,7 @@ class SimulatedTransport:
         noise, bulk = network.noise, chunk.room is not None
         heard = network.passes(self.site, far.site) and (far.process.alive or far.site not in network.dark)
         stuck = not heard or (bulk and (far.process.paused or not network.passes(far.site, self.site)))
-        if stuck and waited_s >= self._patience_s:
+        if stuck and waited_s >= self._give_up_s():
             self._hang_up(end, "timed out")
         if noise and end.open and network.random.random() < noise.lost:
             self._hang_up(end, "reset")
@@ -320,9 +381,10 @@ class SimulatedTransport:
         elif noise and network.random.random() < noise.late:
             far.process.at(arrives_s + network.random.uniform(0, noise.latest_s), far._arrive_late, chunk)
         else:
-            far.process.at(arrives_s, far._arrive, chunk)
+            far.process.at(arrives_s, far._arrive, chunk, arrives_s)
 
-    def _arrive(self, chunk: Chunk) -> None:
+    def _arrive(self, chunk: Chunk, due_s: float) -> None:
+        self.patience.note_lag(self._timeline.now_s - due_s)
         if chunk.end.other.open:
             self._record(self._packets.ack_bytes(chunk.size_bytes), chunk.purpose)
             chunk.deliver()
@@ -340,7 +402,7 @@ class SimulatedTransport:
     def _record(self, size_bytes: int, purpose: Purpose) -> None:
         self._meter.record(size_bytes, purpose)
         self._network.sent_bytes[self.site][purpose] += size_bytes
-        if not self._meter.affords(self._wire_bytes(0), Purpose.UPKEEP, bulk=False):
+        if not self._meter.affords(self._empty_bytes, Purpose.UPKEEP, bulk=False):
             for end in list(self._ends):
                 self._hang_up(end, "the budget is spent")
 

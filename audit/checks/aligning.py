@@ -1,53 +1,36 @@
-"""What docs/aligning.md promises: the stage keeps to its time and its bytes, takes no step, and is in the manifest."""
+"""What docs/aligning.md promises: the stage keeps to its bytes, takes no step, and the manifest is true about it."""
 
-import math
-
-import numpy as np
-from safetensors import SafetensorError
-from safetensors.numpy import load_file
-
-from audit.checks import arithmetic
-from audit.record import read_metadata
-
-LATE_S = 2  # allowed for a busy machine, and for the error of the run's clock
+WHOLE_SHARE = 0.9  # of the planned passes
+FUTILE_SHARE = 0.25  # of the closing
+MANY_PASSES = 10
 
 
-def deadline(record):
-    """When aligning must end, as a Unix time."""
-    ordered = [event["cutoff_s"] for event in record.events("finish_ordered")]
-    return record.plan["start_unix_s"] + max(ordered or [record.plan["cutoff_s"]]) + record.align["duration_s"]
-
-
-def ends_in_time(record):
-    """A site that is up at the plan's deadline stops aligning by then, with or without a quorum or a trainer."""
-    for machine in record.machines:
-        for life in machine.lives:
-            if not any(event["event"] == "aligning" for event in life["events"]):
-                continue
-            due = deadline(record) + LATE_S
-            for began, ended in life.get("pauses", []):
-                due = max(due, ended + LATE_S) if began < due else due
-            stops = [
-                event["time"]
-                for event in life["events"]
-                if event["event"] in ("aligned", "failed", "stopped")
-                or (event["event"] == "decided" and event["of"] == machine.site)
-            ]
-            stopped = min([*stops, life.get("ended", life["events"][-1]["time"])])
-            if stopped > due:
-                yield f"{machine.site} was still aligning {stopped - deadline(record):.1f} s after the deadline"
+def left_at(record, site, moment):
+    """The bytes of its budget that a site had left, by the kernel's last count before that Unix time."""
+    sent = [reading for reading in record.counters if reading["time"] < moment][-1]["sent_bytes"]
+    return site["budget_bytes"] - sent[site["name"]]
 
 
 def spares_the_commit(record):
-    """By the kernel's count, every site still has the commit's bytes and the last reserve when the commit begins."""
-    if not record.align or not record.counters:
+    """Every site still has the commit's bytes and the last reserve when the commit begins."""
+    if not (record.counters and record.events("frozen")):
         return
-    began = min([deadline(record), *(event["time"] for event in record.events("frozen"))])
-    sent = [reading for reading in record.counters if reading["time"] < began][-1]["sent_bytes"]
+    began = min(event["time"] for event in record.events("frozen"))
     held_bytes = record.plan["budget"]["merge_bytes"] + record.plan["budget"]["last_reserve_bytes"]
     for site in record.plan["sites"]:
-        if (left := site["budget_bytes"] - sent[site["name"]]) < held_bytes:
+        if (left := left_at(record, site, began)) < held_bytes:
             yield f"{site['name']} began the commit with {left} bytes, and the plan holds back {held_bytes}"
+
+
+def spares_the_seal(record):
+    """A site that had the seal's bytes and the last reserve at the average still has them when the seal begins."""
+    if not (record.counters and record.events("sealing")):
+        return
+    began, ended = (min(event["time"] for event in record.events(kind)) for kind in ("averaged", "sealing"))
+    held_bytes = record.plan["budget"]["seal_bytes"] + record.plan["budget"]["last_reserve_bytes"]
+    for site in record.plan["sites"]:
+        if (left := left_at(record, site, ended)) < held_bytes <= left_at(record, site, began):
+            yield f"{site['name']} began the seal with {left} bytes, and the plan holds back {held_bytes}"
 
 
 def passes_take_no_steps(record):
@@ -65,56 +48,54 @@ def passes_take_no_steps(record):
 
 def aligns_when_undisturbed(record):
     """So that no scenario passes merely because its fleet never aligned."""
-    ended = min(event["time"] for event in record.events("frozen")) - record.plan["start_unix_s"]
-    if record.align and not any(fault["elapsed_s"] < ended for fault in record.faults):
-        carried = {entry.get("correction") for entry in record.contributors.values() if entry.get("correction")}
-        if len(carried) != 1 or not record.corrections[0]["passes"]:
-            yield f"the corrections are {record.corrections}"
-
-
-def corrections_are_listed(record):
-    """The manifest lists just the corrections that are carried, and each is the end of some site's log of rounds."""
-    listed = {entry["id"]: entry for entry in record.corrections}
-    carried = {entry.get("correction") for entry in record.contributors.values()} - {None}
-    if carried != set(listed) or len(listed) != len(record.corrections):
-        yield f"contributors carry {carried}, and the manifest lists {record.corrections}"
-    rounds = {event["lineage"]: event["rounds"] for event in record.events("aligned")}
-    for entry in listed.values():
-        # A salvage carries the stuck run's corrections. A round to which nobody added counts as no pass.
-        if record.align and not entry["best_pass"] <= entry["passes"] < rounds.get(entry["id"], 0):
-            yield f"no site ended its aligning with {entry}"
-        if entry["best_pass"] and entry["loss_before"] is not None and entry["loss_after"] > entry["loss_before"]:
-            yield f"the fleet kept a pass that did harm: {entry}"
-
-
-def corrections_are_carried(record):
-    """Of all the models on a site's disks, its contribution is nearest to one with the correction that it names."""
     if not record.align:
         return
-    for site, entry in record.contributors.items():
-        if not (pieces := record.contribution(site)):
-            continue
-        held = arithmetic.average(record.plan, record.initial, [[(entry["weight"], pieces)]])
-        distances = {}
-        for machine in record.machines_of(site):
-            for path in machine.bundle.glob("**/state/c*/*.safetensors"):
-                if model := read_model(path):
-                    correction, weights = model
-                    distance = sum(np.square(weights[f"weights/{name}"] - held[name]).sum() for name in held)
-                    distances[correction] = min(distance, distances.get(correction, math.inf))
-        if entry.get("correction") not in distances or distances[entry.get("correction")] > 1.01 * min(
-            distances.values()
-        ):
-            yield f"{site} names {entry['correction']}, and its squared distances are {distances}"
+    ended = min(event["time"] for event in record.events("sealed")) - record.plan["start_unix_s"]
+    is_disturbed = any(fault["elapsed_s"] < ended for fault in record.faults)
+    if not is_disturbed and (record.manifest.get("cut_short") or not record.passes):
+        yield f"{record.passes} passes, and cut short by: {record.manifest.get('cut_short')}"
 
 
-def read_model(path):
-    """A checkpoint's correction and tensors, or None if a scenario has damaged it."""
-    try:
-        return (read_metadata(path, "label")["correction"] or {}).get("id"), load_file(path)
-    except (SafetensorError, ValueError, KeyError):
-        return None
+def cuts_are_named(record):
+    """A fleet that lost a tenth of its passes says why, in the manifest and in every finished site's status.
+
+    Where sites are alike, passes may only do harm. The fleet may then leave out the end of the closing, but not
+    while its last pass is still its best.
+    """
+    reason = record.manifest.get("cut_short")
+    if record.align and not reason:
+        least = WHOLE_SHARE * record.planned_passes
+        is_last_best = any(entry["best_pass"] == entry["passes"] for entry in record.corrections)
+        if not (record.settings["skewed"] or record.manifest.get("is_falling") or is_last_best):
+            least = min(least, record.planned_passes - FUTILE_SHARE * record.align["sums"]["closing_passes"])
+        if record.passes < least:
+            yield f"it made {record.passes} of {record.planned_passes} passes, and names no reason"
+    for machine in record.machines:
+        if machine.final.exists() and not machine.gone and machine.status["site"].get("cut_short") != reason:
+            yield f"the status of {machine.site} gives {machine.status['site'].get('cut_short')}, and not {reason}"
 
 
-ALWAYS = [ends_in_time, spares_the_commit, passes_take_no_steps]
-CHECKS = [aligns_when_undisturbed, corrections_are_listed, corrections_are_carried]
+def shapers_are_true(record):
+    """By the task's own notes, each listed site took a gradient, and none that worked undisturbed is left out."""
+    for entry in record.corrections:
+        listed = set(entry["shaped_by"])
+        worked = {machine.site for machine in record.machines if machine.gradients}
+        if not listed or listed - worked or len(listed) != len(entry["shaped_by"]):
+            yield f"it lists {entry['shaped_by']}, and gradients were taken by {sorted(worked)}"
+        skipped = {cell for event in record.events("turn_skipped") for cell in event["dark"]}
+        unsure = record.struck | {record.names[site] for cell in skipped for site in record.plan["cells"][cell]}
+        busy = {machine.site for machine in record.machines if len(machine.gradients) >= MANY_PASSES}
+        if entry["best_pass"] == entry["passes"] and (missing := busy - unsure - listed):
+            yield f"it leaves out {sorted(missing)}"
+
+
+def passes_are_true(record):
+    """The task has seen about as many different models as the manifest claims passes. Some passes only measure."""
+    seen = len(set().union(*(machine.gradients for machine in record.machines)))
+    for entry in record.corrections:
+        if not 0 < entry["best_pass"] <= entry["passes"] <= seen + MANY_PASSES:
+            yield f"gradients were taken at {seen} models, and the manifest has {entry}"
+
+
+ALWAYS = [spares_the_commit, spares_the_seal, passes_take_no_steps]
+CHECKS = [aligns_when_undisturbed, cuts_are_named, shapers_are_true, passes_are_true]

@@ -1,4 +1,4 @@
-"""The weighted average, from docs/formats.md, for float32 weights and small buffers such as the audit's task has."""
+"""Both models, from docs/formats.md, for float32 weights and small buffers such as the audit's task has."""
 
 import math
 
@@ -7,7 +7,9 @@ import numpy as np
 import zstandard
 from blake3 import blake3
 
-from audit.checks.grid import read_grid
+from audit.checks.grid import bits_of, integers, read_grid
+
+CHUNK_VALUES = 8192
 
 
 def contribution_digest(pieces):
@@ -43,7 +45,7 @@ def read_floats(segment, count):
 
 
 def read_band(pieces, position, kind, sizes):
-    """Floats as float64. For the grid, two rows of Python integers in units of 2 ** -256: multiples, and fades."""
+    """Floats as float64. For the grid, the rows of `read_grid`."""
     segments, total = [msgspec.msgpack.decode(piece)[position] for piece in pieces], len(pieces)
     if kind == "grid":
         return read_grid(segments, sizes)
@@ -73,7 +75,7 @@ def average(plan, initial, cells):
         for tensor, part in zip(tensors, np.split(total, np.cumsum(sizes)[:-1], axis=-1), strict=True):
             start = initial[tensor["name"]]
             if kind == "grid":
-                multiples, fades = (row.astype(float).reshape(start.shape) / 2.0**256 for row in part)
+                multiples, fades = (row.astype(float).reshape(start.shape) / 2.0**256 for row in part[:2])
                 unit = 2.0 ** (-10 - math.frexp(np.abs(start).max())[1])
                 result = move(start, (multiples + fades * unit * start.astype(float)) / total_weight)
             elif kind == "changes":
@@ -82,3 +84,31 @@ def average(plan, initial, cells):
                 result = (part.reshape(start.shape) / total_weight).astype(start.dtype)
             model[tensor["name"]] = result
     return model
+
+
+def spacings(plan, pieces):
+    """Of each tensor on the grid, the coarsest in a contribution, before the division by its weight."""
+    kind, tensors = bands(plan)[1]
+    if kind != "grid":
+        return {}
+    sizes = [math.prod(tensor["shape"]) for tensor in tensors]
+    parts = np.split(read_band(pieces, 1, kind, sizes)[2], np.cumsum(sizes)[:-1])
+    return {tensor["name"]: part.max() / 2**256 for tensor, part in zip(tensors, parts, strict=True)}
+
+
+def correction_id(chunks):
+    return blake3(b"".join(len(chunk).to_bytes(4, "little") + blake3(chunk).digest(12) for chunk in chunks)).hexdigest()
+
+
+def correction(plan, chunks):
+    """What it adds to each float tensor, in float64."""
+    tensors = [tensor for tensor in plan["layout"]["tensors"] if tensor["dtype"].startswith("float")]
+    sizes = [math.prod(tensor["shape"]) for tensor in tensors]
+    tensor_at, changes = np.repeat(range(len(sizes)), sizes), []
+    for chunk, start in zip(chunks, range(0, sum(sizes), CHUNK_VALUES), strict=True):
+        _, counts = np.unique(tensor_at[start : start + CHUNK_VALUES], return_counts=True)
+        bits = bits_of(chunk[4 * len(counts) :])
+        for spacing, count in zip(np.frombuffer(chunk, "<f4", len(counts)).tolist(), counts.tolist(), strict=True):
+            changes += [multiple * spacing for multiple in integers(bits, count)]
+    parts = np.split(np.array(changes), np.cumsum(sizes)[:-1])
+    return {tensor["name"]: part.reshape(tensor["shape"]) for tensor, part in zip(tensors, parts, strict=True)}

@@ -3,7 +3,8 @@
 import itertools
 import json
 
-TAKING_PART = {"frozen", "holding", "stored"}
+TAKING_PART = {"frozen", "holding", "stored", "proposing"}
+ERROR = "unreadable row ["  # of audit/rig/task.py
 
 
 def survivors_finish(record):
@@ -12,6 +13,8 @@ def survivors_finish(record):
     for machine in record.machines:
         if not machine.gone and not machine.final.exists() and machine.site not in record.doomed:
             yield f"{machine.site} has no final model; exit {machine.lives[-1]['exit']}; see {machine.bundle}"
+        if machine.final.exists() and not machine.average.exists():
+            yield f"{machine.site} has a final model, and no average"
 
 
 def told(record):
@@ -31,16 +34,24 @@ def told(record):
 
 
 def excluded_for_cause(record):
-    struck = {site for fault in record.faults for site in fault["sites"]}
-    yield from (f"no fault struck {entry}" for entry in record.manifest["excluded"] if entry["site"] not in struck)
+    excluded = record.manifest["excluded"]
+    yield from (f"no fault struck {entry}" for entry in excluded if entry["site"] not in record.struck)
 
 
 def catches_up_first(record):
-    """Without its disk, a site takes no part until it has caught up, and sends what the margin allows for one life."""
+    """Without its disk, a site takes no part until it has caught up, and sends what the margin allows for one life.
+
+    On an old or damaged disk, it may find a copy that it had before.
+    """
     for machine in record.machines:
+        held = [event for each in record.machines_of(machine.site) for event in each.events("holding")]
         for life in (life for life in machine.lives if life["disk"] != "intact"):
             for event in itertools.takewhile(lambda event: event["event"] != "caught_up", life["events"]):
                 sent = sum(event.get("by_purpose", {}).values())
+                if event["event"] == "holding" and life["disk"] in ("old", "damaged"):
+                    began = life["events"][0]["time"]
+                    if any(each["digest"] == event["digest"] and each["time"] < began for each in held):
+                        continue
                 if event["event"] in TAKING_PART or sent > record.plan["budget"]["margin_bytes"] / 2:
                     yield f"{machine.site} had not caught up at {event}"
 
@@ -69,6 +80,15 @@ def observer_is_told_the_truth(record):
                 yield f"{name} is {outcome}, and showed {status}"
 
 
+def errors_stay_home(record):
+    """An exception that quotes a row is in no answer to the observer, and in no file at any other site."""
+    yield from ("the observer was sent an exception's text" for view in record.views if ERROR in view["stdout"])
+    for machine in record.machines:
+        if not record.settings["sabotage"].get(str(record.names.index(machine.site)), "").startswith("quote"):
+            files = (path for path in machine.bundle.rglob("*") if path.is_file())
+            yield from (f"{path} has an exception's text" for path in files if ERROR.encode() in path.read_bytes())
+
+
 def within_budget(record):
     """By the kernel's count, over all of a site's lives and machines."""
     for site in record.plan["sites"]:
@@ -93,4 +113,4 @@ def claims_hold(record):
 
 
 ALWAYS = [claims_hold, survivors_finish, catches_up_first, no_crashes, within_budget, meter_misses_nothing]
-CHECKS = [told, excluded_for_cause, observer_is_told_the_truth]
+CHECKS = [told, excluded_for_cause, observer_is_told_the_truth, errors_stay_home]

@@ -7,24 +7,29 @@ import numpy as np
 
 
 def read_grid(segments, sizes):
-    """Two rows of Python integers in units of 2 ** -256: each value's multiple, and its fade."""
+    """Three rows of Python integers in units of 2 ** -256: each value's multiple, its fade and its spacing."""
     size, pieces = sum(sizes), len(segments)
     each = math.ceil(size / pieces)
     run = math.ceil(each / max(1, min(8, each // 128), math.ceil(each / 1024)))
-    tensor_at, band = np.repeat(range(len(sizes)), sizes), np.zeros((2, size), object)
+    tensor_at, band = np.repeat(range(len(sizes)), sizes), np.zeros((3, size), object)
     for p, (level, width, body) in enumerate(segments):
         if not width:
             continue
         starts = (run * (r * pieces + (p + r * (r + 1) // 2) % pieces) for r in range(math.ceil(each / run)))
         places = [place for start in starts for place in range(start, min(start + run, size))]
         tensors = [list(group) for _, group in groupby(places, tensor_at.__getitem__)]
-        bits = iter(np.unpackbits(np.frombuffer(body, np.uint8)).tolist())
+        bits = bits_of(body)
         offsets, fades = integers(bits, len(tensors)), integers(bits, len(tensors))
         multiples = iter(integers(bits, len(places)))
         for group, offset, fade in zip(tensors, offsets, fades, strict=True):
             band[0, group] = np.array([q << 256 + level + offset for q in islice(multiples, len(group))], object)
             band[1, group] = fade << 256 + level + offset
+            band[2, group] = 1 << 256 + level + offset
     return band
+
+
+def bits_of(body):
+    return iter(np.unpackbits(np.frombuffer(body, np.uint8)).tolist())
 
 
 def integers(bits, n):

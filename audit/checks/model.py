@@ -1,30 +1,35 @@
 """Promises 1 to 3: one model, which is the average of what was saved, with each step counted once."""
 
+import contextlib
 import itertools
 
 import numpy as np
+from safetensors import SafetensorError
 from safetensors.numpy import load_file
 
 from audit.checks import arithmetic
-from audit.record import read_copies
+from audit.record import read_copies, read_metadata
 from audit.rig.provision import site_rows
 
 
 def identical(record):
-    """Every final model is the same file: on sites, on disks that were lost since, and ashore."""
-    first = record.finals[0].read_bytes()
-    yield from (f"{path} differs from {record.finals[0]}" for path in record.finals if path.read_bytes() != first)
-    for event in record.events("finished"):
-        if event["model_digest"] != record.manifest["model_digest"]:
-            yield f"{event['site']} reported another model"
+    """Every average is the same file, and so is every final model: on sites, on disks lost since, and ashore."""
+    for paths, kind in ((record.averages, "averaged"), (record.finals, "finished")):
+        yield from (f"{path} differs from {paths[0]}" for path in paths if path.read_bytes() != paths[0].read_bytes())
+        for event in record.events(kind):
+            if not paths or event["model_digest"] != read_metadata(paths[0], "skerry")["model_digest"]:
+                yield f"{event['site']} reported another model as {kind}"
 
 
 def digests(record):
-    manifest = record.manifest
-    if arithmetic.model_digest(load_file(record.finals[0])) != manifest["model_digest"]:
-        yield "the tensors do not match the manifest's digest"
-    if arithmetic.seal(manifest) != manifest["seal"]:
-        yield "the manifest does not match its seal"
+    for path in record.averages[:1] + record.finals[:1]:
+        manifest = read_metadata(path, "skerry")
+        if arithmetic.model_digest(load_file(path)) != manifest["model_digest"]:
+            yield f"the tensors of {path.name} do not match the manifest's digest"
+        if arithmetic.seal(manifest) != manifest["seal"]:
+            yield f"the manifest of {path.name} does not match its seal"
+        if manifest.get("stage", "final") != path.stem:
+            yield f"{path.name} says that it is {manifest.get('stage')}"
 
 
 def listed(record):
@@ -36,7 +41,7 @@ def listed(record):
     for site, entry in record.contributors.items():
         if (site, entry["digest"], entry["weight"], entry["steps"]) not in frozen:
             yield f"{site} never froze {entry}"
-        if entry["weight"] != site_rows(site):
+        if entry["weight"] != site_rows(site, record.settings["skewed"]):
             yield f"{site} has the weight {entry['weight']}"
 
 
@@ -54,17 +59,48 @@ def averaged(record):
         ]
         for cell in record.plan["cells"]
     ]
-    final = load_file(record.finals[0])
-    if extra := set(final) - {name for name in record.initial if not name.startswith("skerry.")}:
-        yield f"the final model also holds {extra}"
+    average = load_file(record.averages[0])
+    if extra := set(average) - {name for name in record.initial if not name.startswith("skerry.")}:
+        yield f"the average also holds {extra}"
     for name, tensor in arithmetic.average(record.plan, record.initial, cells).items():
         if name.startswith("skerry.scales:"):  # the task's readings are standard, so nothing may be folded in
             if tensor[0].any() or (tensor[1] != 1).any():
                 yield f"{name} scales readings that are standard"
-        elif tensor.tobytes() != final[name].tobytes():
+        elif tensor.tobytes() != average[name].tobytes():
             yield f"{name} is not the weighted average"
         if not np.isfinite(tensor).all() or np.abs(tensor).max() > 1000:
             yield f"{name} is not finite, or has exploded"
+
+
+def own_models(record):
+    """A contribution is its site's last checkpoint, to within one step of its grid, and nearer to no other site's.
+
+    With `averaged`, that puts each listed site's own model in the average once, at its weight, and no other.
+    """
+    lasts = [(machine.site, *last) for machine in record.machines for last in last_checkpoints(machine)]
+    for site, entry in record.contributors.items():
+        if not (pieces := record.contribution(site)):
+            continue
+        held = arithmetic.average(record.plan, record.initial, [[(entry["weight"], pieces)]])
+        with np.errstate(all="ignore"):  # a checkpoint may have rotted
+            errors = [{name: np.abs(weights[f"weights/{name}"] - held[name]) for name in held} for *_, weights in lasts]
+            nearest = np.nanargmin([sum(np.square(each).sum() for each in error.values()) for error in errors])
+        owner, label, _ = lasts[nearest]
+        if (owner, label["steps"], label["weight"]) != (site, entry["steps"], entry["weight"]):
+            yield f"the contribution of {site} is nearest to the checkpoint of {owner}: {label}"
+        spacings = arithmetic.spacings(record.plan, pieces)
+        for name, error in errors[nearest].items():
+            if error.max() > 1.01 * spacings.get(name, 0) / entry["weight"] + 1e-7 * (name in spacings):
+                yield f"{name} of {site} is {error.max():.3g} from its checkpoint"
+
+
+def last_checkpoints(machine):
+    """The label and tensors of the last sound one, on each disk that the machine has had."""
+    for folder in machine.bundle.glob("**/state/checkpoints"):
+        for path in sorted(folder.glob("*.safetensors"), reverse=True):
+            with contextlib.suppress(SafetensorError, ValueError, KeyError):
+                yield read_metadata(path, "label"), load_file(path)
+                break
 
 
 def decided_once(record):
@@ -158,6 +194,7 @@ CHECKS = [
     digests,
     listed,
     averaged,
+    own_models,
     decided_once,
     saved_is_kept,
     saved_is_acknowledged,

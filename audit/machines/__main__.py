@@ -36,7 +36,7 @@ def main():
 )
 @click.option("--seed", default=0)
 def provision(folder, addresses, settings, seed):
-    """Write FOLDER/bundles for the audit's task, with a site at each address."""
+    """Write FOLDER/bundles for the audit's task, with a site at each address, which may name a port."""
     write_bundles(folder, Settings(**settings), addresses, seed)
 
 

@@ -53,8 +53,8 @@ def claims(record, fault):
             decided_s = first_s(record, record.machines, "decided")
             yield "nobody decides without a quorum", decided_s > fault["until_s"], decided_s
         case "holders":
-            finished_s = first_s(record, record.machines, "finished")
-            yield "nobody finishes without the holders", finished_s > fault["until_s"], finished_s
+            averaged_s = first_s(record, record.machines, "averaged")
+            yield "nobody has the average without the holders", averaged_s > fault["until_s"], averaged_s
             shown = [json.loads(view["stdout"])["sites"].values() for view in record.views if view["exit"] == 0]
             named = [set(wait["sites"]) for view in shown for answer in view for wait in answer["site"]["waiting"]]
             yield "the observer is told who is needed", set(fault["sites"]) in named, ""

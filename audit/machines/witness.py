@@ -14,14 +14,16 @@ import threading
 import time
 
 from audit.record import read_lines
+from audit.rig.site import DISK, gradient_log
 
-DISK = ("state", "status.json", "final.safetensors")
-EVIDENCE = ("state/shelf.db", "state/shelf.db-wal", "status.json", "final.safetensors")
+EVIDENCE = ("state/shelf.db", "state/shelf.db-wal", *DISK[1:])
 POLL_S = 0.005
 
 
 def keep_evidence(bundle, folder, names=EVIDENCE):
     (folder / "state").mkdir(parents=True, exist_ok=True)
+    if (bundle / "state/checkpoints").exists():
+        shutil.copytree(bundle / "state/checkpoints", folder / "state/checkpoints", dirs_exist_ok=True)
     for name in names:
         if (bundle / name).exists():
             shutil.copy(bundle / name, folder / name)
@@ -71,7 +73,8 @@ def live(bundle, record, empty_disk, freeze_at, freeze_after_s):
     offset = events.stat().st_size if events.exists() else 0
     with (record / "output.log").open("a") as log, (record / "events.jsonl").open("a", buffering=1) as copy:
         command = [sys.executable, "-m", "skerry", "node", bundle]
-        node = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+        environment = os.environ | gradient_log(bundle, record)
+        node = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
         signal.signal(signal.SIGTERM, lambda *_: node.terminate())
         signal.signal(signal.SIGCONT, lambda *_: os.killpg(node.pid, signal.SIGCONT))
         for line in new_lines(events, offset, node):

@@ -66,19 +66,19 @@ class Fleet:
         """Sleep until this share of the training time has passed, so 1 is the cutoff."""
         time.sleep(max(0, progress * self.plan["cutoff_s"] + plus_s - self.elapsed_s()))
 
-    def latest_commit_s(self):
-        """When the commit begins if aligning takes all of its time."""
+    def planned_seal_s(self):
+        """The cutoff, plus all the time that the plan gives to aligning."""
         return self.plan["cutoff_s"] + (self.plan.get("align") or {"duration_s": 0})["duration_s"]
 
-    def at_latest_commit(self, plus_s):
-        time.sleep(max(0, self.latest_commit_s() + plus_s - self.elapsed_s()))
+    def at_planned_seal(self, plus_s):
+        time.sleep(max(0, self.planned_seal_s() + plus_s - self.elapsed_s()))
 
-    def until(self, text, condition):
+    def until(self, text, condition, every_s=0.03):
         deadline = time.monotonic() + PATIENCE_S
         while not (result := condition()):
             if time.monotonic() > deadline:
                 raise Stuck(f"waited {PATIENCE_S} s until {text}")
-            time.sleep(0.03)
+            time.sleep(every_s)
         return result
 
     def until_event(self, site, kind):
@@ -98,6 +98,15 @@ class Fleet:
 
     def first_event(self, kind):
         return self.until(f"a site logs {kind}", lambda: [e for site in self.sites for e in site.events(kind)])[0]
+
+    def power_cut(self, sites, backups=None):
+        """Kill these sites at one instant. Those in `backups` lose their disks, to that backup or to an empty one."""
+        for site in sites:
+            site.signal(signal.SIGSTOP)
+        for site in sites:
+            site.kill()
+        for site, backup in (backups or {}).items():
+            site.lose_disk(backup)
 
     def partition(self, *sides):
         """Sides cannot reach each other, and the shore reaches only the first."""

@@ -17,8 +17,7 @@ STEPS = 60
 
 
 def train(bundle, task, rows):
-    features = torch.randn(rows, 64, generator=torch.Generator().manual_seed(rows))
-    loader = torch.utils.data.DataLoader(torch.utils.data.TensorDataset(features, features[:, :4].argmax(1)), 32)
+    loader = torch.utils.data.DataLoader(torch.utils.data.TensorDataset(*task["draw_rows"](rows, rows)), 32)
     model = task["build_model"]()
     optimizer = torch.optim.AdamW(model.parameters())
     scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 3e-3, total_steps=STEPS)  # raises past its end

@@ -13,7 +13,19 @@ from pathlib import Path
 from audit.record import read_history, read_metadata
 from audit.rig.provision import SKERRY
 
-DISK = ("state", "status.json", "final.safetensors")
+DISK = ("state", "status.json", "average.safetensors", "final.safetensors")
+
+
+def gradient_log(bundle, folder):
+    """The environment in which the task notes, in that folder, each gradient that it takes after the average."""
+    return {"AUDIT_AVERAGE": str(bundle / "average.safetensors"), "AUDIT_GRADIENTS": str(folder / "gradients.jsonl")}
+
+
+def rot(path, draw):
+    size = path.stat().st_size
+    with path.open("r+b") as file:
+        file.seek(draw.randrange(size // 2))
+        file.write(draw.randbytes(size // 8))
 
 
 class Site:
@@ -23,6 +35,7 @@ class Site:
         self.earlier_bytes = host.sent_bytes()
         self.process = None
         self.lives = []
+        self.history, self.history_version = [], None
         self.disk = "new"
         self.command = SKERRY, "node"
         self.environment, self.clock_offset_s = {}, 0
@@ -36,11 +49,23 @@ class Site:
         return self.process is not None and self.process.poll() is None
 
     @property
+    def paused(self):
+        return any(ended == math.inf for _, ended in self.lives[-1]["pauses"])
+
+    @property
     def finished(self):
         return (self.bundle / "final.safetensors").exists()
 
+    @property
+    def averaged(self):
+        return (self.bundle / "average.safetensors").exists()
+
     def events(self, kind=None, this_life=False):
-        events = read_history(self.bundle)[self.lives[-1]["first_event"] if this_life else 0 :]
+        with contextlib.suppress(FileNotFoundError):
+            stat = (self.bundle / "events.jsonl").stat()
+            if (version := (stat.st_ino, stat.st_size)) != self.history_version:
+                self.history, self.history_version = read_history(self.bundle), version
+        events = self.history[self.lives[-1]["first_event"] if this_life else 0 :]
         return [event for event in events if kind in (None, event["event"])]
 
     def sent_bytes(self):
@@ -59,7 +84,7 @@ class Site:
         self.disk = "intact"
         with (self.bundle / "output.log").open("a") as log:
             command = self.host.inside("setpriv", f"--bounding-set={self.capabilities}", *self.command, self.bundle)
-            environment = os.environ | self.environment
+            environment = os.environ | self.environment | gradient_log(self.bundle, self.bundle)
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
 
     def kill(self):
@@ -89,8 +114,9 @@ class Site:
         os.kill(int(child), number)
 
     def passes(self):
-        """How many passes its trainer has applied, by its last status."""
-        return (self.status()["site"]["align"] or {"passes": 0})["passes"]
+        """How many passes the fleet has made, by this site's last status."""
+        align = self.status()["site"]["align"] if (self.bundle / "status.json").exists() else None
+        return align["passes"] if align else 0
 
     def signal(self, number):
         with contextlib.suppress(ProcessLookupError):
@@ -127,10 +153,8 @@ class Site:
         self.disk = "damaged"
         self.note("damaged disk", self)
         for path in sorted((self.bundle / "state").rglob("*")):
-            if path.is_file() and (size := path.stat().st_size) > 1000:
-                with path.open("r+b") as file:
-                    file.seek(draw.randrange(size // 2))
-                    file.write(draw.randbytes(size // 8))
+            if path.is_file() and path.stat().st_size > 1000:
+                rot(path, draw)
 
     def mount_small_disk(self):
         (self.bundle / "state").mkdir()

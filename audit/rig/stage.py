@@ -1,7 +1,8 @@
-"""Plays one scenario: `python -m audit.rig.stage NAME FOLDER SEED`, in namespaces of its own."""
+"""Plays one scenario: `python -m audit.rig.stage NAME FOLDER SEED CORES`, in namespaces of its own."""
 
 import random
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 from audit.rig.fleet import Fleet, Stuck
@@ -9,16 +10,20 @@ from audit.rig.network import Network
 from audit.rig.provision import Settings, provision, site_name
 from audit.scenarios import SCENARIOS
 
+START_CPU_S = 7  # that a site's daemon and trainer take to start
+
 
 class Stage:
-    def __init__(self, folder, seed):
-        self.folder, self.seed = folder, seed
+    def __init__(self, folder, seed, cores):
+        self.folder, self.seed, self.cores = folder, seed, cores
         self.random = random.Random(seed)
         self.network = Network()
         self.fleets = []
 
     def fleet(self, label="fleet", **settings):
+        """Its run begins once the cores have had time to start every trainer, or none would train as planned."""
         chosen = Settings(**settings)
+        chosen = replace(chosen, lead_s=max(chosen.lead_s, round(chosen.sites * START_CPU_S / self.cores)))
         hosts = {site_name(i): self.network.add_host(chosen.kbit_s) for i in range(chosen.sites)}
         provision(self.folder / label, chosen, [host.address for host in hosts.values()], self.seed)
         return self.adopt(label, chosen, hosts)
@@ -46,5 +51,5 @@ class Stage:
 
 
 if __name__ == "__main__":
-    name, folder, seed = sys.argv[1:]
-    Stage(Path(folder), int(seed)).play(SCENARIOS[name])
+    name, folder, seed, cores = sys.argv[1:]
+    Stage(Path(folder), int(seed), float(cores)).play(SCENARIOS[name])

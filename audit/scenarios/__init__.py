@@ -2,6 +2,7 @@
 
 from audit.scenarios import (
     aligning,
+    calm,
     chaos,
     crashes,
     disks,
@@ -10,14 +11,19 @@ from audit.scenarios import (
     outsiders,
     partitions,
     remedies,
+    sealing,
     training,
     transfers,
+    turns,
 )
 
 SCENARIOS = {
     scenario.__name__.replace("_", "-"): scenario
     for module in (
+        calm,
         aligning,
+        turns,
+        sealing,
         remedies,
         orders,
         transfers,

@@ -2,6 +2,9 @@
 
 import time
 
+from audit.scenarios.calm import TURNS
+from audit.scenarios.sealing import creep, hold_at_seal, release
+
 FAULTS = ("kill", "empty", "old", "pause", "cut", "split")
 
 
@@ -35,14 +38,19 @@ def random_faults(stage):
     storm(stage, lambda fleet: fleet.at(1, plus_s=-8))
 
 
-def random_commit_faults(stage):
-    """The same from the end of aligning, so that they fall in the commit."""
-    storm(stage, lambda fleet: fleet.first_event("aligned"))
+def random_turn_faults(stage):
+    """The same from the average on, in a fleet whose cells take turns."""
+    storm(stage, lambda fleet: fleet.first_event("averaged"), TURNS)
 
 
-def storm(stage, wait):
+def random_seal_faults(stage):
+    """The same from the end of aligning, in slow motion, so that they fall in the seal."""
+    storm(stage, hold_at_seal, TURNS, lambda fleet, sweeps: creep(stage, fleet, round(sweeps)))
+
+
+def storm(stage, wait, settings=None, go_on=lambda _, for_s: time.sleep(for_s)):
     sites, cell_size = stage.random.choice([(7, 7), (8, 4), (10, 5), (12, 4)])
-    fleet = stage.fleet(sites=sites, cell_size=cell_size, budget="12 models")
+    fleet = stage.fleet(**settings or {"sites": sites, "cell_size": cell_size, "budget": "12 models"})
     stage.network.lose(stage.random.choice([0, 1, 3]))
     fleet.start()
     fleet.at(0.3)
@@ -51,13 +59,15 @@ def storm(stage, wait):
     endings = []
     for _ in range(12):
         endings.append(strike(stage, fleet, backups))
-        time.sleep(stage.random.uniform(0.2, 4))
+        go_on(fleet, stage.random.uniform(0.2, 4))
         while endings and stage.random.random() < 0.45:
             endings.pop(stage.random.randrange(len(endings)))()
+    release(fleet.sites)
+    time.sleep(stage.random.uniform(0, 2 * fleet.plan["link"]["patience_s"]) if settings else 0)
     for end in endings:
         end()
     for site in fleet.sites:
         fleet.until_event(site, "caught_up")
 
 
-SCENARIOS = [random_faults, random_commit_faults]
+SCENARIOS = [random_seal_faults, random_turn_faults, random_faults]

@@ -5,7 +5,7 @@ import time
 
 def one_crash(stage):
     """One of four sites is killed just after saved, and returns with an empty disk."""
-    fleet = stage.fleet(sites=4, grace_s=120, duration_s=175, gossip="none")
+    fleet = stage.fleet(sites=4, grace_s=120, duration_s=215, gossip="none", skewed=True)
     fleet.start()
     fleet.at(1)
     fleet.named(fleet.first_event("saved")["site"]).restart_without_disk()
@@ -21,7 +21,7 @@ def death_after_saved(stage):
     fleet.cut_off(dead)
     for site in dead:
         site.kill()
-    fleet.claim("the deaths came before anyone finished", not any(site.finished for site in fleet.sites))
+    fleet.claim("the deaths came before the average", not any(site.averaged for site in fleet.sites))
 
 
 def plain_merge(stage):
@@ -43,10 +43,7 @@ def fleet_restart(stage):
     fleet = stage.fleet(sites=8, cell_size=4, budget="10 models")
 
     def restart_all(losing_disks=()):
-        for site in fleet.sites:
-            site.kill()
-        for site in losing_disks:
-            site.lose_disk()
+        fleet.power_cut(fleet.sites, dict.fromkeys(losing_disks))
         fleet.start()
 
     fleet.start()
@@ -70,9 +67,8 @@ def blackout(stage):
     fleet.at(1)
     fleet.first_event("manifest")
     time.sleep(stage.random.uniform(0, 1))
-    for site in fleet.sites:
-        site.kill()
-    fleet.claim("the blackout came before anyone finished", not any(site.finished for site in fleet.sites))
+    fleet.power_cut(fleet.sites)
+    fleet.claim("the blackout came before the average", not any(site.averaged for site in fleet.sites))
     fleet.start()
 
 

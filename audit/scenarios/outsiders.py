@@ -98,7 +98,7 @@ def siege(stage):
     (overheard,) = start_and_overhear(fleet, target, [peer])
     memory_bytes = target.peak_memory_bytes()
     strangers = [{"sends": sends} for sends in ("noise", "nothing", "flood")] + [overheard | {"sends": "greeting"}]
-    lasting = {"times": 10_000, "for_s": fleet.latest_commit_s() + 10 - fleet.elapsed_s()}
+    lasting = {"times": 10_000, "for_s": fleet.planned_seal_s() + 10 - fleet.elapsed_s()}
     with ThreadPoolExecutor(2 * len(strangers)) as pool:
         attempts = pool.map(lambda arguments: intrude(stage, target, arguments | lasting), 2 * strangers)
         fleet.at(0.6)

@@ -19,7 +19,7 @@ def holders_cut_off(stage):
 
     fleet.until("a site names all four holders", lambda: any(map(names_them, rest)))
     time.sleep(fleet.settings.grace_s)
-    fleet.claim("nobody finishes without the holders", not any(site.finished for site in fleet.sites))
+    fleet.claim("nobody has the average without the holders", not any(site.averaged for site in fleet.sites))
     shown = [line for line in fleet.ashore("status").stdout.split("No answer")[:1] if "Waiting" in line]
     fleet.claim("the observer is told who is needed", shown and all(name in shown[0] for name in names), shown)
     back = holders.pop(stage.random.randrange(1, 4))
@@ -38,7 +38,7 @@ def minority_cut_off(stage):
     fleet.until_finished(fleet.others(minority))
     for site in minority:
         outcome = site.status()["site"]["outcome"]
-        fleet.claim("a cut-off site does not guess", outcome == "unknown" and not site.finished, outcome)
+        fleet.claim("a cut-off site does not guess", outcome == "unknown" and not site.averaged, outcome)
     fleet.heal()
     fleet.until("the nodes exit by themselves", lambda: not any(site.running for site in fleet.sites))
     for site in minority:
@@ -46,15 +46,15 @@ def minority_cut_off(stage):
 
 
 def even_split(stage):
-    """A cell is split in half from training until three grace periods into the commit. Nobody finishes meanwhile."""
+    """A cell is split in half from training until long after the run should have ended. Nobody finishes meanwhile."""
     fleet = stage.fleet(sites=6)
     half = stage.random.sample(fleet.sites, 3)
     fleet.start()
     fleet.at(0.8)
     fleet.partition(fleet.others(half), half)
-    fleet.at_latest_commit(plus_s=3 * fleet.settings.grace_s)
+    fleet.at_planned_seal(plus_s=3 * fleet.settings.grace_s)
     fleet.claim("nobody decides without a quorum", not any(site.events("decided") for site in fleet.sites))
-    fleet.claim("nobody finishes without a quorum", not any(site.finished for site in fleet.sites))
+    fleet.claim("nobody has the average without a quorum", not any(site.averaged for site in fleet.sites))
     fleet.heal()
 
 
@@ -92,7 +92,7 @@ def flapping(stage):
     victim = stage.random.choice(fleet.sites)
     fleet.start()
     fleet.at(0.2)
-    while fleet.elapsed_s() < fleet.latest_commit_s() + 30:
+    while fleet.elapsed_s() < fleet.planned_seal_s() + 30:
         fleet.cut_off([victim])
         time.sleep(stage.random.uniform(1, 9))
         fleet.heal()

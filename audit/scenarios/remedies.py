@@ -27,12 +27,13 @@ def salvage(stage):
     rest = stuck.others(dead)
     stuck.note("stranded", *stuck.sites)
     time.sleep(3 * stuck.settings.grace_s)
-    stuck.claim("nobody finishes without the holders", not any(site.finished for site in stuck.sites))
+    stuck.claim("nobody has the average without the holders", not any(site.averaged for site in stuck.sites))
     stuck.close()
     stuck.heal()
 
     bundles = stage.folder / "salvage/bundles"
     write_bundles(stuck, "salvage", bundles, "--start", "in 40 s", *(f"--without={site}" for site in dead))
+    shutil.copy(stuck.folder / "settings.json", bundles.parent)
     for site in rest:
         new = (bundles / "sites" / site.name).rename(bundles / "new")
         shutil.copytree(site.bundle, bundles / "sites" / site.name, ignore=RECORDS)

@@ -61,7 +61,7 @@ def running_dry(stage):
     stage.network.clamp_segments(size_bytes=48)
     for site in fleet.sites:
         site.host.abort_connections()
-    fleet.at_latest_commit(plus_s=120)
+    fleet.at_planned_seal(plus_s=120)
     shares = [site.host.sent_bytes() / fleet.plan["sites"][0]["budget_bytes"] for site in fleet.sites]
     fleet.claim("the cap bit", max(shares) > 0.9, shares)
     for site in fleet.sites:

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.allreduce.outcome import Outcome, error_of
-from benchmarks.rehearsals import FLEET, faults_of, is_verified, merge_only, run_folder, surveyed_plan
+from benchmarks.rehearsals import FLEET, faults_of, is_verified, run_folder, surveyed_plan, with_steps
 from skerry.cli.output import console
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
@@ -29,7 +29,7 @@ def measure(sites: int, precision: str | None, killed: int, rate_bytes_s: float,
     kill = {"kind": "kill", "silent": True, "at": f"cutoff+{forecast(plan).floor_s / 2} s"}
     options = Options(faults_of(*(kill | {"sites": [site]} for site in range(killed))), kernel_links=True)
     with run_folder() as folder:
-        summary = run_plan(fleet, merge_only(plan, surveyed, STEPS), surveyed, folder, options, console(stderr=True))
+        summary = run_plan(fleet, with_steps(plan, surveyed, STEPS), surveyed, folder, options, console(stderr=True))
         if summary.finished and not is_verified(verify(folder)):
             raise RunFailed("The merge did not pass `skerry verify`.")
         return Outcome(

@@ -31,6 +31,7 @@ _NAME = struct.Struct("<II")  # the round and the slice
 class Passes:
     sites: int = 32
     slices: int = 10
+    fan_in: int = 10
     slice_bytes: int = 1350
     rounds: int = 20
     rate_bytes_s: float = 62_500
@@ -93,7 +94,7 @@ async def _site(trial: Passes, plan: Plan, site: int, identity: Identity, step) 
         return Parcel(request, Purpose.PASSES, bulk=bool(request))
 
     async def climb(round: int, slice: int) -> None:
-        tree, name = Tree(topology, (), round, slice, trial.slices), _NAME.pack(round, slice)
+        tree, name = Tree(topology, (), (), round, slice, trial.slices, trial.fan_in), _NAME.pack(round, slice)
         for _ in tree.below(site, lambda _: True):
             await arrivals[name].get()
         if (parent := tree.parent(site, lambda _: True)) is not None:

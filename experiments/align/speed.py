@@ -9,10 +9,10 @@ import time
 from collections import Counter
 
 import torch
-from msgspec.structs import replace
 
+from skerry.formats.align import AlignPlan, Course, SumSize
 from skerry.learning.align.aligner import Aligner
-from skerry.planning.align import plan_align
+from skerry.merge.align.course import next_turn
 from skerry.tasks.model import layout_of, state_of
 from skerry.tasks.turbine import CLASSES, FEATURES, build_model
 from skerry.tensors.addends import add
@@ -20,38 +20,35 @@ from skerry.tensors.addends import add
 parser = argparse.ArgumentParser()
 parser.add_argument("--width", type=int, default=960)
 parser.add_argument("--passes", type=int, default=60)
+parser.add_argument("--size", type=float, default=0.0028, help="of a pass, against the model")
 parser.add_argument("--device", default="cpu")
 options = parser.parse_args()
 torch.set_num_threads(1)
 torch.set_flush_denormal(True)
 
 model = build_model((options.width, options.width)).to(options.device)
-layout, initial = layout_of(model), state_of(model)
-plan = plan_align(layout, int(1.5 * layout.model_bytes), 1024)
-slices = [replace(size, slices=min(64, size.total_bytes // 2800 + 1)) for size in (plan.preview, plan.each_pass)]
-plan = replace(plan, preview=slices[0], each_pass=slices[1])
-for parameter in model.parameters():
-    parameter.data += 0.01 * torch.randn_like(parameter)
+layout, average = layout_of(model), state_of(model)
+size = SumSize(4, *[int(options.size * layout.model_bytes)] * 2)
+plan = AlignPlan(size, 0, 0, 4000, 1, 5.0, 0)
 rows, labels = torch.randn(64, FEATURES).to(options.device), torch.randint(CLASSES, (64,)).to(options.device)
-aligner, spent_s = Aligner(plan, model, initial, rows=64, seed=0), Counter()
+aligner, spent_s = Aligner(plan, model, average, average, rows=64, seed=0), Counter()
+aligner.begin(next_turn(plan, Course(), 1))
 
 
 def timed(name, function, *arguments):
-    began_s = time.thread_time()
+    began_s = time.perf_counter() if options.device == "cuda" else time.thread_time()
     result = function(*arguments)
-    spent_s[name if aligner.round > 1 else "before the steps"] += time.thread_time() - began_s
+    if aligner.round > 2:
+        spent_s[name] += (time.perf_counter() if options.device == "cuda" else time.thread_time()) - began_s
     return result
 
 
-for round in range(options.passes + 2):
-    size = plan.each_pass if round else plan.preview
-    if round:
-        (loss := torch.nn.functional.cross_entropy(model(rows), labels)).backward()
-        timed("add_gradient", aligner.add_gradient, 64)
+for round in range(options.passes + 3):
+    (loss := torch.nn.functional.cross_entropy(model(rows), labels)).backward()
+    timed("add_gradient", aligner.add_gradient, 64)
     addends = timed("addends", aligner.addends)
-    totals = [timed("add", add, [addend] * 6, size.total_bytes // size.slices) for addend in addends]
-    timed("apply", aligner.apply, totals, round / plan.passes)
-print(f"{layout.size:,} weights, {plan.passes} passes of {plan.each_pass}, last loss {loss.item():.3f}")
-print(f"before the steps {spent_s.pop('before the steps'):.2f} s")
+    totals = [add([addend] * 2, size.total_bytes // size.slices) for addend in addends]
+    timed("apply", aligner.apply, totals, round / plan.closing_passes)
+print(f"{layout.size:,} weights, passes of {size}, last loss {loss.item():.3f}")
 print({name: f"{1000 * seconds / options.passes:.1f} ms" for name, seconds in spent_s.items()})
 print(f"peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6:.2f} GB")

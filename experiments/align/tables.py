@@ -1,4 +1,4 @@
-"""Prints the tables of docs/accuracy.md from the lines in results.txt.
+"""Prints the tables that docs/accuracy.md had at commit edf8ae2, from the lines in results.txt.
 
 Usage: python experiments/align/tables.py
 

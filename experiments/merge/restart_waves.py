@@ -14,7 +14,7 @@ from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import Setting
 from simulator.stand_ins import SizeOnlyCodec
-from skerry.budget.meter import MERGE_PURPOSES, Purpose
+from skerry.budget.meter import COMMIT_PURPOSES, Purpose
 
 T_S = 16
 UNSPENT_BYTES = 150_000  # beyond the commit's, when the restarts begin
@@ -49,11 +49,11 @@ def main(kind: str, sites: int, seed: int) -> None:
         finished = fleet.finish(5 * T_S)
         sent = [now - then for now, then in zip(fleet.network.sent_bytes, before, strict=True)]
         rooms = [machine.incarnation.site.account.ledger.bulk_room for machine in fleet.machines]
-        fleet.run_for(4 * T_S if finished else 0)
+        fleet.run_for(40 * T_S if finished else 0)
         click.echo(f"finished: {finished}; saved: {len({event.site for event in fleet.events('saved')})}")
         click.echo(f"kB left at the median site: {median(rooms) // 1000}")
         click.echo(f"kB forfeited: {(start_bytes - mean(rooms) - mean(each.total() for each in sent)) // 1000}")
-        for purpose in (Purpose.UPKEEP, *MERGE_PURPOSES):
+        for purpose in (Purpose.UPKEEP, *COMMIT_PURPOSES):
             click.echo(f"kB for {purpose.name.lower()}: {mean(each[purpose] for each in sent) // 1000}")
 
 

@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 
 from skerry.learning.simulate.fleet import Fleet, use_one_core
-from skerry.learning.simulate.training import train_or_load
-from skerry.learning.simulate.trial import Trial
+from skerry.learning.simulate.training import train
+from skerry.learning.simulate.trial import Trial, set_up
 from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import layout_of, load_state, state_of
@@ -46,8 +46,8 @@ def main(model, design, *fields):
         group, _, key = name.rpartition(".")
         (settings.setdefault(group, {}) if group else settings)[key] = value
     use_one_core()
-    with Fleet(trial := msgspec.convert(settings, Trial, strict=False)) as fleet:
-        train_or_load(fleet)
+    with Fleet(set_up(trial := msgspec.convert(settings, Trial, strict=False))) as fleet:
+        train(fleet)
         states, weights = zip(*fleet.each_site(lambda site: (state_of(site.model), site.rows)), strict=True)
     task, start = fleet.setup.task, copy.deepcopy(fleet.setup.initial)
     layout, initial = layout_of(start), state_of(start)

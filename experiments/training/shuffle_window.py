@@ -10,6 +10,7 @@ import torch
 
 from skerry.learning.recipe import Recipe
 from skerry.tasks import tiny
+from skerry.tasks.loading import FleetInfo
 from skerry.tasks.turbine import CLASSES, Turbine
 
 STRETCH_ROWS, STRETCHES, BATCH = 4096, 2 * CLASSES, 32
@@ -29,7 +30,7 @@ def shuffled_within(window, random):
 
 def accuracy(window, seed):
     torch.manual_seed(seed)
-    random, turbine, model = np.random.default_rng(seed), Turbine(0, seed), tiny.build_model()
+    random, turbine, model = np.random.default_rng(seed), Turbine(0, FleetInfo(1, seed)), tiny.build_model()
     faults = np.concatenate([random.permutation(CLASSES) for _ in range(STRETCHES // CLASSES)])
     features, labels = map(torch.from_numpy, turbine.observe(faults.repeat(STRETCH_ROWS), random))
     recipe, batches = Recipe(model, labels.bincount()), torch.tensor([*shuffled_within(window, random)]).split(BATCH)

@@ -5,12 +5,14 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from skerry.data.rows import read_rows
+    from skerry.tasks.scaling.standardized import Standardized
     from skerry.trainer.joining import join
     from skerry.trainer.run import Run
 
-__all__ = ["Run", "join", "read_rows"]
+__all__ = ["Run", "Standardized", "join", "read_rows"]
 
 _HOMES = {"Run": "skerry.trainer.run", "join": "skerry.trainer.joining", "read_rows": "skerry.data.rows"}
+_HOMES["Standardized"] = "skerry.tasks.scaling.standardized"
 
 
 def __getattr__(name: str) -> object:

@@ -8,9 +8,9 @@ import signal
 from contextlib import suppress
 from typing import IO
 
-_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK, _PR_CAP_AMBIENT = 1, 29, 47
+_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK, _PR_SET_CHILD_SUBREAPER, _PR_CAP_AMBIENT = 1, 29, 36, 47
 _PR_CAP_AMBIENT_LOWER, _CAP_NET_ADMIN = 3, 12
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -19,6 +19,11 @@ def follow_parent(parent: int, last_signal: signal.Signals) -> None:
     call("prctl", _PR_SET_PDEATHSIG, int(last_signal), 0, 0, 0)
     if os.getppid() != parent:  # it ended before the call
         os.kill(os.getpid(), last_signal)
+
+
+def adopt_orphans() -> None:
+    """From now on, a descendant whose parent ends becomes this process's child, whatever session it is in."""
+    call("prctl", _PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 
 
 def withhold_net_admin() -> None:
@@ -49,6 +54,12 @@ def try_lock(file: IO[str] | IO[bytes] | int, kind: int) -> bool:
 def share_one_heap() -> None:
     """Let threads reuse each other's freed memory. Call it before any is started."""
     _libc.mallopt(_M_ARENA_MAX, 1)
+
+
+def keep_little_freed_memory(most_bytes: int) -> None:
+    """A larger block goes back to the kernel as soon as it is freed, and has to be faulted in again."""
+    _libc.mallopt(_M_MMAP_THRESHOLD, most_bytes)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 2 * most_bytes)
 
 
 def release_freed_memory() -> None:

@@ -71,15 +71,18 @@ async def race(*rivals: Coroutine[Any, Any, object]) -> None:
 class Backoff:
     """Delays that grow without limit, so that the cost of retrying is logarithmic in the length of an outage.
 
-    Once they pass `stalled_s`, they grow faster.
+    Once they pass `stalled_s`, they grow faster. None is shorter than `first_s`, which may change meanwhile.
     """
 
-    def __init__(self, first_s: float, random: Random, growth: float = 2.0, stalled_s: float = math.inf) -> None:
-        self._first_s = self._next_s = first_s
+    def __init__(
+        self, first_s: float | Callable[[], float], random: Random, growth: float = 2.0, stalled_s: float = math.inf
+    ) -> None:
+        self._first_s, self._next_s = first_s if callable(first_s) else lambda: first_s, 0.0
         self._random = random
         self._growth, self._stalled_s = growth, stalled_s
 
     def delay_s(self) -> float:
+        self._next_s = max(self._next_s, self._first_s())
         delay_s = self._next_s * self._random.uniform(0.7, 1.3)
         growth = STALLED_GROWTH if self._next_s > self._stalled_s else self._growth
         self._next_s = min(self._next_s * growth, 1e8)
@@ -89,7 +92,7 @@ class Backoff:
         await asyncio.sleep(self.delay_s())
 
     def reset(self) -> None:
-        self._next_s = self._first_s
+        self._next_s = 0.0
 
 
 class Background:
@@ -104,7 +107,7 @@ class Background:
         if parent:
             parent._children.append(self)
 
-    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[object]:
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.create_task(work)
         self._tasks[task] = None
         task.add_done_callback(self._ended)

@@ -1,5 +1,6 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from skerry.budget.ledger import Ledger
 from skerry.budget.meter import Purpose
@@ -25,6 +26,16 @@ def test_gossip_strangers_and_the_observer_cannot_touch_the_merge():
     spend_all(ledger, Purpose.OBSERVER, bulk=False)
     assert ledger.this_incarnation[Purpose.OBSERVER] == PLAN.observer_bytes
     assert ledger.affords(PLAN.merge_bytes, Purpose.SUM, bulk=True)
+
+
+def test_redials_cost_gossip_nothing_until_they_have_taken_a_little_from_aligning():
+    def room_bytes(upkeep_bytes):
+        ledger = Ledger(replace(PLAN, align_bytes=20_000), BUDGET)
+        ledger.charge(upkeep_bytes, Purpose.UPKEEP)
+        spend_all(ledger, Purpose.GOSSIP, bulk=True)
+        return ledger.this_incarnation[Purpose.GOSSIP], ledger.align_room
+
+    assert [room_bytes(amount) for amount in (0, 1000, 5000)] == [(23_000, 20_000), (23_000, 19_000), (19_200, 18_800)]
 
 
 def test_a_site_out_of_bulk_bytes_can_still_vote():

@@ -57,13 +57,13 @@ def test_what_a_crash_left_half_written_is_ignored_and_cleared(checkpoints, tmp_
     assert sorted(path.name for path in tmp_path.iterdir()) == ["00000003.safetensors", "00000004.safetensors"]
 
 
-def leave_room_for(count, folder, monkeypatch, save_file=module.save_file):
+def leave_room_for(count, folder, monkeypatch, write=module.write_tensors):
     def save_if_there_is_room(*arguments):
         if len(list(folder.glob("*.safetensors"))) >= count:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        save_file(*arguments)
+        write(*arguments)
 
-    monkeypatch.setattr(module, "save_file", save_if_there_is_room)
+    monkeypatch.setattr(module, "write_tensors", save_if_there_is_room)
 
 
 def test_a_disk_with_room_for_only_two_still_takes_new_ones(checkpoints, tmp_path, monkeypatch):

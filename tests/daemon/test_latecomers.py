@@ -1,8 +1,9 @@
-"""Real sites that start only after the others have finished and gone."""
+"""Real sites that start only after the others have finished and gone, or that come back with nothing."""
 
 import time
 
 import msgspec
+import pytest
 
 from skerry.errors import EXCLUDED_STATUS
 from skerry.fleet.bundle import Bundle
@@ -14,7 +15,7 @@ from tests.fleets import write_fleet
 from tests.trainer.sites import FORKS, TASK, RealSite, daemon_alone, free_ports, wait_until
 
 
-def provision(folder, name, addresses, cutoff_s):
+def provision(folder, name, addresses, cutoff_s, align=False, precision="lossless"):
     path = write_fleet(
         folder,
         len(addresses),
@@ -22,7 +23,7 @@ def provision(folder, name, addresses, cutoff_s):
         run={"name": name, "task": str(TASK), "budget": "20 MB"},
         training={"steps": 40, "batch_size": 16},
         gossip={"method": "none"},
-        merge={"precision": "lossless", "grace": "10s", "align": False},
+        merge={"precision": precision, "grace": "10s", "align": align},
         link={"up": "200 Mbit/s", "down": "200 Mbit/s", "round_trip": "2ms"},
     )
     fleet = load_fleet(path)
@@ -32,19 +33,24 @@ def provision(folder, name, addresses, cutoff_s):
     return [RealSite(Bundle.open(site_folder(folder, site.name))) for site in plan.sites]
 
 
+def files_of(site):
+    return site.bundle.average_path.read_bytes(), site.bundle.final_path.read_bytes()
+
+
 def is_told(latecomer, model):
     latecomer.fork()
     latecomer.wait_for("finished")
     assert latecomer.events("excluded")[0]["reason"] == "its cell could not reach it after the cutoff"
-    assert latecomer.bundle.final_path.read_bytes() == model
+    assert files_of(latecomer) == model
     return latecomer.terminate() == EXCLUDED_STATUS
 
 
-def test_one_finished_site_tells_latecomers_after_a_reboot_and_from_its_next_run(tmp_path):
+@pytest.mark.parametrize("align", [False, True])
+def test_one_finished_site_tells_latecomers_after_a_reboot_and_from_its_next_run(tmp_path, align):
     (warm_up := FORKS.Process()).start()
     warm_up.join()
     addresses = [("127.0.0.1", port) for port in free_ports(6)]
-    *present, first, second = sites = provision(tmp_path, "january", addresses, cutoff_s=25.0)
+    *present, first, second = sites = provision(tmp_path, "january", addresses, cutoff_s=25.0, align=align)
     last = present[0]
     try:
         for site in present:
@@ -52,7 +58,8 @@ def test_one_finished_site_tells_latecomers_after_a_reboot_and_from_its_next_run
         for site in present:
             site.wait_for("scored")
         last.wait_for("prepaid")
-        model = last.bundle.final_path.read_bytes()
+        model = files_of(last)
+        assert bool(last.events("sealed") and last.events("sealed")[0]["correction"]) == align
         for site in present:
             site.kill()
 
@@ -66,6 +73,32 @@ def test_one_finished_site_tells_latecomers_after_a_reboot_and_from_its_next_run
         last.fork(daemon_alone)
         assert is_told(second, model)
         wait_until(lambda: last.status.site.bytes_by_purpose.get("earlier_run"), "the bytes in its status")
+    finally:
+        for site in sites:
+            site.clean_up()
+
+
+def test_a_fleet_that_loses_every_piece_makes_the_same_model_again_from_its_checkpoints(tmp_path):
+    (warm_up := FORKS.Process()).start()
+    warm_up.join()
+    addresses = [("127.0.0.1", port) for port in free_ports(4)]
+    sites = provision(tmp_path, "january", addresses, cutoff_s=25.0, precision="8 bits")
+    try:
+        for site in sites:
+            site.fork()
+        for site in sites:
+            site.wait_for("finished")
+        model = files_of(sites[0])
+        for site in sites:
+            site.kill()
+        for site in sites:
+            for path in (*site.bundle.state_dir.glob("shelf.db*"), site.bundle.average_path, site.bundle.final_path):
+                path.unlink()
+            site.fork(daemon_alone)
+        for site in sites:
+            site.wait_for("finished", 2)
+            assert site.events("mended")
+            assert files_of(site) == model
     finally:
         for site in sites:
             site.clean_up()

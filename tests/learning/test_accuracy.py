@@ -16,7 +16,7 @@ FOLDER = Path(__file__).with_name("workloads")
 
 
 def trial(task, models, passes, **settings):
-    return Trial(str(task), gossip=models, align=Aligning(models, passes, late=0.1), **settings)
+    return Trial(str(task), gossip=models, align=Aligning(models=models, most_passes=passes, late=0.1), **settings)
 
 
 CASES = {
@@ -31,6 +31,13 @@ CASES = {
 def test_the_fleet_ends_within_two_points_of_centralized_training(name):
     settings, metric, baseline = CASES[name]
     assert run(settings)[metric] > baseline - 2
+
+
+def test_three_cells_that_take_turns_on_five_models_keep_their_gap():
+    """A model this small spends two of its five on fixed costs. The gap is 2.0 to 2.5, and the average's 8 to 16."""
+    found = run(Trial("tiny", sites=12, cell_size=4, seed=2, steps=512, budget=5, align=Aligning(dead=0.08)))
+    assert found["turns"] > 3 and found["align_models"] + found["gossip_models"] < 3
+    assert found["accuracy"] > 87.43 - 3
 
 
 def test_small_digits_which_miss_the_two_points_get_no_worse():

@@ -10,7 +10,11 @@ from skerry.learning.core import Core
 from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.planning.core import LEAST_COLUMNS, LEAST_WIDTH
+from skerry.tasks.conversion import convert
+from skerry.tasks.model import layout_of
+from skerry.tasks.tracing.layout import traced
 from tests.learning.fleet import Site, mlp, plan_for, play_round
+from tests.tasks.test_tracing import Net
 
 OPTIMIZERS = [
     FleetSGD,
@@ -19,8 +23,13 @@ OPTIMIZERS = [
 ]
 
 
+def wired(model):
+    """Only a traced model has a core."""
+    return convert(model, traced(layout_of(model), model).unscaled)
+
+
 def shapes(model, most_values):
-    core = Core(model, most_values)
+    core = Core(wired(model), most_values)
     return [tuple(core.of(p).shape) for p in model.parameters() if p.ndim > 1]
 
 
@@ -41,21 +50,28 @@ def test_a_flattened_convolution_keeps_every_position_of_its_first_channels():
 
 
 def test_a_large_table_keeps_every_row_and_the_columns_that_half_of_the_allowance_pays_for():
-    assert shapes(nn.Embedding(1000, 100), 80_000) == [(1000, 40)]
-    assert shapes(nn.Embedding(1000, 100), 1) == [(1000, LEAST_COLUMNS)]
-    assert shapes(nn.Embedding(1000, 100, sparse=True), 1) == [(1000, 100)]
+    def table(most_values, sparse=False):
+        return shapes(nn.Sequential(nn.Embedding(1000, 100, sparse=sparse), nn.Linear(100, 2)), most_values)[0]
+
+    assert [table(80_000), table(1), table(1, sparse=True)] == [(1000, 40), (1000, LEAST_COLUMNS), (1000, 100)]
 
 
 def test_tied_tables_gates_and_fused_projections_are_whole():
     table, head = nn.Embedding(400, 200), nn.Linear(200, 400)
     head.weight = table.weight
-    model = nn.ModuleList([table, nn.GRU(200, 200), nn.Linear(200, 600), nn.Linear(200, 200), head])
-    assert shapes(model, 1) == [(400, 200), (600, 200), (600, 200), (600, 200), (LEAST_WIDTH, 200)]
+
+    def forward(m, tokens):
+        query, key, value = m.fused(m.gates(m.table(tokens))[0]).chunk(3, -1)
+        return m.head(m.back(m.hidden(query * key + value)))
+
+    layers = {"gates": nn.GRU(200, 200), "fused": nn.Linear(200, 600), "hidden": nn.Linear(200, 200)}
+    model = Net(forward, table=table, **layers, back=nn.Linear(200, 200), head=head)
+    assert shapes(model, 1)[:5] == [(400, 200), (600, 200), (600, 200), (600, 200), (LEAST_WIDTH, 200)]
 
 
 @pytest.mark.parametrize("build_optimizer", OPTIMIZERS)
 def test_weights_outside_the_core_never_train(build_optimizer):
-    model = mlp(512)
+    model = wired(mlp(512))
     start, optimizer = copy.deepcopy(model), build_optimizer(model)
     mixer = Mixer(plan_for(model, core=True), 0, model, optimizer, 100)
 
@@ -73,7 +89,7 @@ def test_weights_outside_the_core_never_train(build_optimizer):
 
 
 def test_gossip_brings_cores_together_and_leaves_the_rest_to_the_merge():
-    start = mlp(512)
+    start = wired(mlp(512))
     sites = [Site(start, plan_for(start, core=True)) for _ in range(2)]
     for seed, site in enumerate(sites):
         site.wander(0.01, seed)
@@ -91,7 +107,7 @@ def test_gossip_brings_cores_together_and_leaves_the_rest_to_the_merge():
 
 def test_weights_that_a_step_gives_other_memory_still_gossip_and_keep_to_the_core():
     """As a hand-written optimizer does with `p.data = p.data - rate * p.grad`."""
-    start = mlp(512)
+    start = wired(mlp(512))
     in_place, assigned = ([Site(start, plan_for(start, core=True)) for _ in range(2)] for _ in range(2))
     for round in range(8):
         for weight in (weight for site in assigned for weight in site.model.parameters()):

@@ -11,6 +11,7 @@ from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.class_prior import ClassPrior
 from tests.learning.fleet import mlp, plan_for, play_round
+from tests.learning.test_core import wired
 
 CENTRES = torch.randn(4, 20, generator=torch.Generator().manual_seed(1))
 
@@ -171,7 +172,7 @@ def test_rows_of_an_embedding_that_nobody_uses_fade():
 def test_a_pretrained_model_keeps_its_unused_rows_and_what_lies_outside_the_core():
     model = nn.Sequential(nn.Embedding(3, 8), nn.Linear(8, 200), nn.BatchNorm1d(200), nn.Linear(200, 2))
     start, recipe = copy.deepcopy(model), Recipe(model, None, pretrained=True)
-    Core(model, 1).confine(recipe.optimizer)
+    Core(wired(model), 1).confine(recipe.optimizer)
     for step in range(20):
         recipe.step((torch.tensor([0, 1]), torch.tensor([0, 1])), step / 800)
     for layer in 0, 1:

@@ -1,4 +1,4 @@
-"""Sites agree on the fleet's means and spreads, whenever they join and whatever is lost."""
+"""The fleet decides its scales, its outliers and its loss once, whenever sites join and whatever they read."""
 
 import copy
 
@@ -7,7 +7,9 @@ import pytest
 import torch
 from torch import nn
 
-from skerry.tasks.conversion import convert, scalers_of
+from skerry.learning.statistics import panel
+from skerry.learning.statistics.panel import Profile
+from skerry.tasks.conversion import convert, scalers_of, screened
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
 from tests.learning.fleet import Site, exchange, plan_for, play_round
@@ -15,29 +17,36 @@ from tests.learning.fleet import Site, exchange, plan_for, play_round
 ROUNDS = 100
 
 
-def fleet(means, rows):
+def readings(mean=1000, spread=10):
+    x = mean + spread * torch.randn(64, 2)
+    return x, 2 * x[:, :1]
+
+
+def fleet(*sources, **votes):
+    torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(2, 16), nn.ReLU(), nn.Linear(16, 1))
     convert(model, traced(layout_of(model), model))
-    sites = [Site(model, plan_for(model, ROUNDS), count) for count in rows]
-    for site, mean in zip(sites, means, strict=True):
-        site.mean = mean
+    sites = [Site(model, plan_for(model, ROUNDS)) for _ in sources]
+    for index, (site, source) in enumerate(zip(sites, sources, strict=True)):
+        site.source = source
+        site.mixer.scales.vote(Profile(index, 0, {}, **{name: each[index] for name, each in votes.items()}))
     return sites
 
 
-def train(site, round, spread=10):
+def train(site, round):
     site.mixer.resume(round / ROUNDS)
-    for _ in range(4):
+    for _ in range(0 if site.mixer.behind else 8):
         site.optimizer.zero_grad()
-        x = site.mean + spread * torch.randn(64, 2)
-        nn.functional.mse_loss(site.model(x), 2 * x[:, :1]).mul(0.1).backward()
+        x, y = screened(site.model, site.source())
+        nn.functional.mse_loss(site.model(x), y).mul(0.1).backward()
         site.optimizer.step()
         site.mixer.after_step(round / ROUNDS)
 
 
-def play(sites, rounds, **how):
+def play(sites, rounds):
     for round in rounds:
         for site in sites:
-            train(site, round, **how)
+            train(site, round)
         play_round([site.mixer for site in sites], round)
 
 
@@ -45,20 +54,99 @@ def scales(site):
     return np.hstack([scaler.values.numpy() for scaler in scalers_of(site.model)])
 
 
-def test_all_sites_reach_the_moments_of_all_rows():
-    torch.manual_seed(0)
-    means, rows = np.array([1000, 1020, 1040, 1100]), np.array([100, 100, 600, 200])
-    sites = fleet(means.tolist(), rows.tolist())
-    play(sites, range(40))
-    mean = np.average(means, weights=rows)
-    spread = np.sqrt(100 + np.average((means - mean) ** 2, weights=rows))
-    assert np.abs(scales(sites[0]) - np.outer([mean, spread], [1, 1, 2])).max() < 0.05 * spread
-    assert max(np.abs(scales(site) - scales(sites[0])).max() for site in sites) < 0.02 * spread
+def error(site):
+    x, y = readings()
+    return float(nn.functional.mse_loss(site.model.eval()(x), y).detach() / y.var())
+
+
+def spoiled(features=lambda x: x, target=lambda y: y):
+    def source():
+        x, y = readings()
+        return features(x), target(y)
+
+    return source
+
+
+def test_sites_of_any_number_reach_the_very_same_scales(monkeypatch):
+    monkeypatch.setattr(panel, "MOST_JUDGES", 9)
+    means = np.linspace(1000, 1100, 14)
+    sites = fleet(*(lambda mean=mean: readings(mean) for mean in means))
+    play(sites, range(24))
+    spread = np.sqrt(100 + means.var())
+    assert np.abs(scales(sites[0]) / [1, 1, 2] - [[means.mean()], [spread]]).max() < 0.3 * spread
+    assert all(np.array_equal(scales(site), scales(sites[0])) and not site.mixer.scales.refusal for site in sites)
+
+
+@pytest.mark.parametrize(
+    ("source", "named"),
+    [
+        (spoiled(target=lambda y: 1000 * y), "the target is"),
+        (spoiled(features=lambda x: x + torch.tensor([0, 273.0])), "feature 1 is 27 of the fleet's spreads away"),
+        (spoiled(features=lambda x: x * torch.tensor([0, 1]) - torch.tensor([9999, 0])), "feature 0"),
+    ],
+)
+def test_a_site_far_from_the_fleet_is_named_and_moves_neither_scales_nor_weights(source, named):
+    *sites, bad = everyone = fleet(readings, readings, readings, source)
+    play(everyone, range(30))
+    assert named in bad.mixer.scales.refusal
+    assert not bad.mixer.may_contribute and bad.mixer.report().exchanges == 0
+    for site in sites:
+        assert site.mixer.scales.refusal is None and error(site) < 0.03
+        assert np.allclose(scales(site), [[1000, 1000, 2000], [10, 10, 20]], rtol=0.05)
+
+
+def test_a_smaller_unit_is_told_from_an_idle_turbine():
+    def power(scale):
+        return lambda: (readings()[0], scale * readings(1500, 700)[0][:, :1])
+
+    sites = fleet(power(1), power(1), power(1), power(1), power(0), power(0.001))
+    play(sites, range(16))
+    assert [bool(site.mixer.scales.refusal) for site in sites] == [False] * 5 + [True]
+    assert "times smaller" in sites[-1].mixer.scales.refusal
+
+
+def test_a_kept_outlier_trains_with_the_others_and_the_scales_make_room_for_it():
+    sites = fleet(readings, readings, readings, lambda: readings(1400), kept=[False, False, False, True])
+    play(sites, range(12))
+    assert all(site.mixer.may_contribute and site.mixer.report().exchanges for site in sites)
+    assert np.allclose(scales(sites[0])[:, 0], [1100, 173], rtol=0.02)
+
+
+@pytest.mark.parametrize("unit", [1, 1e-6])
+def test_a_stuck_sensor_and_wild_cells_leave_the_scales_alone(unit):
+    def stuck():
+        x, y = readings(1000 * unit, 10 * unit)
+        return x.index_fill(1, torch.tensor(1), 1000 * unit), y
+
+    def wild():
+        x, y = readings(1000 * unit, 10 * unit)
+        x[3, 0], y[5] = 999999, -9999
+        return x, y
+
+    sites = fleet(*[lambda: readings(1000 * unit, 10 * unit)] * 2, stuck, wild)
+    play(sites, range(12))
+    assert not any(site.mixer.scales.refusal for site in sites)
+    assert np.allclose(scales(sites[0]) / unit, [[1000, 1000, 2000], [10, 8.7, 20]], rtol=0.3)
+
+
+@pytest.mark.parametrize(("votes", "has_flags"), [([0, 0, 0, -1], False), ([0, 1, 1, -1], True), ([0] * 4, None)])
+def test_sites_whose_targets_never_vary_take_the_others_word_for_the_loss(votes, has_flags):
+    sites = fleet(*[readings] * 4, flags=votes)
+    play(sites, range(12))
+    assert [site.mixer.scales.has_flags for site in sites] == [has_flags] * 4
+
+
+def test_most_sites_decide_whether_to_standardise_at_all():
+    sites = fleet(*[lambda: readings(0, 8)] * 4, unscaled=[True, True, True, False])
+    for site in sites:
+        site.optimizer.param_groups[0]["lr"] = 0
+    play(sites, range(12))
+    assert all(np.array_equal(scales(site), [[0] * 3, [1] * 3]) for site in sites)
 
 
 @pytest.mark.parametrize("trained_alone", [False, True])
-def test_a_late_or_cut_off_site_takes_the_fleets_scales_and_leaves_them_as_they_are(trained_alone):
-    *sites, late = fleet([1000, 1020, 5000], [100, 100, 10_000])
+def test_a_late_or_cut_off_site_takes_the_fleets_scales(trained_alone):
+    *sites, late = fleet(readings, readings, readings, readings, lambda: readings(1020))
     play(sites, range(40))
     for round in range(40) if trained_alone else ():
         train(late, round)
@@ -66,23 +154,40 @@ def test_a_late_or_cut_off_site_takes_the_fleets_scales_and_leaves_them_as_they_
     late.mixer.resume(0.4)
     for _ in range(12):
         exchange(late.mixer, sites[0].mixer, 40)
-    assert not late.mixer.behind
-    play([sites[0], late], range(41, 43))
-    assert np.allclose(scales(late), settled, rtol=1e-4) and np.allclose(scales(sites[0]), settled, rtol=1e-4)
+    assert not late.mixer.behind and np.array_equal(scales(late), scales(sites[0]))
+    play([sites[0], late], range(41, 48))
+    assert np.array_equal(scales(late), scales(sites[0]))
+    assert trained_alone or np.array_equal(scales(late), settled)
 
 
-def test_a_restarted_site_goes_on_from_the_moments_in_its_checkpoint():
-    site, restarted = fleet([1000, 1000], [100, 100])
-    train(site, 0)
-    load_state(restarted.model, state_of(site.model))
-    restarted.mixer.load_state_dict(copy.deepcopy(site.mixer.state_dict()))
-    for each in (site, restarted):
+@pytest.mark.parametrize("rounds", [1, 12])
+def test_a_restarted_site_goes_on_from_its_checkpoint(rounds):
+    *sites, restarted = fleet(*[readings] * 5)
+    play(sites, range(rounds))
+    load_state(restarted.model, state_of(sites[0].model))
+    restarted.mixer.load_state_dict(copy.deepcopy(sites[0].mixer.state_dict()))
+    for each in (sites[0], restarted):
         torch.manual_seed(1)
-        train(each, 1)
-    assert np.array_equal(scales(site), scales(restarted))
+        train(each, rounds)
+    assert np.array_equal(scales(sites[0]), scales(restarted))
 
 
-def test_readings_that_need_no_scaling_cost_no_bytes():
-    site, _ = sites = fleet([0, 0], [100, 100])
-    play(sites, range(2), spread=1)
-    assert site.mixer.scales.offer() == b""
+def test_a_site_that_nobody_has_judged_stays_out_of_the_average():
+    *sites, alone, last = fleet(*[readings] * 5, spoiled(target=lambda y: 1000 * y))
+    play(sites, range(40))
+    for round in range(40):
+        train(alone, round)
+    last.mixer.resume(0.95)
+    for _ in range(12):
+        exchange(last.mixer, sites[0].mixer, 95)
+    train(last, 96)
+    for site in (*sites, alone, last):
+        site.mixer.scales.stop()
+    assert [site.mixer.may_contribute for site in (*sites, alone, last)] == [True] * 4 + [False] * 2
+    assert "never compared" in alone.mixer.scales.refusal and "the target" in last.mixer.scales.refusal
+
+
+def test_a_settled_fleet_spends_few_bytes_on_its_scales():
+    sites = fleet(*[readings] * 4)
+    play(sites, range(30))
+    assert sum(len(sites[0].mixer.scales.offer()) for _ in range(8)) < 40

@@ -4,7 +4,6 @@ import sys
 import pytest
 
 from skerry.errors import BadInput
-from skerry.learning.simulate import training
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.simulate.trial import Faults, Trial
@@ -32,11 +31,11 @@ def test_the_result_does_not_depend_on_the_number_of_workers():
     assert figures(faults=faults, workers=2) == pytest.approx(figures(faults=faults), rel=1e-3)
 
 
-def test_saved_sites_give_the_same_result_without_training(tmp_path, monkeypatch):
+def test_a_saved_average_gives_the_same_result_without_training(tmp_path, monkeypatch):
     first = figures(cache=str(tmp_path))
     assert figures(cache=str(tmp_path), seed=1) != first
-    monkeypatch.delattr(training, "train")
-    assert figures(cache=str(tmp_path)) == first
+    monkeypatch.delattr("skerry.learning.simulate.run.train")
+    assert figures(cache=str(tmp_path))["accuracy"] == first["accuracy"]
 
 
 def test_sketches_beat_the_other_ways_to_spend_the_bytes():

@@ -21,7 +21,9 @@ def test_answers_cut_anywhere_add_up_to_the_pieces_and_repeat_none_of_their_byte
     for share in cuts:
         payload = encoded_answer(pieces, begun)
         cut = resume.read_cut(payload[: round(share * len(payload))])
-        assert sum(map(len, cut.values())) >= round(share * len(payload)) - 10 * (len(pieces) + 1)
+        assert sum(map(len, cut.values())) >= round(share * len(payload)) - 10 * len(pieces) - len(
+            encoded_answer({}, {})
+        )
         received_bytes += sum(map(len, cut.values()))
         begun |= resume.complete(cut, begun)
     last = msgspec.msgpack.decode(encoded_answer(pieces, begun), type=Pieces).pieces

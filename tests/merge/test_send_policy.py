@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.merge.keeping.send_policy import Claim, Debts, held_back_bytes, should_collect
+from skerry.merge.keeping.send_policy import Claim, Debts, held_back_bytes
 
 COPY = 1000  # the bytes of one contribution
 AMOUNTS = st.integers(0, 4 * COPY)
@@ -49,12 +49,3 @@ def test_a_rescue_is_begun_only_with_room_for_all_of_it_and_for_the_own_copies()
 def test_no_lesser_claim_touches_the_bytes_for_last_copies_or_the_own_contribution(debts, cell_is_short, claim):
     owed_bytes = {Claim.LAST_COPY: 0, Claim.OWN: debts.last_copies}.get(claim, debts.last_copies + debts.own)
     assert held_back_bytes(claim, debts, COPY, cell_is_short=cell_is_short) >= owed_bytes
-
-
-@pytest.mark.parametrize(("room_bytes", "collects"), [(1000, False), (2000, True), (4200, True), (5000, False)])
-def test_a_last_holder_collects_only_if_it_can_pay_for_that_and_not_for_sending(room_bytes, collects):
-    assert should_collect(room_bytes, sending_bytes=4000, collecting_bytes=1500, reserve_bytes=500) == collects
-
-
-def test_a_last_holder_of_one_contribution_sends_it_rather_than_a_larger_sum():
-    assert not should_collect(1400, sending_bytes=1000, collecting_bytes=1300, reserve_bytes=500)

@@ -323,3 +323,16 @@ async def test_a_call_that_breaks_leaves_the_start_of_its_answer(tmp_path):
         with pytest.raises(Unreachable):
             await call
         assert 0 < len(arrived) < 10**7
+
+
+@on_loop
+async def test_dials_that_cross_cost_little_more_than_one_handshake(tmp_path):
+    async def upkeep_bytes(*pairs):
+        async with fleet_of(tmp_path, round_trip_s=0.1) as fleet:
+            sites = await fleet.start_all(emulated=True)
+            await asyncio.gather(*(sites[me].ask(peer) for me, peer in pairs))
+            await asyncio.sleep(0.5)
+            assert [len(site.connections) for site in sites] == [1, 1]
+            return sum(site.meter.spent[Purpose.UPKEEP] for site in sites)
+
+    assert await upkeep_bytes((0, 1), (1, 0)) < 1.5 * await upkeep_bytes((0, 1))

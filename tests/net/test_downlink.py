@@ -1,11 +1,10 @@
-"""The order in which a short downlink grants its peers' answers."""
+"""The order in which a downlink grants its peers' answers."""
 
 import asyncio
 from itertools import groupby
 
 from skerry.formats.messages import Urgency
-from skerry.net.flow.downlink import Downlink
-from skerry.net.flow.inflow import Inflow
+from skerry.net.flow.downlink import Downlink, Inflow
 
 SITE, PART_BYTES, ANSWER_BYTES = 2, 3000, 27_000
 
@@ -28,7 +27,7 @@ def order_of_grants(answers, urgency=Urgency.ADDING, stalled=()):
                 if peer not in stalled:
                     asyncio.get_running_loop().call_soon(deliver, flow)
 
-            flow = Inflow(peer, urgency, size_bytes, PART_BYTES, PART_BYTES, grant, lambda _: None)
+            flow = Inflow(peer, urgency, size_bytes, PART_BYTES, PART_BYTES, grant)
             downlink.add(flow)
             return flow
 

@@ -2,7 +2,8 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
-from skerry.net.transport import Parcel, Unreachable
+from skerry.errors import BadInput
+from skerry.net.transport import Parcel, Replaced, Unreachable
 from tests.net.harness import fleet_of, on_loop
 
 
@@ -21,3 +22,27 @@ async def test_a_site_of_an_earlier_run_reaches_only_that_runs_handler(tmp_path)
         with pytest.raises(Unreachable, match="another model"):
             await moved_on.ask(0)
         assert not moved_on.callers and not latecomer.callers
+
+
+@on_loop
+async def test_a_site_that_has_left_the_roster_gets_nothing_with_its_key(tmp_path):
+    async def answer_latecomer(_, request):
+        return Parcel(b"earlier " + request, Purpose.EARLIER_RUN)
+
+    async with fleet_of(tmp_path, sites=3) as fleet:
+        present = replace(fleet.plan, name="next", sites=fleet.plan.sites[:2], cells=((0, 1),))
+        await fleet.start(1, plan=present, earlier_runs={fleet.plan.digest: answer_latecomer})
+        assert await (await fleet.start(0)).ask(1) == b"earlier ping"
+        with pytest.raises((Unreachable, BadInput), match="left the roster"):
+            await (await fleet.start(2)).ask(1)
+
+
+@on_loop
+async def test_a_new_site_is_not_told_to_retire_by_one_that_is_still_in_the_earlier_run(tmp_path):
+    """Bundles arrive one by one, and a site that hears that its key is retired exits."""
+    async with fleet_of(tmp_path, sites=3) as fleet:
+        earlier = replace(fleet.plan, name="last", sites=fleet.plan.sites[:2], cells=((0, 1),))
+        lingering, new = await fleet.start(1, plan=earlier), await fleet.start(2)
+        with pytest.raises(Unreachable, match="another plan") as refusal:
+            await new.ask(1)
+        assert not isinstance(refusal.value, Replaced) and not lingering.callers

@@ -19,6 +19,9 @@ from tests.trainer.sites import free_ports, wait_until
 ROW_1500_IS_NAN = (
     "return torch.utils.data.StackDataset([torch.ones(32) / (row - 1500) for row in range(2000)], [0] * 2000)"
 )
+NORTH_LOGS_WATTS = """    x, y = _made_up_rows(2000, class_mix, seed=1 + site.index)
+    x[:, 3] *= 1000 if site.name == "north" else 1
+    return x, y  #"""
 
 
 def failures(bundle_path, status=1):
@@ -57,6 +60,7 @@ def test_the_first_site_of_a_rollout_is_healthy_and_keeps_no_state(project):
         ("generator=random), labels", "generator=random), labels + 1", "data", "label 6"),
         ("centres[labels] +", "centres[labels] / 0 +", "data", "NaN or infinity"),
         ("return _made_up_rows(2000, class_mix", ROW_1500_IS_NAN + "  #", "data", "row 1500"),
+        ("    return _made_up_rows(2000, class_mix", NORTH_LOGS_WATTS, "data", "far from the fleet's: feature 3 is"),
         ("    class_mix = ", "    open('/no/such/data.csv')\n    class_mix = ", "data", "/no/such/data.csv"),
     ],
 )

@@ -34,7 +34,9 @@ def use_files(project, features):
 
 def write_files(project, north, others=USUAL):
     for name in SITES:
-        text = f"{north if name == 'north' else others},fault\n" + "60,1500,9,0\n61,900,5,1\n" * 100 + "61,9"
+        header = north if name == "north" else others
+        rows = "9,60,1500,0\n5,61,900,1\n" if header.startswith("wind") else "60,1500,9,0\n61,900,5,1\n"
+        text = f"{header},fault\n" + rows * 100 + "61,9"
         (project.folder / f"{name}.csv").write_text(text)
 
 

@@ -86,9 +86,20 @@ def test_each_rule_fires_for_a_troubled_site_and_none_for_a_healthy_one(tmp_path
         "skerry_spent_bytes": "99",
         "skerry_deadline_seconds": "600",
         "skerry_waiting_for": "1",
+        "skerry_aligning_cut_short": "1",
+        "skerry_model_of_use": "0",
     }
+    last_month = {'skerry_phase{state="finished"}': "1"}
+    done = healthy | last_month | {"up": "0", 'skerry_phase{state="training"}': "0"}
+    (died := case(["SkerrySiteDown"], healthy | {"up": "0"}))["input_series"] += [
+        {"series": each["series"].replace('"r"', '"earlier"'), "values": "1x60 stale"}
+        for each in case([], last_month)["input_series"]
+    ]
     every_alert = re.findall(r"alert: (\w+)", RULES.read_text())
-    tests = {"rule_files": [str(RULES)], "tests": [case([], healthy), case(every_alert, troubled)]}
+    tests = {
+        "rule_files": [str(RULES)],
+        "tests": [case([], healthy), case([], done), died, case(every_alert, troubled)],
+    }
     (tmp_path / "tests.yml").write_text(json.dumps(tests))
     for command in (["check", "rules", RULES], ["test", "rules", tmp_path / "tests.yml"]):
         done = subprocess.run(["promtool", *command], capture_output=True, text=True)

@@ -103,3 +103,11 @@ def test_a_replaced_machines_tunnel_key_is_blocked_and_no_key_travels_with_the_t
     assert [pki(f"sites/{name}")["key"] == key for name, key in zip(NAMES, before, strict=True)] == [1, 1, 0, 1]
     assert len(pki("relays/1")["blocklist"]) == 1
     assert {path.name for path in (tmp_path / "bundles/sites/site-0/task").rglob("*")} == {"task.py", "fleet.toml"}
+
+
+def test_the_tunnel_key_of_a_site_that_has_left_the_roster_is_blocked(tmp_path):
+    for sites, name in ((5, "january"), (4, "february")):
+        fleet = write_fleet(tmp_path, sites, "1 h", run={"name": name}, overlay={"relays": ["192.0.2.1:4242"]})
+        skerry("provision", fleet, "--out", tmp_path / name)
+        config = json.loads((tmp_path / name / "relays/1/identity/nebula.yml").read_text())
+        assert len(config["pki"]["blocklist"]) == 5 - sites

@@ -1,10 +1,12 @@
+import os
 import shutil
 import time
 
+import msgspec
 import pytest
 
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import Bundle, ParentFile, file_digest
 from tests.ops.projects import SITES, Project, skerry, skerry_json
 
 
@@ -222,6 +224,23 @@ def test_a_new_run_sets_the_old_one_aside_and_cannot_go_back(project):
     assert "moved on" in project.provision(status=2)
 
 
+def test_old_runs_keep_little_and_the_oldest_only_the_model_that_a_run_starts_from(project):
+    first = project.folder / "first.safetensors"
+    first.write_text("run-0")
+    for number in range(6):
+        project.set(name=f"run-{number}")
+        project.provision()
+        bundle = project.bundle("north")
+        bundle.settings = msgspec.structs.replace(bundle.settings, parent=ParentFile("ashore", file_digest(first)))
+        with bundle.occupy():
+            for path in (bundle.state_dir / "votes", bundle.average_path, bundle.final_path, bundle.events_path):
+                path.write_text(bundle.plan.name)
+                os.utime(path, (number, number))
+    kept = {run.name: sorted(path.stem for path in run.iterdir()) for run in (bundle.path / "earlier").iterdir()}
+    assert kept.pop("run-4") == ["average", "events", "final", "state"]
+    assert kept == {"run-1": ["events"]} | {f"run-{number}": ["events", "final"] for number in (0, 2, 3)}
+
+
 def test_a_folder_serves_one_site_and_one_node(project):
     project.provision()
     north = begin(project)
@@ -239,7 +258,7 @@ def test_a_folder_serves_one_site_and_one_node(project):
     ("file", "old", "new", "message"),
     [
         ("plan.json", '"seed":0', '"seed":1', "was edited"),
-        ("bundle.json", '"version":2', '"version":3', "format 3"),
+        ("bundle.json", '"version":3', '"version":4', "format 4"),
         ("bundle.json", "}", "", "cannot be read"),
     ],
 )

@@ -16,6 +16,12 @@ from tests.ops.projects import SITES, Project, skerry, skerry_json
 from tests.trainer.sites import wait_until
 
 OWN_LOOP = Path(__file__).with_name("own_loop.py")
+SLOW_PASSES = """
+def loss(model, batch):
+    import os, time
+    time.sleep(0.5 * os.path.exists({marker!r}))
+    return nn.functional.cross_entropy(model(batch[0]), batch[1])
+"""
 
 
 def accuracy(project, path):
@@ -57,10 +63,43 @@ def test_a_run_of_an_hour_is_looked_at_and_finished_in_its_first_minute(project)
     manifest = skerry_json("fetch", project.observer, "--out", out, "--wait", "--audit", 1)["manifest"]
     assert {contributor["site"] for contributor in manifest["contributors"]} == set(SITES)
     assert accuracy(project, out / "final.safetensors") > 90
-    assert all(project.events(name, "aligned")[0]["complete"] for name in SITES)
+    assert not first["quick"] and first["merge_s"] > 0 and not manifest.get("cut_short")
     project.wait("west")
     skerry("verify", out)
     skerry("report", out)
+
+
+def test_the_average_is_fetched_while_the_fleet_aligns_and_an_order_then_seals_it(project):
+    """The sites' gradients slow to a crawl after the cutoff, so aligning would take hours."""
+    task = project.folder / "task.py"
+    task.write_text(task.read_text() + SLOW_PASSES.format(marker=str(project.folder / "slow")))
+    project.set(start="in 1 s", duration="1 h")
+    project.add("training", "steps = 100_000")
+    project.add("training", 'checkpoint_every = "1 s"')
+    project.provision()
+    for name in SITES:
+        project.start(name)
+    for name in SITES:
+        wait_until(lambda name=name: project.status(name).get("trainer", {}).get("checkpoint_steps", 0) > 100, name)
+    assert "--quick stops there" in skerry("finish", project.observer)
+    (project.folder / "slow").touch()
+    for name in SITES:
+        wait_until(lambda name=name: (project.status(name)["align"] or {}).get("passes"), f"a pass at {name}")
+    assert "Turn 1 of 1, by all sites" in " ".join(skerry("status", project.observer).split())
+
+    out = project.folder / "result"
+    assert "No site has the final model yet" in skerry("fetch", project.observer, "--out", out, "--audit", 1)
+    assert (out / "average.safetensors").read_bytes() == (project.site("east") / "average.safetensors").read_bytes()
+    assert not (out / "final.safetensors").exists()
+    assert skerry_json("verify", out)["promises"][0]["status"] == "passed"
+
+    assert skerry_json("finish", project.observer)["quick"]
+    manifest = skerry_json("fetch", project.observer, "--out", out, "--wait")["manifest"]
+    assert manifest["stage"] == "final" and manifest["cut_short"]
+    assert all(
+        manifest["cut_short"] in " ".join(skerry(*command).split())
+        for command in (("verify", out), ("status", project.observer))
+    )
 
 
 @pytest.mark.parametrize("trick", ["none", "another run", "another time", "a site", "another fleet", "a retired key"])

@@ -62,14 +62,13 @@ def fetch_and_verify(project, out):
     for name in SITES:
         project.await_event(name, "scored")
     fetched = skerry_json("fetch", project.observer, "--out", out, "--audit", 2)
-    assert {(project.site(name) / "final.safetensors").read_bytes() for name in SITES} == {
-        (out / "final.safetensors").read_bytes()
-    }
+    for file in ("average.safetensors", "final.safetensors"):
+        assert {(project.site(name) / file).read_bytes() for name in SITES} == {(out / file).read_bytes()}
     assert {contributor["site"] for contributor in fetched["manifest"]["contributors"]} == set(SITES)
     assert all(score["accuracy"] > 85 and len(score["recall"]) == 6 for score in fetched["scores"].values())
     assert fetched["scores"].keys() == set(SITES)
     checks = {c["name"]: c["status"] for promise in skerry_json("verify", out)["promises"] for c in promise["checks"]}
-    assert [checks[name] for name in ("file", "average", "identical", "budget")] == ["passed"] * 4
+    assert [checks[name] for name in ("file", "average", "correction", "identical", "budget")] == ["passed"] * 5
     return read_manifest(out / "final.safetensors")
 
 
@@ -102,6 +101,9 @@ def test_two_runs_from_init_to_report(project):
         assert [(project.site(name) / file).stat().st_mode & 0o077 for file in written] == [0, 0, 0, 0, 0o044]
     stop_sites(project)
 
+    last_months = shutil.copytree(project.observer, project.folder / "last month's observer")
+    for name in ("south", "west"):  # a node and a loop that lack the model to start from
+        (project.site(name) / "final.safetensors").unlink()
     project.set(init_from="result/final.safetensors")
     schedule(project, "february", startup_s)
     ashore = result.rename(project.folder / "out of the sites' reach")
@@ -112,6 +114,8 @@ def test_two_runs_from_init_to_report(project):
     assert (february.run, february.parent, february.initial_digest) == ("february", "january", january.model_digest)
     assert february.model_digest != january.model_digest
     assert read_manifest(project.site("east") / "earlier/january/final.safetensors") == january
+    skerry("fetch", last_months, "--out", project.folder / "again")
+    assert read_manifest(project.folder / "again/final.safetensors") == january
     assert "another run" in skerry("fetch", project.observer, "--out", result, status=2)
     stop_sites(project)
 
@@ -149,6 +153,7 @@ def test_a_stuck_merge_names_the_missing_sites_and_is_salvaged(project):
     assert manifest["run"] == "stuck-salvage"
     assert {contributor["site"]: contributor["steps"] for contributor in manifest["contributors"]} == steps
     assert [excluded["site"] for excluded in manifest["excluded"]] == ["west"]
+    assert manifest["withheld"]["final"] > 85 and project.events("north", "turn")
     skerry("verify", result)
     assert not list(project.out.glob("sites/*/earlier/stuck/final.safetensors"))
     project.stop("west", status=3)

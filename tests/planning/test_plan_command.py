@@ -35,7 +35,8 @@ def test_the_least_budget_that_a_refusal_names_is_enough_and_is_near_the_least(p
 
 
 @pytest.mark.parametrize(
-    ("budget", "words"), [("0.2 models", "Make it at least"), ("800 Mb", "could be bits or bytes")]
+    ("budget", "words"),
+    [("0.2 models", "Make it at least"), ("0.5 models", "a useful model"), ("800 Mb", "could be bits or bytes")],
 )
 def test_a_bad_budget_is_refused_with_the_fix(plan, budget, words):
     result = plan("--budget", budget)

@@ -61,3 +61,16 @@ def test_skipped_rows_are_in_the_summary_and_the_status(run):
 def test_a_metric_that_the_task_lacks_is_refused_before_the_run(tmp_path):
     with pytest.raises(AssertionError, match=r'no number named "rsme".*r2, rmse'):
         rehearse(tmp_path, "rsme")
+
+
+def test_the_final_model_is_scored_by_the_loss_that_the_fleet_file_states(tmp_path):
+    """Class labels that a file holds as floats, which only `loss = "classes"` tells from quantities."""
+    (tmp_path / "task.py").write_text(
+        "from skerry.tasks import tiny\n"
+        "build_model = tiny.build_model\n"
+        "def _floats(rows): return rows[0], rows[1].astype('float32')\n"
+        "def site_data(site): return _floats(tiny.site_data(site))\n"
+        "def heldout(fleet): return _floats(tiny.heldout(fleet))\n"
+    )
+    run = Rehearsal(tmp_path, sites=4, duration="20s", run={"task": "task.py"}, training={"loss": "classes"})
+    assert run.summary["accuracy"] > 100 / 12

@@ -1,15 +1,17 @@
 """`skerry local` on real processes, under each kind of fault."""
 
 import os
+import shlex
 import signal
 import subprocess
+import sys
 import time
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from skerry.verify.summary import traffic_of
+from skerry.verify.traffic import traffic_of
 from skerry.verify.verify import verify
 from tests.fleets import write_fleet
 from tests.rehearsal.rehearsals import SKERRY, Rehearsal, can_shape_links, failed, skerry, statuses
@@ -150,12 +152,48 @@ def test_sites_that_are_slow_to_get_ready_are_given_longer(tmp_path):
 
 def test_aligning_shows_in_the_plan_the_summary_the_status_and_the_report(tmp_path):
     run = Rehearsal(tmp_path, sites=4, duration="45s")
-    summary, correction = run.summary, run.summary["correction"]
+    summary, correction, withheld = run.summary, run.summary["correction"], run.summary["withheld"]
     assert summary["saved"] == summary["contributors"] == 4
     assert summary["commit_floor_T"] < summary["commit_window_T"] < summary["merge_window_T"]
+    assert summary["commit_floor_T"] < summary["merge_floor_T"] < summary["merge_window_T"]
     assert 0 < correction["best_pass"] <= correction["passes"] <= summary["passes_planned"]
-    losses = f"fell from {correction['loss_before']:.3g} to {correction['loss_after']:.3g}"
-    assert losses in " ".join(skerry("status", run.record.sites[0].folder).stdout.split())
+    assert withheld["final"] >= withheld["average"] > withheld["constant"] and not summary["cut_short"]
+    assert "preview" not in summary["bytes_by_purpose"]
+    pooled = f"accuracy {withheld['final']:.1f}% on {withheld['rows']} withheld rows"
+    assert pooled in " ".join(skerry("status", run.record.sites[0].folder).stdout.split())
     skerry("report", run.out)
-    assert losses in (run.out / "report.html").read_text()
-    assert "a preview and up to" in skerry("plan", tmp_path / "fleet.toml").stdout
+    assert pooled in (run.out / "report.html").read_text()
+
+
+def test_faults_strike_the_average_a_turn_and_the_seal(tmp_path):
+    moments = {"averaged": 0, "turn": 1, "sealing": 2}
+    faults = [{"kind": "kill", "sites": [site], "at": at, "lasts": "1s"} for at, site in moments.items()]
+    run = Rehearsal(tmp_path, faults, sites=7, duration="45s")
+    assert run.process.returncode == 0, run.process.stderr
+    for event, site in moments.items():
+        (began,) = (each.time for each in run.record.faults if (each.site, each.action) == (f"site-{site}", "begin"))
+        assert (
+            began > run.record.sites[site].named(event)[0]["time"] > run.record.sites[site].named("frozen")[0]["time"]
+        )
+    assert run.summary["correction"] and not failed(run.out)
+
+
+def test_a_model_that_learns_nothing_keeps_the_promises_and_fails_verify(tmp_path):
+    (tmp_path / "task.py").write_text(
+        "import torch\n"
+        "from skerry.tasks import tiny\n"
+        "build_model = tiny.build_model\n"
+        "def site_data(site):\n"
+        "    features = torch.as_tensor(tiny.site_data(site)[0]).repeat(4, 1)\n"
+        "    return torch.randn_like(features), torch.randint(4, (len(features),))\n"
+    )
+    run = Rehearsal(tmp_path, sites=4, run={"task": "task.py"})
+    done = skerry("verify", run.out)
+    assert done.returncode == 1 and "no better than a constant" in " ".join(done.stdout.split())
+    assert skerry("verify", run.out, "--promises").returncode == 0
+
+
+def test_what_a_loop_starts_in_a_session_of_its_own_does_not_outlive_the_rehearsal(tmp_path):
+    stray = f"setsid {shlex.quote(sys.executable)} -c 'import time; time.sleep(600)' {{bundle}} & sleep 1"
+    assert skerry("local", write_fleet(tmp_path, sites=4), "--out", tmp_path / "out", "--loop", stray).returncode == 2
+    assert not processes_using(tmp_path / "out")

@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.tensors.files import read_manifest
+from skerry.verify.verify import verify
 from tests.rehearsal.rehearsals import Rehearsal, failed, statuses
 
 TASK = """
@@ -40,3 +41,57 @@ def test_the_final_file_takes_raw_readings_verifies_and_starts_the_next_run(tmp_
     child = Rehearsal(second, run={"task": str(task)}, training={"steps": 8, "init_from": str(parent)})
     assert not failed(child.out) and child.summary["score"]["r2"] > 98
     assert read_manifest(next(child.out.glob("sites/*/final.safetensors"))).scales == scales
+
+
+BAD_DATA = """
+sound = site_data
+
+def site_data(site):
+    x, y = sound(site)
+    if site.index == 0:
+        x[7, 1] = 999999
+    return x, y * {3: 1000}.get(site.index, 1)
+"""
+IDLE = """
+def rows(seed, calm):
+    x = torch.randn(400, 3, generator=torch.Generator().manual_seed(seed))
+    x[:, 0] = -1 - x[:, 0].abs() / 2 if calm else x[:, 0]
+    return x, ((x[:, :1] + 1) / 2.5).clamp(0, 1)
+
+def site_data(site):
+    return rows(site.index, site.index == 0)
+"""
+
+
+def test_a_site_that_logs_watts_is_named_and_gets_the_model_and_a_wild_cell_is_noted(tmp_path):
+    (task := tmp_path / "task.py").write_text(TASK + BAD_DATA)
+    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256})
+    [excluded] = read_manifest(run.out / "sites/site-3/final.safetensors").excluded
+    assert excluded.site == "site-3" and "far from the fleet's: the target" in excluded.reason
+    assert not failed(run.out) and run.summary["score"]["r2"] > 98 and run.summary["withheld"]["final"] > 98
+    assert "far from the fleet's" in (run.out / "sites/site-3/status.json").read_text()
+    assert "first in feature 1" in (run.out / "sites/site-0/status.json").read_text()
+
+
+def test_an_idle_site_takes_the_fleets_word_that_its_zeros_are_quantities(tmp_path):
+    (task := tmp_path / "task.py").write_text(TASK + IDLE)
+    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256})
+    assert not failed(run.out) and run.summary["score"]["r2"] > 98 and run.summary["withheld"]["metric"] == "r2"
+
+
+NO_HELDOUT = """
+del heldout
+
+def site_data(site):
+    x, y = rows(site.index, (site.index - 2) / 3)
+    y[::11] = 999999
+    return x, {}
+"""
+
+
+@pytest.mark.parametrize(("targets", "status"), [("y", "passed"), ("torch.randn(y.shape)", "failed")])
+def test_without_aligning_withheld_rows_still_tell_whether_the_model_is_of_use(tmp_path, targets, status):
+    (task := tmp_path / "task.py").write_text(TASK + NO_HELDOUT.format(targets))
+    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256}, merge={"align": False})
+    assert [check.status for check in verify(run.out).use] == [status]
+    assert (run.summary["withheld"]["sites"], run.summary["withheld"]["sampled_rows"]) == (run.summary["sites"], 0)

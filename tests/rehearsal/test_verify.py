@@ -13,7 +13,7 @@ from safetensors.torch import load_file
 
 from skerry.formats.manifest import Excluded
 from skerry.formats.series import copy_series, piece_key
-from skerry.storage.sqlite import SqliteReader
+from skerry.storage.sqlite import read_values
 from skerry.tasks import tiny
 from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.state import tensors_digest
@@ -43,15 +43,20 @@ def run(rehearsed, tmp_path):
     return RunRecord(tmp_path / "out")
 
 
-def rewrite(run, sites, tensors=False, manifest=lambda same: same, cover_up=False):
-    state, stated = dict(read_state(sites[0].final_path)), manifest(read_manifest(sites[0].final_path))
-    if tensors:
-        state["2.weight"] = state["2.weight"].copy()
-        state["2.weight"][5, 7] = np.nextafter(state["2.weight"][5, 7], np.float32(9))
-    if cover_up:
-        stated = replace(stated, model_digest=tensors_digest(state)).sealed()
-    for site in sites:
-        write_state(site.final_path, run.plan.layout, state, stated)
+def rewrite(run, sites, tensors=False, manifest=lambda same: same, cover_up=False, files=("average", "final")):
+    digests = {}
+    for name in files:
+        path = sites[0].folder / f"{name}.safetensors"
+        state, stated = dict(read_state(path)), manifest(read_manifest(path))
+        if tensors:
+            state["2.weight"] = state["2.weight"].copy()
+            state["2.weight"][5, 7] = np.nextafter(state["2.weight"][5, 7], np.float32(9))
+        if cover_up:
+            digests[name] = tensors_digest(state)
+            named = stated.average_digest and digests.get("average", stated.average_digest)
+            stated = replace(stated, model_digest=digests[name], average_digest=named).sealed()
+        for site in sites:
+            write_state(site.folder / path.name, run.plan.layout, state, stated)
 
 
 def with_first(**change):
@@ -113,7 +118,8 @@ def test_an_honest_run_passes_all_that_can_be_checked(run):
 
 
 def test_a_model_alone_is_checked_as_far_as_it_can_be(run):
-    assert statuses(run.finished[0].final_path) == {"file": "passed", "average": "not checked"}
+    for path in (run.finished[0].final_path, run.finished[0].average_path):
+        assert statuses(path) == {"file": "passed", "average": "not checked"}
 
 
 @pytest.mark.parametrize("change", [{"tensors": True}, {"manifest": with_first(weight=7)}])
@@ -147,6 +153,18 @@ def test_tampering_with_every_copy_and_its_digests_fails(run, change, checks):
     assert checks <= failed(run.folder)
 
 
+@pytest.mark.parametrize("file", ["average", "final"])
+def test_a_final_model_that_is_not_the_average_plus_the_correction_fails(run, file):
+    assert read_manifest(run.finished[0].final_path).corrections
+    rewrite(run, run.finished, tensors=True, cover_up=True, files=[file])
+    assert "correction" in failed(run.folder)
+
+
+def test_a_finished_site_without_the_average_fails(run):
+    run.finished[0].average_path.unlink()
+    assert failed(run.folder) == {"identical"}
+
+
 def test_a_keeper_without_the_copy_that_it_acknowledged_fails(run):
     drop_a_piece(keepers_of(run, run.sites[1])[0], run.sites[1])
     assert failed(run.folder) == {"durable"}
@@ -166,7 +184,7 @@ def test_a_killed_site_counts_as_having_sent_all_that_it_could(run):
 def test_a_destroyed_machine_neither_fails_nor_passes_what_needs_its_record(run):
     keeper = keepers_of(run, run.sites[1])[0]
     destroy(keeper)
-    assert (failed(run.folder), passed(run.folder)) == (set(), {"file", "average", "finished"})
+    assert (failed(run.folder), passed(run.folder)) == (set(), {"file", "average", "correction", "finished"})
     assert verify(run.folder).unseen == {keeper.name: "lost for good, with no log or disk here"}
     printed = skerry("verify", run.folder)
     assert printed.returncode == 0
@@ -176,7 +194,7 @@ def test_a_destroyed_machine_neither_fails_nor_passes_what_needs_its_record(run)
 
 def test_a_missing_site_that_nobody_called_lost_has_not_finished(run):
     destroy(run.sites[1], declared=False)
-    assert (failed(run.folder), passed(run.folder)) == ({"finished"}, {"file", "average"})
+    assert (failed(run.folder), passed(run.folder)) == ({"finished"}, {"file", "average", "correction"})
 
 
 def test_faults_of_the_other_sites_still_show_beside_a_destroyed_machine(run):
@@ -214,7 +232,7 @@ def test_a_survivor_is_not_excused_for_lacking_its_disk_or_its_log(run):
     assert "budget" not in passed(run.folder)
 
 
-def test_a_site_that_did_not_answer_fetch_passes_nothing_by_its_silence(run, tmp_path):
+def test_a_contributor_that_did_not_answer_fetch_passes_nothing_by_its_silence(run, tmp_path):
     ashore = tmp_path / "ashore"
     ashore.mkdir()
     for path in (run.finished[0].final_path, run.folder / "plan.json"):
@@ -233,7 +251,8 @@ def test_a_site_that_did_not_answer_fetch_passes_nothing_by_its_silence(run, tmp
     write_state(
         ashore / "final.safetensors", run.plan.layout, read_state(run.finished[0].final_path), left_out.sealed()
     )
-    assert passed(ashore) == {"file"}
+    assert passed(ashore) == {"file", "identical", "counted", "told", "budget"}  # some excluded sites are always away
+    assert list(verify(ashore).unseen) == ["site-0"]
 
 
 @pytest.mark.parametrize(("gap", "sites", "status"), [(1.9, 10, "passed"), (2.1, 10, "failed"), (0, 4, "not checked")])
@@ -247,7 +266,8 @@ def test_accuracy_is_judged_against_a_saved_baseline(run, gap, sites, status):
 def test_an_audit_of_a_few_pieces_ashore(run, tmp_path):
     ashore, pieces = tmp_path / "ashore", [2, 11]
     (ashore / "audit").mkdir(parents=True)
-    for path in (run.finished[0].final_path, run.folder / "plan.json", run.folder / "initial.safetensors"):
+    models = run.finished[0].final_path, run.finished[0].average_path, run.folder / "initial.safetensors"
+    for path in (*models, run.folder / "plan.json"):
         shutil.copy(path, ashore)
     (ashore / "summaries.json").write_bytes(msgspec.json.encode({site.name: site.snapshot for site in run.finished}))
     assert statuses(ashore)["average"] == "not checked"
@@ -257,8 +277,8 @@ def test_an_audit_of_a_few_pieces_ashore(run, tmp_path):
         entry.site: bytes.fromhex(entry.digest) for entry in read_manifest(ashore / "final.safetensors").contributors
     }
     for site in run.sites:
-        with SqliteReader(site.folder / "state" / "shelf.db") as piece_db:
-            stored = piece_db.get([piece_key(copy_series(site.index, digests[site.name]), piece) for piece in pieces])
+        keys = [piece_key(copy_series(site.index, digests[site.name]), piece) for piece in pieces]
+        stored = read_values(site.folder / "state" / "shelf.db", keys)
         for piece, content in zip(pieces, stored, strict=True):
             (ashore / "audit" / f"{site.index}-{piece}.piece").write_bytes(content)
     assert (statuses(ashore)["average"], failed(ashore)) == ("passed", set())

@@ -15,14 +15,14 @@ def times(run, kind, action):
     ("links", "align_s"), [("paced", 0), pytest.param("kernel", 0, marks=needs_kernel), ("paced", 30)]
 )
 def test_the_majority_side_finishes_alone_and_the_others_follow_once_it_heals(tmp_path, links, align_s):
-    """The commit has 37 s, after all the time that the plan allows for aligning."""
+    """The commit has 37 s, besides the time that the plan expects aligning to take."""
     when = {"at": "cutoff-3s", "lasts": f"{40 + align_s}s"}
     split = {"kind": "partition", "sides": [[0, 1, 2, 3], [4, "site-5"]], **when}
     mute = {"kind": "cut_off", "one_way": True, "sites": [6], **when}
     run = Rehearsal(tmp_path, [split, mute], ["--links", links], sites=7, merge={"align": bool(align_s)})
     assert run.process.returncode == 0, run.process.stderr
     if align_s:
-        assert run.record.plan.align.duration_s <= align_s
+        assert run.record.plan.align.expected_s <= align_s
         assert run.summary["correction"]["best_pass"] > 0
     assert (run.summary["finished"], run.summary["contributors"]) == (7, 4)
     healed_unix_s = min(times(run, "partition", "end") + times(run, "cut_off", "end"))

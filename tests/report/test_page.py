@@ -11,9 +11,10 @@ from click.testing import CliRunner
 from skerry.cli.main import main
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.manifest import Exclusion, Record, build_manifest
+from skerry.formats.manifest import Exclusion, Record, average_manifest, final_manifest
 from skerry.formats.plan import SitePlan
 from skerry.formats.status import SiteStatus
+from skerry.formats.tally import Tally
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
 from skerry.tensors.files import write_state
@@ -29,7 +30,7 @@ def write_fetched(folder, names, budget_bytes=10**7):
     request = PlanRequest(name=names[0], sites=sites, layout=LAYOUT, initial_digest="", duration_s=900, round_trip_s=1)
     plan, state = plan_for(request), {"weight": np.ones((100, 10), np.float32)}
     decisions = [Exclusion(0, "<b>silent</b>"), *(Record(site, bytes(32), 9, 7) for site in range(1, len(names)))]
-    manifest = build_manifest(plan, decisions, state_digest(LAYOUT, state))
+    manifest = final_manifest(plan, average_manifest(plan, decisions, state_digest(LAYOUT, state)))
     write_state(folder / "final.safetensors", LAYOUT, state, manifest)
     snapshots = {name: snapshot(plan, manifest, index) for index, name in enumerate(names[:-1])}
     (folder / "plan.json").write_bytes(msgspec.json.encode(plan))
@@ -97,6 +98,18 @@ def test_the_page_stands_alone_gives_the_figures_and_keeps_names_as_text(tmp_pat
     assert {"3 of 4", "72.0%", "8 MB", "75%", "22 s"} <= set(page.texts)
     assert len(page.plots) == 6
     assert set(ODD_NAMES) <= set(page.plots["The merge, site by site"])
+
+
+def test_the_headline_pools_the_sites_rows_and_not_their_scores(tmp_path):
+    """Each site's targets hardly vary, so its own R² is far below zero, while the model tells the sites apart."""
+    write_fetched(tmp_path, list("abcd"))
+    summaries = json.loads((tmp_path / "summaries.json").read_text())
+    for mean, summary in zip((0, 100, 200), summaries.values(), strict=True):
+        tally = Tally("quantities", [[50], [50 * 100], [50 * 10], [50 * mean], [50 * (mean**2 + 1)]])
+        summary["score"] = {"rows": 50, **tally.scores(), "tally": msgspec.to_builtins(tally)}
+    (tmp_path / "summaries.json").write_text(json.dumps(summaries))
+    assert report(tmp_path).exit_code == 0
+    assert "98.5" in Page(tmp_path).texts
 
 
 def test_a_large_fleet_gives_a_small_page(tmp_path):

@@ -1,63 +1,43 @@
-"""Hard cases of the align stage. Every story also passes the checks of the commit's promises."""
+"""Hard cases within one turn. Every story also passes the checks of the promises."""
 
 import asyncio
-from collections import Counter
 from unittest import mock
 
 import pytest
 
+from simulator.orders import give_order
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from skerry.merge.align.tree import Tree
+from skerry.merge.align.attendance import SLOW_SITES_EVERY
+from skerry.merge.align.steering import ORDERED, SHORT_OF_BYTES, STUCK
+from skerry.merge.align.trainer_port import Offer, TrainerPort
 from skerry.net.packets import Packets
 from skerry.planning.forecast import forecast
 from tests.simulator.telling import contributors, run_to, status, story
-
-PASSES = 32
-
-
-def aligning(sites=12, **setting):
-    return story(sites, passes=PASSES, **setting)
-
-
-def log_of(fleet, site):
-    return fleet.machines[site].incarnation.site.align.log
-
-
-def run_to_round(fleet, round, site=0):
-    run_to(fleet, "aligning", site)
-    while len(log_of(fleet, site)) < round:
-        fleet.run_for(0.01)
-
-
-def root_of(fleet, round, slice=0):
-    tree = Tree(fleet.topology, (), round, slice, fleet.plan.align.sums.each_pass.slices)
-    return next(site for site in range(len(fleet.machines)) if not list(tree.ancestors(site)))
-
-
-def corrections(fleet):
-    contributors(fleet)
-    return Counter(entry.correction for entry in fleet.finals[0].manifest.contributors)
-
-
-def all_passes_by(fleet, sites):
-    (carried, count), *_ = corrections(fleet).most_common()
-    first = fleet.finals[0].manifest.corrections[0]
-    return (first.id, count) == (carried, sites) and first.passes >= PASSES - 3
-
-
-def duration_s(fleet):
-    return min(event.time_s for event in fleet.events("aligned")) - fleet.plan.cutoff_s
+from tests.simulator.turns import (
+    PASSES,
+    align_of,
+    aligning,
+    duration_s,
+    has_all_passes,
+    heard,
+    log_of,
+    root_of,
+    run_to_pass,
+    sealed,
+)
 
 
 @pytest.mark.parametrize(("sites", "cell_size"), [(4, 4), (12, 32), (40, 10)])
-def test_every_site_is_in_every_sum_and_the_plan_knows_the_bytes_and_the_time(sites, cell_size):
+def test_every_member_is_in_every_sum_and_the_plan_knows_the_bytes_and_the_time(sites, cell_size):
     with aligning(sites, cell_size=cell_size) as (fleet, _):
-        assert all_passes_by(fleet, sites)
-        assert all(machine.incarnation.learner.heard == [sites] * (PASSES + 1) for machine in fleet.machines)
-        sent = [each[Purpose.PREVIEW] + each[Purpose.PASSES] for each in fleet.network.sent_bytes]
-        expected = forecast(fleet.plan).bytes_by_purpose
-        assert sum(sent) / sites == pytest.approx(expected["preview"] + expected["passes"], rel=0.1)
+        assert has_all_passes(fleet, but=0)
+        assert len(sealed(fleet).shaped_by) == sites
+        sums = fleet.plan.align.sums
+        expected = [min(sites, cell_size)] * sums.laps * sums.turn_passes + [sites] * sums.closing_passes
+        assert all(heard(fleet, site) == expected for site in range(sites))
+        sent = [each[Purpose.PASSES] for each in fleet.network.sent_bytes]
+        assert sum(sent) / sites == pytest.approx(forecast(fleet.plan).bytes_by_purpose["passes"], rel=0.1)
         assert duration_s(fleet) == pytest.approx(fleet.plan.align.expected_s, rel=0.3)
 
 
@@ -65,134 +45,224 @@ def test_every_site_is_in_every_sum_and_the_plan_knows_the_bytes_and_the_time(si
 @pytest.mark.parametrize("cell_size", [32, 6])
 def test_a_dead_root_costs_one_wait_and_its_own_addends(silently, cell_size):
     with aligning(18, cell_size=cell_size) as (fleet, trouble):
-        run_to_round(fleet, 5)
-        root = root_of(fleet, 5)
+        run_to_pass(fleet, 5)
+        root, members = root_of(fleet), fleet.topology.members(0)
         fleet.run_for(fleet.plan.align.pass_s / 3)
         trouble.crash(root, power_loss=silently)
-        assert all_passes_by(fleet, 17)
-        heard = fleet.machines[(root + 1) % 18].incarnation.learner.heard
-        assert min(heard) == 17
+        assert has_all_passes(fleet)
+        assert min(heard(fleet, next(site for site in members if site != root))) == len(members) - 1
         assert duration_s(fleet) < 1.3 * fleet.plan.align.expected_s + 3 * fleet.plan.link.patience_s
 
 
-def test_a_site_that_dies_before_the_preview_leaves_no_hole_in_it():
+def test_a_root_that_reboots_with_the_others_addends_in_hand_gets_them_again():
+    with aligning(5) as (fleet, trouble):
+        run_to_pass(fleet, 3)
+        root = root_of(fleet)
+        fleet.machines[root].incarnation.learner.gradient_s = 100  # so that it holds their calls
+        with mock.patch("skerry.merge.align.pacing.OVERDUE", 3):
+            run_to_pass(fleet, 4)
+            fleet.run_for(1.5 * fleet.plan.align.pass_s)
+            trouble.crash(root, power_loss=True)()
+        assert fleet.finish(within_s=fleet.plan.align.expected_s + 30 * fleet.plan.link.patience_s)
+        assert has_all_passes(fleet)
+
+
+def test_a_site_that_died_before_the_average_has_not_shaped_the_correction():
     with aligning() as (fleet, trouble):
         run_to(fleet, "cutoff")
         trouble.crash(3, power_loss=True)
-        assert all_passes_by(fleet, 11)
-        assert set(fleet.machines[0].incarnation.learner.heard) == {11}
+        assert has_all_passes(fleet)
+        assert set(heard(fleet, 0)) == {11}
+        assert "site-3" not in sealed(fleet).shaped_by
+
+
+def test_a_site_that_missed_the_average_still_adds_its_gradients():
+    with aligning() as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.isolate([3])
+        run_to(fleet, "manifest")
+        heal()
+        assert 3 not in contributors(fleet)
+        assert "site-3" in sealed(fleet).shaped_by
 
 
 @pytest.mark.parametrize("share", [0.3, 0.45, 0.6, 0.75])
-def test_a_paused_root_that_wakes_up_follows_the_fleets_totals(share):
+def test_a_paused_root_that_wakes_up_follows_the_others_totals(share):
     with aligning() as (fleet, trouble):
-        run_to_round(fleet, 4)
-        root = root_of(fleet, 4)
+        run_to_pass(fleet, 4)
+        root = root_of(fleet)
         fleet.run_for(share * fleet.plan.align.pass_s)
         resume = trouble.pause(root)
-        run_to_round(fleet, 8, site=(root + 1) % 12)
+        run_to_pass(fleet, 8, site=(root + 1) % 12)
         resume()
-        assert all_passes_by(fleet, 12)
-        assert fleet.machines[0].incarnation.learner.heard[-1] == 12
+        assert has_all_passes(fleet)
+        assert heard(fleet, 0)[-1] == 12
 
 
 @pytest.mark.parametrize("disk", ["intact", "empty"])
 def test_a_restarted_site_copies_the_rounds_that_it_missed_and_is_counted_again(disk):
     with aligning() as (fleet, trouble):
-        run_to_round(fleet, 4)
+        run_to_pass(fleet, 4)
         restart = trouble.crash(5, disk=disk)
-        run_to_round(fleet, 8)
+        run_to_pass(fleet, 8)
         restart()
-        assert all_passes_by(fleet, 12)
-        assert 12 in fleet.machines[0].incarnation.learner.heard[9:]
+        assert has_all_passes(fleet)
+        assert 12 in heard(fleet, 0)[9:]
+        assert heard(fleet, 0)[-6:] == [12] * 6
+
+
+@pytest.mark.parametrize(("every_s", "passes"), [(0.25, 48), (0.5, 48), (1, 64)])
+def test_connections_that_keep_breaking_cost_little_but_their_handshakes(every_s, passes):
+    """At four aborts a second, handshakes take over a third of the bytes."""
+    with aligning(8, passes=96) as (fleet, _):
+        run_to_pass(fleet, 2)
+        deadline_s = fleet.now_s + 3 * fleet.plan.align.expected_s
+        fleet.record(fleet.machines[0], "FAULT aborted connections")
+        while not fleet.events("aligned"):
+            transport = fleet.random.choice(fleet.machines).incarnation.transport
+            for end in list(transport._ends):
+                transport._hang_up(end, "aborted")
+            fleet.run_for(every_s)
+            assert fleet.now_s < deadline_s
+        assert sealed(fleet).passes >= passes
 
 
 def test_the_smaller_side_of_a_partition_takes_no_pass_and_says_why():
     with aligning() as (fleet, trouble):
-        run_to_round(fleet, 4)
+        run_to_pass(fleet, 4)
         heal = trouble.isolate([1, 2, 3, 4])
-        run_to_round(fleet, 12)
-        assert max(len(log_of(fleet, site)) for site in (1, 2, 3, 4)) <= 5
+        run_to_pass(fleet, 12)
+        assert max(log_of(fleet, site).end.passes for site in (1, 2, 3, 4)) <= 5
         assert status(fleet, 2).phase == "aligning"
         assert status(fleet, 2).waiting
         heal()
-        assert all_passes_by(fleet, 12)
+        assert has_all_passes(fleet)
 
 
-def test_an_even_split_waits_and_then_goes_on():
+@pytest.mark.parametrize("when", ["at the cutoff", "in a pass"])
+def test_a_third_of_the_members_are_waited_for_through_a_short_outage(when):
     with aligning() as (fleet, trouble):
-        run_to_round(fleet, 4)
-        heal = trouble.isolate(range(6))
-        fleet.run_for(60)
-        assert max(len(log_of(fleet, site)) for site in range(12)) <= 5
+        run_to(fleet, "cutoff") if when == "at the cutoff" else run_to_pass(fleet, 4)
+        heal = trouble.isolate([1, 2, 3, 4])
+        fleet.run_for(150)
+        assert any("site-1" in waiting.sites for waiting in status(fleet, 0).waiting)
         heal()
-        assert all_passes_by(fleet, 12)
+        assert has_all_passes(fleet)
+        assert heard(fleet, 0).count(12) >= PASSES - 3
 
 
-def test_a_split_that_outlasts_the_stage_still_gives_one_model_from_everyone():
+@pytest.mark.parametrize("lasts_s", [60, HOUR_S])
+def test_an_even_split_waits_and_then_makes_all_passes(lasts_s):
     with aligning() as (fleet, trouble):
-        run_to_round(fleet, 4)
+        run_to_pass(fleet, 4)
         heal = trouble.isolate(range(6))
-        fleet.run_for(HOUR_S)
+        fleet.run_for(lasts_s)
+        assert max(log_of(fleet, site).end.passes for site in range(12)) <= 5
+        assert all(status(fleet, site).waiting for site in range(12))
         heal()
+        assert has_all_passes(fleet)
         assert len(contributors(fleet)) == 12
-        assert (
-            max(event.time_s for event in fleet.events("aligned"))
-            < fleet.plan.cutoff_s + fleet.plan.align.duration_s + 1
-        )
 
 
-def test_the_whole_fleet_restarts_and_goes_on_from_its_disks():
+@pytest.mark.parametrize("dark_s", [0, HOUR_S])
+def test_the_whole_fleet_restarts_and_goes_on_from_its_disks(dark_s):
     with aligning() as (fleet, trouble):
-        run_to_round(fleet, 10)
-        for restart in [trouble.crash(site) for site in range(12)]:
+        run_to_pass(fleet, 10)
+        restarts = [trouble.crash(site, power_loss=bool(dark_s)) for site in range(12)]
+        fleet.run_for(dark_s)
+        for restart in restarts:
             restart()
         fleet.run_for(10)
-        assert min(event.fields["rounds"] for event in fleet.events("aligning")[12:]) >= 8
-        assert len(corrections(fleet)) == 1
+        assert [event.fields["rounds"] >= 8 for event in fleet.events("turn")[12:]] == [True] * 12
+        assert has_all_passes(fleet)
 
 
-@pytest.mark.parametrize(("round", "patiences"), [(0, 2), (10, 2), (10, 4)])
-def test_daemons_that_restart_sooner_than_their_trainers_do_not_use_up_the_passes(round, patiences):
+@pytest.mark.parametrize(("passes", "patiences"), [(0, 2), (10, 2), (10, 4), (10, 20), (PASSES, 4)])
+def test_daemons_that_restart_sooner_than_their_trainers_do_not_use_up_the_passes(passes, patiences):
     with aligning(round_trip_s=0.02, rate_bytes_s=250_000) as (fleet, trouble):
-        run_to_round(fleet, round)
+        run_to_pass(fleet, passes)
         for machine in fleet.machines:
             machine.trainer_start_s = patiences * fleet.plan.link.patience_s
         for restart in [trouble.crash(site) for site in range(12)]:
             restart()
-        assert all_passes_by(fleet, 12)
-        assert fleet.machines[0].incarnation.learner.heard.count(12) >= PASSES - 6
+        assert has_all_passes(fleet)
+        assert heard(fleet, 0).count(12) >= PASSES - 6
 
 
 def test_a_site_without_a_trainer_relays():
     with aligning() as (fleet, trouble):
         trouble.break_trainer(3)
         trouble.crash(3)()
-        assert all_passes_by(fleet, 11)
+        run_to(fleet, "aligned")
         assert not log_of(fleet, 0).end.absent
+        assert has_all_passes(fleet)
+        assert len(sealed(fleet).shaped_by) == 11
         assert duration_s(fleet) < 1.3 * fleet.plan.align.expected_s
 
 
-def test_slow_trainers_get_fewer_passes_and_the_last_one_is_still_known_to_be_the_last():
-    with aligning(duration_s=600) as (fleet, _):
+def test_trainers_that_keep_failing_at_one_pass_do_not_hold_the_fleet_for_ever():
+    exchange = TrainerPort.exchange
+
+    async def failing(port, offer):
+        if offer.passes == 5:
+            await asyncio.sleep(30)
+            offer = Offer()
+        return await exchange(port, offer)
+
+    with mock.patch.object(TrainerPort, "exchange", failing), aligning(6) as (fleet, _):
+        fleet.record(fleet.machines[0], "FAULT failing trainers")
+        assert fleet.finish(within_s=3 * HOUR_S)
+        assert fleet.finals[0].manifest.cut_short == "no trainer took part in turn 1"
+
+
+def test_slow_processors_make_the_fleet_late_and_cost_it_no_passes_and_few_bytes():
+    with aligning(round_trip_s=0.02, rate_bytes_s=2e6) as (fleet, trouble):
+        run_to_pass(fleet, 2)
+        trouble.slow_processors(range(12), call_s=0.03)
+        assert has_all_passes(fleet)
+        assert heard(fleet, 0).count(12) >= PASSES - 3
+        assert duration_s(fleet) > 10 * fleet.plan.align.expected_s
+        sent = [each[Purpose.PASSES] for each in fleet.network.sent_bytes]
+        assert sum(sent) / 12 < 1.1 * forecast(fleet.plan).bytes_by_purpose["passes"]
+
+
+def test_slow_trainers_make_the_fleet_late_and_cost_it_no_passes():
+    with aligning(duration_s=900) as (fleet, _):
         for machine in fleet.machines:
-            machine.incarnation.learner.gradient_s = fleet.plan.link.patience_s
+            machine.incarnation.learner.gradient_s = 2 * fleet.plan.link.patience_s
             fleet.record(machine, "FAULT slow trainer")
-        assert fleet.plan.align.duration_s < PASSES * fleet.plan.link.patience_s
-        assert len(corrections(fleet)) == 1
-        assert all(
-            event.fields["complete"] and 8 < event.fields["rounds"] < PASSES for event in fleet.events("aligned")
-        )
+        assert has_all_passes(fleet)
+        assert duration_s(fleet) > fleet.plan.align.duration_s
+        assert heard(fleet, 0).count(12) >= PASSES - 3
+
+
+def test_a_slow_link_relays_nothing_and_is_waited_for_only_now_and_then():
+    with aligning(round_trip_s=1.2, rate_bytes_s=250_000) as (fleet, trouble):
+        trouble.slow_down(3, 0.25)
+        run_to_pass(fleet, PASSES - 1)
+        assert log_of(fleet, 0).end.slow == {3}
+        assert has_all_passes(fleet)
+        assert heard(fleet, 0).count(12) >= PASSES // SLOW_SITES_EVERY - 1
+        assert duration_s(fleet) < 1.7 * fleet.plan.align.expected_s
+
+
+def test_a_link_too_slow_to_follow_the_totals_holds_up_one_pass():
+    with aligning() as (fleet, trouble):
+        trouble.slow_down(3, 0.25)
+        assert has_all_passes(fleet)
+        assert duration_s(fleet) < 1.5 * fleet.plan.align.expected_s
 
 
 def test_a_region_that_goes_dark_is_found_in_a_few_rounds_time():
     with aligning(32, cell_size=16) as (fleet, trouble):
-        run_to_round(fleet, 3, site=1)
+        members = fleet.topology.cells[0]
+        witness, region = members[-1], {site for site in members if site % 4 == 0}
+        run_to_pass(fleet, 3, site=witness)
         began_s = fleet.now_s
         for site in range(0, 32, 4):
             trouble.crash(site, power_loss=True)
-        run_to_round(fleet, 5, site=1)
-        assert log_of(fleet, 1).end.absent == set(range(0, 32, 4))
+        run_to_pass(fleet, 5, site=witness)
+        assert log_of(fleet, witness).end.absent == region
         assert fleet.now_s - began_s < 12 * fleet.plan.align.pass_s
 
 
@@ -205,8 +275,66 @@ def test_passes_that_cost_far_more_than_planned_still_come_to_a_last_one():
         run_to(fleet, "aligned")
         for machine in fleet.machines:
             machine.incarnation.transport._packets = Packets(0)
-        assert len(corrections(fleet)) == 1
-        assert all(event.fields["complete"] and event.fields["rounds"] > 16 for event in fleet.events("aligned"))
+        assert 16 < sealed(fleet).passes < 96
+        assert fleet.finals[0].manifest.cut_short == SHORT_OF_BYTES
+
+
+@pytest.mark.parametrize("spent", [range(12), range(5)])
+def test_a_fleet_out_of_bytes_goes_to_the_seal_at_once_with_what_it_has(spent):
+    with aligning() as (fleet, _):
+        run_to_pass(fleet, 10)
+        began_s = fleet.now_s
+        for machine in (fleet.machines[site] for site in spent):
+            machine.incarnation.ask(lambda site: site.account.record(site.account.ledger.align_room, Purpose.UPKEEP))
+            fleet.record(machine, "FAULT lost bytes")
+        assert sealed(fleet).passes >= 10
+        assert fleet.finals[0].manifest.cut_short == SHORT_OF_BYTES
+        assert fleet.events("sealing")[0].time_s - began_s < 4 * fleet.plan.align.pass_s + fleet.plan.link.patience_s
+
+
+def test_when_half_of_a_cell_has_left_for_the_seal_the_rest_follow():
+    with aligning(4) as (fleet, _):
+        run_to_pass(fleet, 5)
+        for machine in fleet.machines[:2]:
+            machine.incarnation.ask(lambda site: site.align._part.leave())
+            fleet.record(machine, "FAULT lost bytes")
+        assert fleet.finish(within_s=600)
+        assert fleet.finals[0].manifest.cut_short == SHORT_OF_BYTES
+        assert sealed(fleet).passes >= 5
+
+
+def test_members_that_reach_each_other_and_cannot_go_on_seal_the_passes_that_they_have():
+    with aligning(4) as (fleet, trouble):
+        run_to_pass(fleet, 3)
+        heal = trouble.isolate([3])
+        run_to_pass(fleet, 10)
+        trouble.crash(0, power_loss=True)
+        align_of(fleet, 3).rounds._catch_up._fetch = mock.AsyncMock(return_value=None)  # as if all had rotted
+        heal()
+        assert fleet.finish(within_s=15 * fleet.plan.align.expected_s)
+        assert sealed(fleet).passes >= 10
+        assert fleet.finals[0].manifest.cut_short == STUCK
+
+
+def test_sites_that_must_leave_before_the_last_roll_call_take_their_passes_along():
+    with aligning(5) as (fleet, trouble):
+        run_to_pass(fleet, PASSES - 1)
+        align_of(fleet, 4).trainer.result = lambda: None  # so that it dies before it has answered that roll call
+        assert fleet.run_until(lambda: len(fleet.events("handed_over")) == 5, within_s=60)
+        trouble.crash(4, power_loss=True)
+        fleet.run_for(0.5)
+        assert not fleet.events("aligned")
+        for machine in fleet.machines[:4]:
+            machine.incarnation.ask(lambda site: site.align._part.leave())
+        assert sealed(fleet).passes == PASSES
+
+
+def test_an_order_closes_aligning_at_once_and_keeps_its_passes():
+    with aligning() as (fleet, _):
+        run_to_pass(fleet, 10)
+        give_order(fleet, 3, fleet.plan.cutoff_s, quick=True)
+        assert 10 <= sealed(fleet).passes <= 12
+        assert fleet.finals[0].manifest.cut_short == ORDERED
 
 
 def test_late_answers_do_not_move_a_right_clock():
@@ -224,14 +352,3 @@ def test_late_answers_do_not_move_a_right_clock():
                 fleet.run_for(60)
                 errors_s.append(abs(status(fleet, 0).clock_error_s))
         assert max(errors_s) < 0.1
-
-
-def test_a_site_that_is_storing_can_still_pay_for_the_totals_that_it_could_before_and_no_more():
-    with aligning(6) as (fleet, _):
-        run_to(fleet, "aligned", site=0)
-        ledger = fleet.machines[0].incarnation.site.account.ledger
-        room_bytes = ledger.align_room
-        run_to(fleet, "saved", site=0)
-        assert ledger.align_room < 0
-        assert ledger.affords(room_bytes // 2, Purpose.PASSES, bulk=True)
-        assert not ledger.affords(room_bytes + fleet.plan.align.pass_bytes, Purpose.PASSES, bulk=True)

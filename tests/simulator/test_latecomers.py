@@ -3,8 +3,10 @@
 import pytest
 
 from simulator.plans import HOUR_S
+from skerry.budget.meter import Purpose
 from skerry.formats.status import Waiting
 from tests.simulator.telling import DAY_S, contributors, run_to, status, story
+from tests.simulator.test_running_low import spend
 
 SHORT_RUN = {"duration_s": 180, "rate_bytes_s": 500_000, "linger_s": None}
 
@@ -57,3 +59,93 @@ def test_one_finished_peer_is_enough_even_after_reboots(last, reboots, disk):
         restart()
         run_to(fleet, "finished", site=0)
         assert status(fleet, 0).outcome == "excluded"
+
+
+def test_aligning_on_the_default_budget_leaves_one_rebooted_peer_the_bytes_for_both_files():
+    with story(6, passes=None, linger_s=None) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        restart = trouble.crash(0)
+        contributors(fleet)
+        fleet.run_for(5)
+        peer = max(range(1, 6), key=lambda site: status(fleet, site).bytes_spent)
+        for site in range(1, 6):
+            trouble.crash(site, power_loss=True)
+        fleet.start(fleet.machines[peer])
+        restart()
+        run_to(fleet, "finished", site=0)
+        assert fleet.finals[-1].manifest.corrections
+
+
+@pytest.mark.parametrize("round_trips", [0.25, 0.75, 1.5])
+def test_a_power_cut_as_the_fleet_finishes_does_not_forfeit_the_bytes_for_latecomers(round_trips):
+    with story(6, passes=16, round_trip_s=0.6) as (fleet, trouble):
+        run_to(fleet, "finished", site=1)
+        used_bytes = status(fleet, 1).bytes_spent
+        fleet.run_for(round_trips * 0.6)
+        for start in [trouble.crash(site, power_loss=True) for site in range(6)]:
+            start()
+        fleet.run_for(HOUR_S)
+        assert status(fleet, 1).bytes_spent - used_bytes < 1.5 * fleet.plan.budget.tranche_bytes
+
+
+def test_a_site_that_froze_as_it_caught_up_hears_of_the_copy_that_ran_meanwhile():
+    with story(5) as (fleet, trouble):
+        trouble.crash(2)()
+        voter, resumes = fleet.machines[2].incarnation.site._voter, []
+        write = voter.write
+
+        async def freeze_at_the_last_write(*sites):
+            if len(sites) > 1 and not resumes:
+                resumes.append(trouble.pause(2))
+            return await write(*sites)
+
+        voter.write = freeze_at_the_last_write
+        fleet.run_for(60)
+        heal = trouble.clone(2, "empty")
+        run_to(fleet, "finished", site=2)
+        resumes[0]()
+        resumed_s = fleet.now_s
+        fleet.run_for(10)
+        first = next(event for event in fleet.events("caught_up", 2) if event.time_s > resumed_s)
+        assert first.fields["bytes_spent"] > fleet.plan.merge.total_bytes
+        heal()
+
+
+def test_a_site_that_restarts_before_its_cell_has_recorded_what_it_prepaid_can_draw_on_it_before_it_finishes():
+    with story(6, passes=16, round_trip_s=0.6) as (fleet, trouble):
+        run_to(fleet, "finished", site=1)
+        fleet.run_for(0.3)
+        assert not fleet.events("prepaid", 1)
+        trouble.rot_pieces(1, share=1)
+        trouble.crash(1)()
+        run_to(fleet, "prepaid", site=1)
+        assert status(fleet, 1).phase != "finished"
+
+
+def test_the_last_site_with_the_result_and_bytes_for_one_download_does_not_share_them_between_two():
+    with story(5, passes=None) as (fleet, trouble):
+        contributors(fleet)
+        fleet.run_for(60)
+        budget, prepaid_bytes = fleet.plan.budget, fleet.events("prepaid", 0)[0].fields["bytes"]
+        spend(fleet, 0, budget.last_reserve_bytes + budget.seal_bytes * 11 // 10 - prepaid_bytes)
+        for site in range(1, 5):
+            trouble.crash(site)
+        for site in 1, 2:
+            trouble.rot_pieces(site, share=1, checkpoint=True)
+            fleet.machines[site].final = None
+            fleet.start(fleet.machines[site])
+
+
+def test_the_last_site_with_the_average_serves_one_peer_at_a_time_when_it_is_short_while_aligning():
+    with story(5, passes=16) as (fleet, trouble):
+        assert fleet.run_until(lambda: len(fleet.events("averaged")) == 5, within_s=HOUR_S)
+        restarts = [trouble.crash(site) for site in range(1, 5)]
+        for site in range(1, 5):
+            trouble.rot_pieces(site, share=1, checkpoint=True)
+        left_bytes, ledger = 3 * fleet.plan.merge.total_bytes // 2, fleet.machines[0].incarnation.site.account.ledger
+        fleet.machines[0].incarnation.ask(
+            lambda site: site.account.record(ledger.bulk_room - left_bytes, Purpose.STRANGERS)
+        )
+        fleet.run_for(5)
+        for restart in (*restarts, trouble.crash(0)):
+            restart()

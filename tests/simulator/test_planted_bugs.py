@@ -1,24 +1,34 @@
 """The checkers can fail. Each bug is patched into the shipped code, and random seeds or a story must catch it."""
 
 import asyncio
+from contextlib import suppress
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from simulator.checks import Broken
+from simulator.broken import Broken
 from simulator.scenario import draw_setting, run_seed
+from simulator.stand_ins import SIGNATURE, StandInLearner
 from skerry.budget.ledger import Ledger
 from skerry.cell.clock import RunClock
 from skerry.cell.memory import CellMemory
 from skerry.cell.tally import Tally
 from skerry.cell.voter import Voter
-from skerry.formats.manifest import Exclusion
-from skerry.merge import decide, merge
+from skerry.formats.manifest import Exclusion, Seal
+from skerry.formats.withheld import Withheld
+from skerry.merge import decide
+from skerry.merge.commit import Commit
 from skerry.merge.keeping import placement
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.seal import canvass, proposer
+from skerry.merge.seal.assessor import Assessor
+from skerry.merge.seal.proposer import Proposer
+from skerry.merge.seal.stage import Sealing
 from skerry.merge.sum import Sum
+from tests.simulator import test_latecomers as late
+from tests.simulator import test_sealing as sealing
 from tests.simulator import test_stories as stories
 
 SMALL_SEEDS = [seed for seed in range(400) if draw_setting(Random(seed)).sites <= 7]
@@ -80,10 +90,54 @@ def leave_out_a_dead_sites_contribution(patch):
 
 
 def list_contributors_in_each_sites_own_order(patch):
-    def publish(original, context, codec, learner, offload, decisions, totals):
-        return original(context, codec, learner, offload, sorted(decisions, key=lambda d: d.site != context.me), totals)
+    async def run(original, commit):
+        decisions, totals = await original(commit)
+        return sorted(decisions, key=lambda decision: decision.site != commit._context.me), totals
 
-    wrap(patch, merge, "publish", publish)
+    wrap(patch, Commit, "run", run)
+
+
+def contribute_some_of_a_neighbours_model(patch):
+    """The frozen bytes still add up exactly."""
+
+    async def freeze(original, learner):
+        trained = await original(learner)
+        trained.state["weight"][learner._site + 1] = SIGNATURE / 8
+        return trained
+
+    wrap(patch, StandInLearner, "freeze", freeze)
+
+
+def take_the_average_as_final_on_a_timeout(patch):
+    async def run(original, sealing, *args):
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(original(sealing, *args), 600)
+        return Seal(None, "it timed out")
+
+    wrap(patch, Sealing, "run", run)
+
+
+def propose_and_vote_without_the_bytes(patch):
+    patch.setattr(Assessor, "holds", lambda *_: True)
+    patch.setattr(Assessor, "take_up", lambda *_: None)
+
+    async def choose(_, outcomes):
+        return Seal(outcomes[0].candidates[0])
+
+    patch.setattr(Proposer, "_choose", choose)
+
+
+def seal_on_one_cells_word(patch):
+    for module in (canvass, proposer):
+        wrap(patch, module, "majority", lambda original, count: 1 if count == 3 else original(count))
+
+
+def ship_what_lost(patch):
+    patch.setattr(Withheld, "improves", True)
+
+
+def name_no_reason(patch):
+    wrap(patch, Proposer, "_seal", lambda original, *args: replace(original(*args), cut_short=None))
 
 
 def let_an_empty_disk_reset_the_meter(patch):
@@ -102,7 +156,7 @@ def never_redo_a_dead_members_work(patch):
 def leave_a_latecomer_untold(patch):
     def learn(original, voter, decision):
         is_own = isinstance(decision, Exclusion) and decision.site == voter._context.me
-        if not (is_own and voter._context.peers.finished):
+        if not (is_own and voter._context.peers.averaged):
             original(voter, decision)
 
     wrap(patch, Voter, "learn", learn)
@@ -128,10 +182,11 @@ def exclude_on_one_members_word(patch):
         (count_two_keepers_as_saved, "saved: .* as three peers"),
         (count_a_retry_twice, "average"),
         (leave_out_a_dead_sites_contribution, "average|one model"),
+        (contribute_some_of_a_neighbours_model, "average: it holds"),
         (list_contributors_in_each_sites_own_order, "one model"),
+        (ship_what_lost, "judged"),
         (let_an_empty_disk_reset_the_meter, "budget: .* has forgotten"),
         (never_redo_a_dead_members_work, "progress"),
-        (leave_a_latecomer_untold, "told"),
     ],
 )
 def test_random_seeds_catch(bug, promise, monkeypatch):
@@ -153,6 +208,15 @@ def test_random_seeds_catch(bug, promise, monkeypatch):
             lambda: stories.test_one_sites_one_way_link_excludes_nobody_else(outgoing=True, firewall=False),
             "fairness",
         ),
+        (
+            leave_a_latecomer_untold,
+            lambda: late.test_one_finished_peer_is_enough_even_after_reboots("counterpart", 0, "empty"),
+            "told",
+        ),
+        (take_the_average_as_final_on_a_timeout, sealing.test_a_dark_cell_waits_with_only_the_average, "one model"),
+        (seal_on_one_cells_word, sealing.test_a_dark_cell_waits_with_only_the_average, "seal: only|one seal"),
+        (propose_and_vote_without_the_bytes, sealing.test_a_correction_of_one_cell_costs_each_site_one_copy, "held"),
+        (name_no_reason, lambda: sealing.test_bytes_that_no_trainer_scores_do_not_ship(quick=False), "no reason"),
     ],
 )
 def test_a_story_catches(bug, story, promise, monkeypatch):

@@ -1,5 +1,6 @@
 """Stories in which bytes run short. Most use a small model, for which upkeep is a large part of the budget."""
 
+from itertools import product
 from unittest import mock
 
 import pytest
@@ -13,6 +14,7 @@ from skerry.budget import account
 from skerry.budget.meter import Purpose
 from skerry.formats.status import Waiting
 from skerry.merge.keeping.copy import Copy
+from tests.simulator.given import sealing
 from tests.simulator.telling import DAY_S, contributors, holders, run_to, status, story
 
 SMALL = {"parameters": 200_000, "rate_bytes_s": 125_000, "round_trip_s": 1.2, "packet_overhead_bytes": 60}
@@ -81,7 +83,7 @@ def test_a_cell_that_cannot_afford_three_copies_goes_on_with_fewer():
 
 
 @pytest.mark.parametrize("sites", [4, 12])
-def test_a_last_holder_that_cannot_send_four_contributions_sends_their_sum(sites):
+def test_a_last_holder_that_has_wasted_one_contribution_still_sends_four(sites):
     with story(sites, cell_size=4) as (fleet, trouble):
         fleet.run_for(fleet.plan.cutoff_s - 60)
         budget = fleet.plan.budget
@@ -89,12 +91,11 @@ def test_a_last_holder_that_cannot_send_four_contributions_sends_their_sum(sites
         group = holders(fleet, 0)
         assert fleet.run_until(lambda: all(fleet.events("stored", site) for site in group), within_s=HOUR_S)
         for site in group[1:]:
-            trouble.rot_pieces(site, share=1)
+            trouble.rot_pieces(site, share=1, checkpoint=True)
         assert contributors(fleet) == set(range(sites))
-        assert fleet.events("collecting", 0)
 
 
-def test_sites_that_are_briefly_cut_off_together_do_not_collect():
+def test_sites_that_are_briefly_cut_off_together_finish_though_one_is_short():
     with story(12) as (fleet, trouble):
         run_to(fleet, "cutoff")
         budget = fleet.plan.budget
@@ -103,8 +104,7 @@ def test_sites_that_are_briefly_cut_off_together_do_not_collect():
         heal = trouble.isolate([0, 1, 2, 3, 4])
         fleet.run_for(fleet.plan.merge.grace_s)
         heal()
-        contributors(fleet)
-        assert not fleet.events("collecting")
+        assert contributors(fleet) == set(range(12))
 
 
 def test_a_week_of_waiting_for_a_lost_contribution_leaves_the_bytes_to_say_so():
@@ -124,10 +124,24 @@ def test_connections_that_break_all_through_the_merge_waste_little():
 
 def test_the_last_of_a_group_rescues_its_dead_mates_and_still_places_its_own():
     with story(11, rate_bytes_s=125_000, round_trip_s=0.05, precision=12.4) as (fleet, trouble):
+        first = fleet.topology.keepers(0)[0]  # all of its holders will die, so it must not get decided
+        assert fleet.run_until(
+            lambda: len(fleet.events("holding", 0)) == 2 or fleet.events("stored", first), within_s=HOUR_S
+        )
+        fleet.crash(fleet.machines[first], power_loss=True)
         assert fleet.run_until(lambda: len(fleet.events("holding", 0)) == 2, within_s=HOUR_S)
         for site in fleet.topology.keepers(0)[:4]:
             trouble.crash(site, power_loss=True)
         assert 0 in contributors(fleet)
+
+
+def test_on_a_tight_budget_sites_at_under_half_speed_keep_their_work():
+    with story(12, precision=12.1) as (fleet, trouble):
+        for site in (0, 5):
+            trouble.slow_down(site, 0.45)
+        assert contributors(fleet) == set(range(12))
+        assert not fleet.events("slow")
+        assert max(sent[Purpose.SPREAD] for sent in fleet.network.sent_bytes) < 1.2 * fleet.plan.merge.total_bytes
 
 
 def test_restarts_do_not_hide_a_slow_keeper():
@@ -211,19 +225,78 @@ def test_a_flickering_cell_does_not_wait_again_for_a_member_that_it_has_excluded
         assert fleet.run_until(lambda: fleet.finals, within_s=fleet.plan.merge.grace_s)
 
 
-@pytest.mark.parametrize("prompted", [(), (6, 7, 10)])
-def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went(prompted):
+@pytest.mark.parametrize("flickering", [(), (6, 7, 10), (4, 4, 4)])
+def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went(flickering):
     with story(12, rate_bytes_s=250_000, round_trip_s=1.2, precision=12.1) as (fleet, trouble):
-        run_to(fleet, "holding", site=fleet.topology.keepers(0)[0])
-        fleet.run_for(5)
+        run_to(fleet, "cutoff")
+        heal = trouble.slow_down(7, 0.05)  # so that the manifest comes well after the death
+        run_to(fleet, "stored", site=0)
         trouble.crash(0, power_loss=True)
-        flicker(fleet, trouble)
-        for peer in prompted:  # which returns site 4 sees of that depends on the calls that it has under way
-            fleet.machines[4].incarnation.ask(lambda site, peer=peer: (site.peers._lost(peer), site.peers._found(peer)))
+        fleet.timeline.after(fleet.plan.merge.grace_s, heal)
+        if flickering:
+            fleet.run_for(fleet.plan.merge.grace_s)
+        else:
+            flicker(fleet, trouble)
+        for site, peer in product(range(1, 12), flickering):  # in place of real cuts
+            fleet.machines[site].incarnation.ask(lambda s, peer=peer: (s.peers._lost(peer), s.peers._found(peer)))
         assert fleet.run_until(lambda: len(fleet.events("manifest")) == 11, within_s=HOUR_S)
         fleet.run_for(5)
         wait = Waiting("members that may return before it redoes their sums", ("site-0",))
-        waiter, *_ = (site for site in ([4] if prompted else range(1, 12)) if wait in status(fleet, site).waiting)
+        waiter, *_ = (site for site in range(1, 12) if wait in status(fleet, site).waiting)
         fleet.run_for(fleet.events("manifest", waiter)[0].time_s + 2 * fleet.plan.merge.grace_s - 1 - fleet.now_s)
         assert fleet.events("finished", waiter)
         assert 0 in contributors(fleet)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old", "corrupt"])
+def test_a_site_that_finishes_on_a_spent_budget_and_then_keeps_losing_its_disk_gets_the_model_again(disk):
+    with story(7, passes=None, **SMALL) as (fleet, trouble):
+        run_to(fleet, "prepaid", site=0)
+        for _ in range(6):
+            trouble.crash(0, disk=disk)()
+            fleet.run_for(15)
+
+
+def test_restarts_of_the_fleet_while_it_aligns_buy_no_more_copies():
+    with story(8, passes=16) as (fleet, trouble):
+        assert fleet.run_until(lambda: len(fleet.events("averaged")) == len(fleet.events("saved")) == 8, HOUR_S)
+        fleet.run_for(1)
+        before_bytes = sum(sent[Purpose.STORE] for sent in fleet.network.sent_bytes)
+        for _ in range(2):
+            for start in [trouble.crash(site) for site in range(8)]:
+                start()
+                fleet.run_for(5)
+            fleet.run_for(30)
+        contributors(fleet)
+        assert all(status(fleet, site).saved for site in range(8))
+        stored_bytes = sum(sent[Purpose.STORE] for sent in fleet.network.sent_bytes) - before_bytes
+        assert stored_bytes < fleet.plan.merge.contribution_bytes / 10
+
+
+def test_a_third_copy_leaves_the_seal_its_bytes():
+    with sealing(4) as (fleet, trouble):
+        fleet.aligning_s = lambda site: HOUR_S
+        assert fleet.run_until(lambda: len(fleet.events("averaged")) == 4, HOUR_S)
+        budget = fleet.plan.budget
+        for site in range(1, 4):
+            spend(fleet, site, budget.last_reserve_bytes + budget.seal_bytes)
+        before = [sent[Purpose.STORE] for sent in fleet.network.sent_bytes[1:]]
+        trouble.crash(0, disk="empty")()
+        run_to(fleet, "sealing")
+        stored_bytes = sum(sent[Purpose.STORE] for sent in fleet.network.sent_bytes[1:]) - sum(before)
+        assert stored_bytes < fleet.plan.merge.contribution_bytes / 4
+
+
+def test_keepers_that_were_catching_up_for_hours_are_asked_again_once_the_cell_decides():
+    with story(5) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        for site in 0, 2:
+            trouble.crash(site, power_loss=True)
+        restart = trouble.crash(1)
+        trouble.crash(4)
+        for site in 0, 2:
+            fleet.start(fleet.machines[site])
+        fleet.run_for(3 * HOUR_S)
+        assert not fleet.events("decided")
+        restart()
+        assert contributors(fleet) == {0, 1, 2, 3}

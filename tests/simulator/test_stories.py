@@ -270,6 +270,29 @@ def test_a_site_whose_frozen_pieces_rot_freezes_them_again():
         assert contributors(fleet) == set(range(4))
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("checkpoint", ["kept", "lost"])
+def test_a_contribution_that_rots_at_all_four_holders_is_made_again_from_its_checkpoint(checkpoint, restarts):
+    with story(4, ending="finished" if checkpoint == "kept" else "waiting for a lost contribution") as (fleet, trouble):
+        run_to(fleet, "stored", site=0)
+        run_to(fleet, "decided", site=0)
+        for site in range(4):
+            trouble.rot_pieces(site, share=1, checkpoint=checkpoint == "lost")
+        if restarts:
+            trouble.crash(0)()
+
+
+def test_finished_sites_whose_pieces_have_all_rotted_still_give_a_latecomer_both_files():
+    with story(5, passes=16) as (fleet, trouble):
+        restart = trouble.crash(0)
+        assert contributors(fleet) == {1, 2, 3, 4}
+        for site in range(1, 5):
+            trouble.rot_pieces(site, share=1)
+        restart()
+        run_to(fleet, "finished", site=0)
+        assert fleet.finals[-1].manifest.corrections
+
+
 LASTING_FAULTS = {
     "full disk": lambda trouble: trouble.fill_disk(0),
     "pause": lambda trouble: trouble.pause(0),
@@ -378,3 +401,17 @@ def test_a_keeper_that_is_down_for_an_instant_is_not_taken_to_be_done(moment, tu
         assert len(fleet.events("acknowledged_by", 0)) == 3
         held = [event for event in fleet.events("holding") if event.fields["of"] == "site-0"]
         assert sum(event.time_s <= fleet.events("stored", 0)[0].time_s for event in held) >= 2
+
+
+def test_pieces_of_the_sum_that_cannot_be_made_again_are_gathered_from_whoever_has_them():
+    with story(8) as (fleet, trouble):
+        run_to(fleet, "averaged")
+        fleet.run_for(60)
+        pieces, restarts = fleet.plan.merge.pieces, [trouble.crash(site) for site in range(8)]
+        for machine in fleet.machines:
+            disk, machine.final = machine.piece_db, None
+            (series,) = {key.rpartition("#")[0] for key in disk.values if key.startswith("total/")}
+            kept = {f"{series}#{piece}" for piece in range(pieces) if 1 + piece * 7 // pieces == machine.site}
+            disk.write(fleet.now_s, {key: None for key in disk.values if key not in kept})
+        for restart in restarts[1:]:
+            restart()

@@ -1,9 +1,14 @@
 """Stories of sites that have trouble storing: who is waited for, for how long, and who ends saved."""
 
+from unittest import mock
+
 import pytest
 
 from simulator.plans import HOUR_S
+from skerry.formats.messages import Kept
 from skerry.formats.status import Waiting
+from skerry.merge.keeping.copies import Copies
+from skerry.merge.keeping.placement import Placement
 from tests.simulator.telling import contributors, holders, run_to, status, story
 from tests.simulator.test_running_low import spend
 
@@ -110,3 +115,42 @@ def test_a_keeper_whose_disk_stays_full_for_a_day_drains_nobody():
         fleet.run_for(24 * HOUR_S)
         assert fleet.network.sent_bytes[1].total() - before_bytes < fleet.plan.merge.contribution_bytes / 4
         heal()
+
+
+def test_a_keeper_that_says_no_and_is_forgiven_in_the_same_instant_is_asked_again():
+    answer, refused = Copies.answer, set()
+
+    async def refuse_once(copies, request):
+        if request.decided and (asked := (copies, request.record.site)) not in refused:
+            refused.add(asked)
+            return Kept(willing=False)
+        return await answer(copies, request)
+
+    with (
+        mock.patch.object(Copies, "answer", refuse_once),
+        mock.patch.object(Placement, "_able", lambda _, keepers: list(keepers)),
+        story(4) as (fleet, _),
+    ):
+        assert fleet.run_until(lambda: len(fleet.events("saved")) == 4, within_s=2 * HOUR_S)
+
+
+def test_a_site_whose_keeper_dies_silently_is_safe_before_that_death_can_be_known():
+    with story(8, rate_bytes_s=1_000_000, round_trip_s=0.3, passes=16) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        trouble.crash(holders(fleet, 0)[1], power_loss=True)
+        fleet.run_for(0.9 * fleet.plan.link.patience_s)
+        trouble.crash(0, power_loss=True)
+        assert 0 in contributors(fleet)
+
+
+def test_a_substitute_that_returns_after_a_day_to_a_cell_that_stays_degraded_keeps_the_third_copy():
+    with story(5) as (fleet, trouble):
+        run_to(fleet, "frozen", site=0)
+        *_, dead, substitute = fleet.topology.keepers(0)
+        trouble.crash(dead)
+        restart = trouble.crash(substitute)
+        assert 0 in contributors(fleet)
+        fleet.run_for(24 * HOUR_S)
+        restart()
+        fleet.run_for(HOUR_S)
+        assert fleet.events("saved", 0)

@@ -18,7 +18,7 @@ def test_a_last_holder_on_a_slow_link_sends_each_piece_about_once():
         last, *others = fleet.topology.members(0)
         assert fleet.run_until(lambda: all(fleet.events("stored", site) for site in (last, *others)), within_s=HOUR_S)
         for site in others:
-            trouble.rot_pieces(site, 1)
+            trouble.rot_pieces(site, 1, checkpoint=True)
         trouble.slow_down(last, 0.25)
         assert contributors(fleet) == set(range(8))
         assert fleet.network.sent_bytes[last][Purpose.SUM] < 4.5 * fleet.plan.merge.contribution_bytes

@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from skerry.errors import BadInput, RunFailed
-from skerry.storage.sqlite import SqliteDisk, SqliteReader
+from skerry.storage.sqlite import SqliteDisk, read_values
 
 
 @pytest.fixture
@@ -50,8 +50,7 @@ def test_concurrent_calls_match_a_dict_used_in_the_same_order(path):
 
     with closing(SqliteDisk(path)) as disk:
         model = asyncio.run(story(disk))
-        with SqliteReader(path) as reader:
-            assert dict(zip(reader.keys(), reader.get(reader.keys()), strict=True)) == model
+        assert read_values(path, [*model, "absent"]) == [*model.values(), None]
 
 
 def test_a_killed_process_keeps_every_put_that_returned_and_no_half_put(path):
@@ -147,7 +146,7 @@ def test_a_newer_format_is_refused_and_left_alone(path):
     write(path, {"vote": b"1"})
     sql(path, "PRAGMA user_version = 2")
     content = path.read_bytes()
-    for opener in (SqliteDisk, SqliteReader):
+    for opener in (SqliteDisk, lambda path: read_values(path, [])):
         with pytest.raises(BadInput, match="newer skerry"):
             opener(path)
     assert path.read_bytes() == content
@@ -155,5 +154,5 @@ def test_a_newer_format_is_refused_and_left_alone(path):
 
 def test_a_reader_does_not_create_a_missing_file(tmp_path):
     with pytest.raises(OSError):
-        SqliteReader(tmp_path / "absent.db")
+        read_values(tmp_path / "absent.db", [])
     assert not list(tmp_path.iterdir())

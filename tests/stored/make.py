@@ -1,11 +1,14 @@
 """Makes an archive of what one release stores, so that every later release can be tested against it.
 
 Run it with that release's skerry installed: `python tests/stored/make.py tests/stored/RELEASE.tar.xz`.
-The archive holds one small run of five sites, copied at three moments:
+The archive holds one small run of five sites, copied at these moments:
 
     training/   stopped halfway through training; one site was killed, and the others got SIGTERM
-    merge/      killed with three contributions decided, one frozen, and the fifth site away since before the cutoff
+    aligning/   killed after some passes, with the fifth site away since before the cutoff (not in 0.2.1)
+    merge/      killed with three contributions decided, one frozen, and the fifth site still away
     finished/   after the end, with the fetched folder in result/
+
+The order of the moments is that of 0.3.0, which aligned before the commit. Its features are in raw units.
 """
 
 import json
@@ -26,9 +29,9 @@ FLEET = """
 [run]
 name = "stored"
 task = "task.py"
-start = "in 10 s"
-duration = "90 s"
-budget = "4 MB"
+start = "in 20 s"
+duration = "150 s"
+budget = "2.5 MB"
 
 [training]
 steps = 1024
@@ -53,6 +56,7 @@ file = "sites.csv"
 
 WIDE_MODEL = "nn.Linear(FEATURES, 256), nn.ReLU(), nn.Linear(256, 128), nn.ReLU(), nn.Linear(128, CLASSES)"
 SMALL_MODEL = "nn.Linear(FEATURES, 64), nn.BatchNorm1d(64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 6)"
+FEATURES = "centres[labels] + torch.randn(count, FEATURES, generator=random)"
 
 
 def write_project():
@@ -60,7 +64,8 @@ def write_project():
     Path("fleet.toml").write_text(FLEET)
     rows = (f"{name},127.0.0.1:{17401 + index}\n" for index, name in enumerate(SITES))
     Path("sites.csv").write_text("name,address\n" + "".join(rows))
-    Path("task.py").write_text(Path("task.py").read_text().replace(WIDE_MODEL, SMALL_MODEL))
+    task = Path("task.py").read_text().replace(WIDE_MODEL, SMALL_MODEL)
+    Path("task.py").write_text(task.replace(FEATURES, f"100 + 20 * ({FEATURES})"))
     subprocess.run([*SKERRY, "provision", "fleet.toml", "--out", "bundles"], check=True)
 
 
@@ -78,7 +83,7 @@ def stop(nodes, *, kill):
 def wait_for(condition, names):
     paths = [Path(f"bundles/sites/{name}/status.json") for name in names]
     while not all(path.exists() and condition(json.loads(path.read_text())) for path in paths):
-        time.sleep(0.2)
+        time.sleep(0.05)
 
 
 def keep(moment):
@@ -91,6 +96,11 @@ def run():
     stop(nodes[:1], kill=True)
     stop(nodes[1:], kill=False)
     keep("training")
+
+    nodes = start(*SITES[:4])
+    wait_for(lambda status: (status["site"].get("align") or {}).get("passes", 0) > 10, SITES[:1])
+    stop(nodes, kill=True)
+    keep("aligning")
 
     nodes = start(*SITES[:4])
     wait_for(lambda status: status["site"]["outcome"] == "contributed", SITES[:3])
@@ -112,7 +122,7 @@ def main(archive):
         run()
         os.chdir(folder)
         with tarfile.open(archive, "w:xz", preset=9) as tar:
-            for moment in ("training", "merge", "finished"):
+            for moment in ("training", "aligning", "merge", "finished"):
                 tar.add(moment)
 
 

@@ -1,3 +1,4 @@
+import os
 import re
 import textwrap
 
@@ -6,7 +7,7 @@ import torch
 
 from skerry.data.batches import Rows, as_data, label_counts, shuffled
 from skerry.errors import BadInput
-from skerry.tasks.fit import check_fit, fleets_objective
+from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 from skerry.tasks.scoring import score
 
@@ -26,12 +27,23 @@ def write_task(folder, site_data="np.ones((5, 3)), [0, 1, 1, 0, 1]", more=""):
     return path
 
 
-@pytest.mark.parametrize(("heldout", "kind"), [("2.5", "quantities"), ("1.0", "flags")])
-def test_a_site_whose_targets_are_all_zero_takes_their_kind_from_the_held_out_rows(tmp_path, heldout, kind):
-    more = f"def heldout():\n    return np.ones((5, 3)), np.full((5, 2), {heldout})"
-    task = load_task(write_task(tmp_path, "np.ones((5, 3)), np.zeros((5, 2))", more))
-    own = check_fit(task, task.build_model(), task.site_data(SITE), "the data")
-    assert fleets_objective(task, SITE, own).kind == kind
+@pytest.mark.parametrize(("labels", "vote"), [("0.0", 0), ("np.eye(5, 2)", 1), ("2.5", -1)])
+@pytest.mark.parametrize("kind", ["flags", "quantities"])
+def test_a_site_votes_by_its_own_targets_and_trains_by_the_fleets_word(tmp_path, labels, vote, kind):
+    task = load_task(write_task(tmp_path, f"np.ones((5, 3)), np.zeros((5, 2)) + {labels}"))
+    task.kind = kind
+    objective = check_fit(task, task.build_model(), task.site_data(SITE), "the data")
+    assert (objective.kind, objective.flags_vote) == (kind, vote)
+
+
+def test_the_fleet_file_can_say_that_whole_floats_are_classes_but_not_that_classes_are_quantities(tmp_path):
+    task = load_task(write_task(tmp_path, "np.ones((5, 3)), [0.0, 1, 1, 0, 1]"))
+    task.kind = "classes"
+    data = task.site_data(SITE)
+    assert check_fit(task, task.build_model(), data, "the data").kind == "classes"
+    task.kind = "quantities"
+    with pytest.raises(BadInput, match="those of classes"):
+        check_fit(task, task.build_model(), data, "the data")
 
 
 @pytest.mark.parametrize("row", ["{'x': torch.ones(3), 'y': 1}", "(torch.ones(3), 1)"])
@@ -136,3 +148,12 @@ def test_scores_count_only_the_classes_that_have_rows(tmp_path):
     assert scores["accuracy"] == pytest.approx(100 * 301 / 302)
     assert (scores["balanced_accuracy"], scores["recall"], scores["own"]) == (75, [100, None, 50], 0.5)
     assert model.training
+
+
+def test_an_edit_that_keeps_the_files_size_and_time_is_seen(tmp_path, monkeypatch):
+    monkeypatch.setattr("sys.dont_write_bytecode", False)
+    path = tmp_path / "task.py"
+    for width in (3, 4):
+        path.write_text(f"import torch\nbuild_model = lambda: torch.nn.Linear({width}, 2)\nsite_data = print\n")
+        os.utime(path, (1, 1))
+        assert load_task(path).build_model().in_features == width

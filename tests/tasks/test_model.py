@@ -92,8 +92,8 @@ def test_a_run_starts_from_an_earlier_model(path, tmp_path):
 
     sound = load_file(parent)
     for change, message in [
-        ({"token": torch.zeros(2)}, r"token is \[1000\], but .* has \[2\]"),
-        ({"stray": torch.zeros(2)}, "holds stray"),
+        ({"token": torch.zeros(10**6)}, r"does not fit.*token \(\[1000\]; the file has \[1000000\]"),
+        ({"stray": torch.zeros(10**6)}, "its stray, which the model lacks"),
         ({"token": torch.full((1000,), torch.nan)}, "holds NaN"),
     ]:
         save_file(sound | change, tmp_path / "wrong.safetensors")

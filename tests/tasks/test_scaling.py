@@ -13,7 +13,7 @@ from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks.conversion import convert, scalers_of
 from skerry.tasks.model import describe, layout_of, load_state, restore, state_of
 from skerry.tasks.tracing.layout import traced
-from skerry.tensors.scales import fold, is_identity, unfold
+from skerry.tensors.scales import fold, is_identity
 from skerry.verify.units import as_averaged
 from tests.tasks.test_tracing import Net
 
@@ -33,7 +33,7 @@ def rows(count, seed):
 
 
 def train(model, loss=lambda model, x, y: F.mse_loss(model(x), y), steps=300, data=rows):
-    scales, optimizer = FleetScales(model, 100), torch.optim.Adam(model.parameters(), 0.01)
+    scales, optimizer = FleetScales(model), torch.optim.Adam(model.parameters(), 0.01)
     scales.before_step(0)
     for step in range(steps):
         optimizer.param_groups[0]["lr"] = 0.01 * (1 - step / steps)
@@ -185,18 +185,6 @@ def test_a_restored_model_carries_nothing_of_skerrys():
     assert b"skerry" not in saved.getvalue()
     for other in (torch.jit.script(model), torch.export.export(model, (x,)).module(), copy.deepcopy(model)):
         assert other(x).equal(model(x))
-
-
-def test_a_parent_runs_scales_come_back_and_any_other_parent_is_left_alone():
-    model = train(converted(mlp()), steps=20)
-    raw, scales = fold(layout_of(model), state_of(model))
-    child = mlp()
-    layout = traced(layout_of(child), child, only_scales=scales)
-    assert [scaling.fixed for scaling in layout.scalings] == [True, True]
-    assert all(
-        np.allclose(values, state_of(model)[name], atol=1e-4) for name, values in unfold(layout, raw, scales).items()
-    )
-    assert not traced(layout_of(child), child, only_scales={}).scalings
 
 
 @pytest.mark.parametrize(("then", "scaled"), [("pass", 2), ("model[0].weight.data = torch.arange(32.0).view(8, 4)", 1)])

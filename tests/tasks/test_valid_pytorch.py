@@ -2,6 +2,7 @@
 
 import itertools
 import textwrap
+from unittest.mock import ANY
 
 import pytest
 import torch
@@ -66,6 +67,13 @@ def build_model(): return Net(4, 2)
 """
 RAGGED = "def site_data(site): return Each(lambda i: (X[i, : 4 - i % 3], Y[i]))\n"
 PAD = "(rows): return torch.stack([F.pad(x, (0, 4 - len(x))) for x, _ in rows]), torch.stack([y for _, y in rows])"
+PROJECTED = """
+class Net(nn.Linear):
+    def forward(self, x): return super().forward(x @ self.projection)
+def build_model():
+    (model := Net(8, 2)).projection = torch.randn(4, 8, {})
+    return model
+"""
 CLASSIFIERS = {
     "two inputs": TWO_INPUTS + "def site_data(site): return torch.utils.data.TensorDataset(X, X * 0 + 1, Y)",
     "three arrays": TWO_INPUTS + "def site_data(site): return X.numpy(), (X * 0 + 1).numpy(), Y.numpy()",
@@ -93,6 +101,16 @@ CLASSIFIERS = {
         def build_model(): return Net(4, 2)
         def loss(model, batch): return model(*batch)["loss"]
     """,
+    "a scaler that follows the batches": """
+        class Net(nn.Linear):
+            def forward(self, x):
+                if self.training: self.mean += 0.01 * (x.mean(0) - self.mean)
+                return super().forward(x - self.mean)
+        def build_model():
+            (model := Net(4, 2)).register_buffer("mean", torch.zeros(4))
+            return model
+    """,
+    "random values of a fixed seed": PROJECTED.format("generator=torch.Generator().manual_seed(0)"),
     "one logit": "def build_model(): return nn.Linear(4, 1)",
     "a helper with a near name": "def get_loss(x): return x\ndef metrics(model, data): return {'n': get_loss(1)}",
 }
@@ -122,16 +140,20 @@ def test_other_kinds_of_task_have_a_default_loss_and_score(tmp_path, model, data
     assert trained(task, 250)[0][name] > 93
 
 
+def _about(expected):
+    return {name: pytest.approx(value) for name, value in expected.items()}
+
+
 def test_scores_are_those_of_the_textbook(tmp_path):
     model = torch.nn.PReLU(init=1.0)
     rows = "torch.tensor([[1., 10], [2, 30], [4, 20]]), torch.tensor([[1., 10], [2, 20], [3, 30]])"
     task = task_with(tmp_path, f"def site_data(site): return {rows}")
     expected = {"rows": 3, "r2": 25, "rmse": (201 / 6) ** 0.5, "mae": 3.5, "target_r2": [50, 0]}
-    assert score(task, model, task.site_data(SITE)) == {name: pytest.approx(value) for name, value in expected.items()}
+    assert score(task, model, task.site_data(SITE)) == {"tally": ANY} | _about(expected)
     rows = "torch.tensor([[1., -1], [-1, -1], [1, -1], [-1, 1]]), [[1, 0], [1, 0], [0, 0], [1, 1]]"
     task = task_with(tmp_path, f"def site_data(site): return {rows}")
     expected = {"rows": 4, "accuracy": 62.5, "balanced_accuracy": 175 / 3, "f1": 70, "flag_recall": [100 / 3, 100]}
-    assert score(task, model, task.site_data(SITE)) == {name: pytest.approx(value) for name, value in expected.items()}
+    assert score(task, model, task.site_data(SITE)) == {"tally": ANY} | _about(expected)
 
 
 def test_a_task_with_only_its_own_loss_is_scored_by_it_and_no_text_is_a_score(tmp_path):
@@ -202,6 +224,7 @@ def test_a_model_that_is_built_for_gaps_gets_them(tmp_path):
         ("del build_optimizer\ndef build_optimiser(parameters): ...", "Rename it to build_optimizer,"),
         ("del build_optimizer\ndef configure_optimizers(parameters): ...", "Rename it to build_optimizer,"),
         (RAGGED, "Define collate"),
+        (PROJECTED.format(""), "not in the model's state dict"),
         ("loss = nn.Bilinear(2, 2, 1)", "weights of its own"),
         ("def site_data(site): return Each(lambda i: (X[i] / 0, Y[i]))", "all hold NaN"),
         ("def site_data(site): return Each(lambda i: open('/no/rows'))", "FileNotFoundError"),
@@ -210,3 +233,39 @@ def test_a_model_that_is_built_for_gaps_gets_them(tmp_path):
 def test_what_cannot_train_as_meant_is_refused(tmp_path, more, message):
     with pytest.raises(BadInput, match=message):
         trained(task_with(tmp_path, more))
+
+
+COUNTS = """
+Y = (X[:, :1] + 2).exp().long()
+def build_model(): return nn.Linear(4, 1)
+def metrics(model, data): return {"slope": model.weight[0, 0]}
+def loss(model, batch): return F.poisson_nll_loss(model(batch[0]), batch[1].float())
+"""
+
+
+def test_a_loss_gets_its_labels_in_the_shape_that_they_were_given_in(tmp_path):
+    assert trained(task_with(tmp_path, COUNTS))[0]["slope"] == pytest.approx(1, abs=0.1)
+
+
+def test_a_column_of_classes_needs_no_loss(tmp_path):
+    assert trained(task_with(tmp_path, "Y = Y[:, None]"))[0]["accuracy"] > 95
+
+
+@pytest.mark.parametrize("units", [1, 1000])
+def test_a_loss_that_broadcasts_a_column_against_a_row_is_refused(tmp_path, units):
+    loss = f"Y = {units} * Y[:, 0]\ndef loss(model, batch): return (model(batch[0]) - batch[1]).square().mean()"
+    with pytest.raises(BadInput, match="labels of all rows"):
+        trained(task_with(tmp_path, COUNTS + loss))
+    trained(task_with(tmp_path, COUNTS + loss.replace("model(batch[0])", "model(batch[0])[:, 0]")), steps=1)
+    trained(task_with(tmp_path, COUNTS + loss.replace(" - batch[1]", "")), steps=1)
+
+
+def test_arrays_may_hold_gaps_that_the_model_and_the_loss_mask(tmp_path):
+    masked = """
+        X, Y = X.where(X.abs() > 0.05, torch.nan), X[:, :1].where(X[:, 1:2] > -0.5, torch.nan)
+        class Masking(nn.Linear):
+            def forward(self, x): return super().forward(x.nan_to_num())
+        def build_model(): return Masking(4, 1)
+        def loss(model, batch): return F.mse_loss(model(batch[0])[(known := batch[1].isfinite())], batch[1][known])
+    """
+    assert trained(task_with(tmp_path, masked))[0]["r2"] > 99

@@ -70,7 +70,7 @@ def merge(codec, states, initial, weights, cells=None, seed=0):
 
 def grid_values(pieces, sizes):
     """Multiples and fades, read bit by bit as docs/formats.md describes them, in units of 2 ** -256."""
-    return read_grid([msgspec.msgpack.decode(piece)[-1] for piece in pieces], sizes)
+    return read_grid([msgspec.msgpack.decode(piece)[-1] for piece in pieces], sizes)[:2]
 
 
 @seeded

@@ -1,20 +1,21 @@
-"""A real fleet that aligns while one site is killed and restarted, and another has a loop of its own."""
+"""Two real cells take turns while one site restarts, one has a loop of its own, and one a rotting disk."""
+
+import os
 
 import numpy as np
 import pytest
 
-from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
-from skerry.tensors.files import read_state
+from skerry.tensors.files import read_manifest, read_state
 from tests.trainer import own_loop
 from tests.trainer.sites import running_fleet, wait_until
 
-STEPS = 120
+STEPS = 20  # so few that the passes have much to gain
 
 
 @pytest.fixture(scope="module")
 def sites(tmp_path_factory):
-    sites = running_fleet(tmp_path_factory.mktemp("aligning"), 5, training_s=12, steps=STEPS)
+    sites = running_fleet(tmp_path_factory.mktemp("aligning"), 8, training_s=12, steps=STEPS, cell_size=4)
     try:
         for site in sites[1:]:
             site.fork()
@@ -22,6 +23,11 @@ def sites(tmp_path_factory):
         sites[1].wait_for("aligning")
         sites[1].kill()
         sites[1].fork()
+        idle = next(site for site in sites[2:] if site.bundle.index in site.bundle.plan.cells[1])
+        idle.wait_for("averaged")
+        with StateFolder(idle.bundle.state_dir).average.open("r+b") as file:
+            file.seek(-64, os.SEEK_END)
+            file.write(b"\xff" * 64)
         wait_until(lambda: all(site.events("finished") for site in sites), "the final models")
         yield sites
     finally:
@@ -29,44 +35,33 @@ def sites(tmp_path_factory):
             site.clean_up()
 
 
-def checkpoint(site, kind):
-    return Checkpoints(getattr(StateFolder(site.bundle.state_dir), kind), print).last()
-
-
 pytestmark = pytest.mark.xdist_group("aligning")
 
 
-def test_the_manifest_says_which_correction_each_contribution_carries(sites):
-    manifest = sites[0].manifest
-    correction = manifest.corrections[0]
+def test_all_sites_end_on_one_correction_that_the_loop_has_shaped_too(sites):
+    (correction,) = sites[0].manifest.corrections
+    assert all(site.manifest == sites[0].manifest for site in sites)
+    assert all(len(site.events("turn_over")) > 1 for site in (sites[0], *sites[2:]))
     assert correction.passes > 0
     assert correction.loss_after <= correction.loss_before
-    carried = {entry.site: entry.correction for entry in manifest.contributors}
-    assert [carried[site.name] for site in (sites[0], *sites[2:])] == [correction.id] * 4
-    assert sites[2].status.site.align.passes == correction.passes
+    assert {site.name for site in (sites[0], *sites[2:])} <= set(correction.shaped_by)
+    assert sites[2].wait_for("aligned")["passes"] >= correction.passes
 
 
-def test_sites_in_the_preview_contribute_the_best_pass(sites):
-    trained = [tensor.name for tensor in sites[0].bundle.plan.layout.tensors if tensor.trainable]
-    own, first, second = (
-        np.concatenate([checkpoint(site, kind).weights[name].ravel() for name in trained])
-        for site, kind in ((sites[0], "checkpoints"), (sites[0], "corrected"), (sites[2], "corrected"))
-    )
-    has_gained = sites[0].manifest.corrections[0].best_pass > 0
-    assert np.allclose(first, second, atol=1e-5) == has_gained
-    assert np.array_equal(first, own) != has_gained
+def test_an_average_that_has_rotted_is_written_again_before_the_trainer_uses_it(sites):
+    assert sum(len(site.events("average_mended")) for site in sites) == 1
+    assert len({StateFolder(site.bundle.state_dir).average.read_bytes() for site in sites}) == 1
 
 
-def test_the_final_model_is_the_average_of_the_contributions_and_passes_are_no_steps(sites):
-    entries = {entry.site: entry for entry in sites[0].manifest.contributors}
-    frozen = [checkpoint(site, "corrected" if entries[site.name].correction else "checkpoints") for site in sites]
-    assert [entry.steps for entry in entries.values()] == [
-        checkpoint(site, "checkpoints").label.steps for site in sites
-    ]
-    assert max(entry.steps for entry in entries.values()) <= STEPS
-    final = read_state(sites[0].bundle.final_path)
-    for name in (tensor.name for tensor in sites[0].bundle.plan.layout.tensors if tensor.trainable):
-        mean = np.average(
-            [each.weights[name] for each in frozen], axis=0, weights=[each.label.weight for each in frozen]
-        )
-        np.testing.assert_allclose(final[name], mean, atol=1e-6)
+def test_the_average_is_that_of_the_sites_own_models_and_passes_are_no_steps(sites):
+    bundle, frozen = sites[0].bundle, [site.last_checkpoint() for site in sites]
+    entries = read_manifest(bundle.average_path).contributors
+    assert [entry.steps for entry in entries] == [each.label.steps for each in frozen]
+    assert max(entry.steps for entry in entries) <= STEPS
+    average, final = read_state(bundle.average_path), read_state(bundle.final_path)
+    trained = [tensor.name for tensor in bundle.plan.layout.tensors if tensor.trainable]
+    for name in trained:
+        weights = [each.label.weight for each in frozen]
+        mean = np.average([each.weights[name] for each in frozen], axis=0, weights=weights)
+        np.testing.assert_allclose(average[name], mean, atol=1e-6)
+    assert not all(np.array_equal(final[name], average[name]) for name in trained)

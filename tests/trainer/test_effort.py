@@ -6,13 +6,13 @@ from torch import nn
 from torch.optim import lr_scheduler as lr
 
 from skerry.formats.plan import SitePlan
-from skerry.planning.compute import FEWEST_UPDATES, PASSES, rows_drawn
+from skerry.planning.compute import EPOCHS, FEWEST_UPDATES, rows_drawn
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
 from skerry.tasks.model import layout_of
 from skerry.trainer.effort import Effort
 from skerry.trainer.pace import Pace
-from skerry.trainer.schedules import hold_schedules
+from skerry.trainer.schedules import Schedules
 
 BATCH = torch.zeros(32, 1), torch.zeros(32)
 
@@ -42,7 +42,7 @@ def test_slow_and_fast_machines_make_the_same_updates_and_see_what_they_have_tim
         assert updates >= 0.99 * (plan.training.updates if rows > 1000 else FEWEST_UPDATES)
         assert drawn == pytest.approx(rows_drawn(plan, rows, batch_s), rel=0.15)
     assert train(plan, 1000, 0.001)[0] == FEWEST_UPDATES < plan.training.updates
-    assert train(plan, 200_000, 0.001)[1] == pytest.approx(PASSES * 200_000, rel=0.05)
+    assert train(plan, 200_000, 0.001)[1] == pytest.approx(EPOCHS * 200_000, rel=0.05)
 
 
 def test_a_busy_site_that_was_down_makes_up_its_updates(plan):
@@ -63,9 +63,10 @@ def test_a_loops_schedule_does_not_depend_on_its_machine(kind, batches_an_update
     build, halfway = SCHEDULES[kind]
     optimizer = torch.optim.SGD(nn.Linear(1, 1).parameters(), 1.0)
     scheduler, rates = build(optimizer), []
-    (held,) = hold_schedules([scheduler])
+    held = Schedules([scheduler])
     for update in range(1, 101):
         for batch in range(1, batches_an_update + 1):
+            held.before_batch()
             optimizer.step()
             scheduler.step()
             held.after_batch(batch == batches_an_update, update / 100)

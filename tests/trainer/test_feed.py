@@ -9,7 +9,8 @@ import torch
 from torch.utils.data import DataLoader, Dataset
 
 from skerry.errors import BadInput
-from skerry.trainer.feed import Feed, random_state, seed_random_state, set_random_state
+from skerry.tasks.undo import random_state, seed_random_state, set_random_state
+from skerry.trainer.feed import Feed
 from skerry.trainer.tree import flatten, unflatten
 
 

@@ -4,12 +4,13 @@ import torch
 from torch import nn
 
 import skerry
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.tasks.model import state_of
 from skerry.trainer.trainee import Trainee
 from tests.learning.fleet import plan_for
 from tests.trainer import task
-from tests.trainer.sites import still_fleet
+from tests.trainer.loops import Wrapper
+from tests.trainer.sites import running_fleet, still_fleet
 
 
 @pytest.fixture(scope="module")
@@ -67,3 +68,34 @@ def test_a_model_with_another_activation_is_refused_with_the_sites_name(bundle):
     model = task.build_model()
     model[1] = nn.Sigmoid()
     assert f"at {bundle.name} computes another function" in refusal(bundle, model, model.parameters(), 100)
+
+
+def test_a_wrapper_still_sets_its_inner_optimizers_rate_after_a_restart(bundle):
+    model = task.build_model()
+    optimizer = Wrapper(model.parameters(), 0.5)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer.inner, 0.5)
+    trainee = Trainee(bundle.plan, model, optimizer, 10, {}, lambda: state_of(model))
+    trainee.resume(trainee.capture(0.5))
+    optimizer.param_groups[0]["lr"] = 0.25
+    assert optimizer.inner.param_groups[0]["lr"] == 0.25 and trainee.schedulers(()) == [scheduler]
+
+
+def waits_for_the_model(path):
+    model = task.build_model()
+    with (
+        pytest.raises(RunFailed, match="every site was excluded"),
+        skerry.join(path, model, torch.optim.SGD(model.parameters()), rows=1) as run,
+    ):
+        run.final_model()
+
+
+def test_a_loop_hears_that_there_is_no_model_while_its_daemon_stays_for_a_latecomer(tmp_path):
+    sites = running_fleet(tmp_path, 4, training_s=4, steps=50, grace="2s")
+    try:
+        for site in sites[1:]:
+            site.fork(waits_for_the_model)
+        assert [site.wait() for site in sites[1:]] == [0] * 3
+        assert all(site.bundle.is_occupied for site in sites[1:])
+    finally:
+        for site in sites:
+            site.clean_up()

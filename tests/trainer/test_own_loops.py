@@ -1,5 +1,6 @@
 """Loops that are less plain than `own_loop`, on real sites."""
 
+import itertools
 import json
 
 import pytest
@@ -9,9 +10,9 @@ from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, Dataset, TensorDataset
 
 import skerry
-from skerry.trainer.graphs import GraphWatch
 from skerry.trainer.optimizers import OptimizerWatch
 from tests.trainer import task
+from tests.trainer.loops import Subclass, Wrapper, plain, with_closure
 from tests.trainer.sites import running_fleet, wait_until
 
 STEPS = 602  # which leaves a sum of losses open at the cutoff
@@ -81,7 +82,40 @@ def reads_a_bad_row(path):
         run.final_model()
 
 
+def validates_by_steps(path):
+    model, optimizer, loader = parts()
+    seen = []
+    with skerry.join(path, model, optimizer, rows=400) as run:
+        for features, labels in run.batches(loader):
+            optimizer.zero_grad()
+            cross_entropy(model(features), labels).backward()
+            optimizer.step()
+            seen.append(run.steps)
+        assert seen == list(range(len(seen))) and len(seen) > run.steps
+        run.final_model()
+
+
+def hands_in_its_loss_and_leaves_early(path):
+    model, optimizer, loader = parts()
+    calls = itertools.count()
+
+    def loss(model, batch):
+        if next(calls) in (0, 1):
+            float(task.SECRET)
+        return cross_entropy(model(batch[0]), batch[1])
+
+    with skerry.join(path, model, optimizer, rows=400, loss=loss) as run:
+        for features, labels in itertools.islice(run.batches(loader), STEPS - 50):
+            optimizer.zero_grad()
+            cross_entropy(model(features), labels).backward()
+            optimizer.step()
+        run.final_model()
+    assert next(calls) > 8
+
+
 LOOPS = {
+    "validates": (validates_by_steps,),
+    "loss": (hands_in_its_loss_and_leaves_early,),
     "sums": (sums_losses, False),
     "steps first": (sums_losses, True),
     "bad batches": (meets_bad_batches,),
@@ -91,11 +125,11 @@ LOOPS = {
 
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
-    sites = dict(zip(LOOPS, running_fleet(tmp_path_factory.mktemp("run"), 4, training_s=25, steps=STEPS), strict=True))
+    sites = dict(zip(LOOPS, running_fleet(tmp_path_factory.mktemp("run"), 6, training_s=25, steps=STEPS), strict=True))
     try:
         for name, site in sites.items():
             site.fork(*LOOPS[name])
-        assert [site.wait() for site in sites.values()] == [0] * 4
+        assert [site.wait() for site in sites.values()] == [0] * 6
         for site in sites.values():
             wait_until(lambda site=site: site.status.score, "its score")
         yield sites
@@ -116,6 +150,12 @@ def test_a_loop_that_sums_losses_gossips_and_trains(fleet, name):
 
 
 @on_the_fleet
+def test_errors_in_passes_are_counted_and_quote_no_row(fleet):
+    assert fleet["loss"].status.trainer.problem.startswith("2 batch(es) failed in aligning, such as: ValueError")
+    assert task.SECRET not in fleet["loss"].output("events.jsonl") + fleet["loss"].output("status.json")
+
+
+@on_the_fleet
 def test_the_first_bad_batch_rolls_everything_back_and_later_ones_are_skipped(fleet):
     trainer = fleet["bad batches"].status.trainer
     assert trainer.rollbacks == 1
@@ -131,33 +171,19 @@ def test_a_batch_that_cannot_be_read_is_counted_and_is_no_step(fleet):
     assert task.SECRET not in json.dumps(site.events("skipped")) + site.output("status.json")
 
 
-@pytest.mark.parametrize("backend", [None, "aot_eager"])
-def test_a_forward_pass_is_pending_until_its_backward_pass(backend):
-    model = nn.Sequential(nn.Conv1d(1, 2, 3), nn.Flatten(), nn.Linear(4, 1))
-    watch, forward = GraphWatch(model), torch.compile(model, backend=backend) if backend else model
-    for _ in range(2):
-        loss = forward(torch.ones(2, 1, 4)).sum()
-        assert watch.is_pending()
-        loss.backward()
-        watch.note_idle(model.parameters())
-    loss = forward(torch.ones(2, 1, 4)).sum()
-    loss.backward()
-    assert not watch.is_pending()
-
-
-def test_steps_within_one_update_are_one_step_on_the_mean_gradient():
-    features, labels = task.rows(0, 96)
+@pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.AdamW, Wrapper, Subclass])
+@pytest.mark.parametrize("body", [plain, with_closure])
+def test_steps_within_one_update_are_one_step_on_the_mean_gradient(kind, body):
+    features, targets = task.rows(0, 96)[0].split(12, dim=1)
 
     def weights(batches_an_update):
         torch.manual_seed(0)
-        model = nn.Linear(16, 4)
-        optimizer, watch = torch.optim.AdamW(model.parameters(), 0.1), OptimizerWatch(model)
-        with watch.watching(lambda _: None):
+        model = nn.Linear(12, 4)
+        optimizer, watch = kind(model.parameters(), 0.1), OptimizerWatch(model)
+        with watch.watching():
             for number, rows in enumerate(torch.arange(96).chunk(2 * batches_an_update)):
                 watch.begin_batch(number // batches_an_update, (number + 1) % batches_an_update == 0)
-                optimizer.zero_grad(set_to_none=False)
-                cross_entropy(model(features[rows]), labels[rows]).backward()
-                optimizer.step()
+                (plain if kind is Subclass else body)(model, optimizer, (features[rows], targets[rows]), number)
                 assert model.weight.grad is not None
         return model.weight
 

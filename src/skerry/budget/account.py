@@ -12,6 +12,7 @@ from skerry.storage.disk import Disk
 from skerry.waiting import Backoff, Signal, change, now, until
 
 KEY = "ledger"
+REVIEW_EVERY_BYTES = 1000  # most charges are for one acknowledgement, and whoever needs a mark asks for it
 
 
 class Account:
@@ -21,6 +22,7 @@ class Account:
         self.settled_at = 0.0  # see `Context.until_settled`
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
+        self._unreviewed_bytes = 0
         self._due = Signal()
         self._asked = Signal()
         self._moved = Signal()
@@ -40,8 +42,11 @@ class Account:
 
     def record(self, amount: int, purpose: Purpose) -> None:
         self.ledger.charge(amount, purpose)
-        if self._next_reservation() or self._next_tranche():
-            self._due.fire()
+        self._unreviewed_bytes += amount
+        if self._unreviewed_bytes > REVIEW_EVERY_BYTES:
+            self._unreviewed_bytes = 0
+            if self._next_reservation() or self._next_tranche():
+                self._due.fire()
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return self.ledger.affords(amount, purpose, bulk=bulk)
@@ -58,10 +63,9 @@ class Account:
         """Calls that are not essential wait here, so that they leave half of the last reserve alone."""
         await until(lambda: self.ledger.has_calls_to_spare, self._moved)
 
-    async def until_covered(self, amount: Callable[[], int]) -> None:
-        """Wait until the cell has recorded this many more bytes."""
-        while not self.ledger.covers(amount(), bulk=True):
-            await self._wait_for_a_mark(amount(), bulk=True)
+    async def until_recorded(self) -> None:
+        while not self.ledger.is_bulk_recorded:
+            await self._wait_for_a_mark(0, bulk=True)
 
     async def until_prepaid_is_needed(self, patience_s: float) -> int:
         """Returns how many prepaid bytes to draw, once they are the last or the cell has not answered in time."""

@@ -7,7 +7,9 @@ mark, so a restart forfeits what was open, and no empty or old disk resets the c
 Bulk bytes never pass the witnessed mark. Control bytes may, because asking for a tranche takes some; they stay under
 the reserved mark, and the plan's margin covers those that a lost disk forgets.
 
-From the top, the budget is: the margin, the last reserve, the commit, the observer's share, aligning, and gossip.
+From the top, the budget is: the margin, the last reserve, the seal, the observer's share, the commit, aligning, and
+gossip. The commit may spend all below the last reserve. Aligning gets what the commit leaves below the observer's
+share.
 """
 
 import math
@@ -16,10 +18,11 @@ from collections import Counter
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import BudgetPlan
 
-COMMIT_PURPOSES = Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD
 STRANGERS_SHARE = 0.01
+UPKEEP_SHARE = 0.06  # of aligning's bytes, which can shrink, may pay for upkeep before gossip loses its last rounds
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
-FORFEIT_SHARE = 0.2  # of what is left for the commit: the most that one restart in it may forfeit
+FORFEIT_SHARE = 0.2  # of what is left for a stage of the merge: the most that one restart in it may forfeit
+_RATIONED = {Purpose.GOSSIP, Purpose.PASSES, Purpose.HANDOVER, Purpose.EARLIER_RUN, Purpose.OBSERVER, Purpose.STRANGERS}
 
 
 class Ledger:
@@ -33,7 +36,8 @@ class Ledger:
         self._inherited = 0  # the part of `spent` that earlier incarnations account for
         self._earlier: Counter[Purpose] = Counter()
         self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
-        self._merging = self._committing = self._finished = False
+        self._merging = self._aligning = self._finished = False
+        self._earlier_traffic_bytes = 0  # of this incarnation, before it finished
         self.spent = self.reserved = self.witnessed = 0
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
         self.this_incarnation: Counter[Purpose] = Counter()
@@ -93,8 +97,9 @@ class Ledger:
 
     @property
     def align_room(self) -> int:
-        """What the site can spend without touching the commit's bytes or the observer's."""
-        return self.bulk_room - self._plan.merge_bytes - max(0, self._unused(Purpose.OBSERVER))
+        """What the site can spend without touching the seal's bytes, the observer's, or those of a commit to come."""
+        commit_bytes = 0 if self._aligning else self._plan.merge_bytes
+        return self.bulk_room - self._plan.seal_bytes - max(0, self._unused(Purpose.OBSERVER)) - commit_bytes
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)
@@ -103,17 +108,24 @@ class Ledger:
         """Whether a later incarnation would count these bytes, were the site to crash right after sending them."""
         return self.spent + amount <= (self.witnessed if bulk else max(self.reserved, self.witnessed))
 
+    @property
+    def is_bulk_recorded(self) -> bool:
+        """Whether the cell's mark covers all that is spent below the last reserve, and so all that is prepaid."""
+        return self.witnessed >= min(self.spent, self._bulk_limit)
+
     def start_merge(self) -> None:
         self._merging = True
         if not self.is_inherited:
             self._least_tranche = self._plan.tranche_bytes
 
-    def start_commit(self) -> None:
-        self.start_merge()
-        self._committing = True
+    def start_aligning(self) -> None:
+        """The site has the average."""
+        self._merging = self._aligning = True
 
     def finish(self) -> None:
-        self._committing = self._finished = True
+        """Tranches start small again, since little may follow."""
+        self._merging, self._aligning, self._finished = True, False, True
+        self._least_tranche, self._earlier_traffic_bytes = self._step, self.this_incarnation.total()
 
     def prepay(self, amount: int) -> None:
         self.spent += amount
@@ -133,9 +145,13 @@ class Ledger:
         self.witnessed = self.recorded
 
     def next_reservation(self, waiting_bytes: int) -> int | None:
-        """The mark to write to disk now, if one is due. It follows the cell's, in case a restart reaches nobody."""
+        """The mark to write to disk now, if one is due. It follows the cell's, in case a restart reaches nobody.
+
+        Its lead grows with the incarnation's traffic, so that a short one forfeits next to nothing.
+        """
         mark = max(self.reserved, self.witnessed)
-        return self._next_mark(mark, self._step, waiting_bytes) or (mark if mark > self.reserved else None)
+        size = min(self._step, max(self._plan.margin_bytes // 8, self._traffic_bytes // 4))
+        return self._next_mark(mark, size, waiting_bytes) or (mark if mark > self.reserved else None)
 
     def next_tranche(self, waiting_bytes: int) -> int | None:
         """The mark to ask the cell for now, if one is due.
@@ -145,14 +161,19 @@ class Ledger:
         They shrink again near the commit's bytes, and as those run low.
         """
         if self.spent > self._bulk_limit:  # only control bytes are left, and the margin covers a few of those
-            is_due = min(self.spent, self._control_limit) > self.witnessed + self._plan.margin_bytes // 4
-            return min(self.spent, self._control_limit) if is_due else None
-        size = max(self._least_tranche, min(self._plan.tranche_bytes, self.this_incarnation.total()))
-        forfeitable = max(4 * self._step, int(FORFEIT_SHARE * self.bulk_room) if self._committing else self.align_room)
-        if self._committing and self.is_inherited:  # one restart makes the next likely
-            forfeitable = 3 * self._step
+            mark = min(self.spent, self._control_limit)
+            return mark if self.witnessed < max(self._bulk_limit, mark - self._plan.margin_bytes // 4) else None
+        size = max(self._least_tranche, min(self._plan.tranche_bytes, self._traffic_bytes))
+        room = self.align_room if self._aligning else self.bulk_room
+        forfeitable = max(4 * self._step, int(FORFEIT_SHARE * room) if self._merging else self.align_room)
+        if self._merging and self.is_inherited:  # one restart makes more likely, and this size is best for about four
+            forfeitable = 4 * self._step
         waiting_bytes = max(0, min(waiting_bytes, self._bulk_limit - self.spent))
         return self._next_mark(self.witnessed, min(size, forfeitable), waiting_bytes)
+
+    @property
+    def _traffic_bytes(self) -> int:
+        return self.this_incarnation.total() - self._earlier_traffic_bytes
 
     def _next_mark(self, mark: int, size: int, waiting_bytes: int) -> int | None:
         needed = self.spent + waiting_bytes
@@ -163,22 +184,25 @@ class Ledger:
 
     def _room(self, purpose: Purpose, bulk: bool) -> int:
         bulk_room = self.bulk_room
+        if purpose not in _RATIONED:
+            return bulk_room if bulk else self._control_limit - self.spent
         match purpose:
             case Purpose.GOSSIP:
-                return self.align_room - self._plan.align_bytes
-            case Purpose.PREVIEW | Purpose.PASSES:  # a peer may still need the last totals once the commit has begun
-                committed = sum(self.this_incarnation[each] for each in COMMIT_PURPOSES)
-                return self.align_room + min(committed, self._plan.merge_bytes)
+                upkeep_bytes = self._earlier[Purpose.UPKEEP] + self.this_incarnation[Purpose.UPKEEP]
+                lent_bytes = min(upkeep_bytes, int(UPKEEP_SHARE * self._plan.align_bytes))
+                return self.align_room - self._plan.align_bytes + lent_bytes
+            case Purpose.PASSES | Purpose.HANDOVER:
+                return self.align_room
             case Purpose.EARLIER_RUN:
                 return self.align_room if bulk and not self._finished else bulk_room
             case Purpose.OBSERVER if self._finished:
                 return bulk_room
+            case Purpose.OBSERVER if self._aligning and bulk:  # `fetch` of the average
+                return bulk_room - self._plan.seal_bytes
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled
                 return min(bulk_room, self._unused(purpose) - self._plan.observer_bytes // 4)
-            case Purpose.OBSERVER | Purpose.STRANGERS:
-                return min(bulk_room, self._unused(purpose))
             case _:
-                return bulk_room if bulk else self._control_limit - self.spent
+                return min(bulk_room, self._unused(purpose))
 
     def _unused(self, purpose: Purpose) -> int:
         cap = self._plan.observer_bytes if purpose is Purpose.OBSERVER else self._strangers_cap

@@ -15,12 +15,15 @@ class Purpose(IntEnum):
     SPREAD = 5
     OBSERVER = 6
     STRANGERS = 7  # answers to connections that never proved who they were
-    PREVIEW = 8  # aligning: the rounded average from which the passes start
+    PREVIEW = 8  # only in ledgers of version 2
     PASSES = 9  # aligning: the sums of gradients
     EARLIER_RUN = 10  # its result, for a site that has yet to finish it
+    HANDOVER = 11  # aligning: the model, from one turn to the next
+    SEAL = 12
 
 
-MERGE_PURPOSES = (Purpose.PREVIEW, Purpose.PASSES, Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD)
+COMMIT_PURPOSES = (Purpose.STORE, Purpose.DECIDE, Purpose.SUM, Purpose.SPREAD)
+MERGE_PURPOSES = (*COMMIT_PURPOSES, Purpose.PREVIEW, Purpose.PASSES, Purpose.HANDOVER, Purpose.SEAL)
 
 
 class OverBudget(Exception):

@@ -6,6 +6,7 @@ An empty disk forfeits it. A disk that is rolled back forgets what was drawn sin
 a site cannot tell an old disk from a sound one.
 """
 
+import asyncio
 from contextlib import suppress
 
 import msgspec
@@ -21,32 +22,46 @@ KEY = "prepaid"
 class Prepaid:
     def __init__(self, account: Account, control_db: Disk, emit: Emit) -> None:
         self._account, self._control_db, self._emit = account, control_db, emit
+        self._paid, self._is_recorded = asyncio.Event(), False
 
     async def open(self) -> None:
-        (stored,) = await self._control_db.get([KEY])
-        if stored and self._account.ledger.is_inherited:
-            self._account.ledger.prepaid = msgspec.msgpack.decode(stored, type=int)
+        (stored,), ledger = await self._control_db.get([KEY]), self._account.ledger
+        match msgspec.msgpack.decode(stored, type=int | tuple[int, int]) if stored and ledger.is_inherited else None:
+            case int(amount) if amount:
+                self._is_recorded = True
+            case amount, mark if mark <= ledger.reserved:
+                pass
+            case _:
+                return
+        ledger.prepaid = amount
+        ledger.finish()  # it has those bytes to draw on, even if its pieces have since gone bad
+        self._paid.set()
 
-    async def pay(self, download_bytes: int) -> None:
-        """Prepay half of what is left, or more if that makes one download. A lost disk must leave something."""
-        ledger = self._account.ledger
+    async def pay(self, download_bytes: int, own_bytes: int) -> None:
+        """Prepay half of what is left, or more if that makes one download, but not what the site may need itself.
 
-        def amount() -> int:
-            return max(0, ledger.bulk_room // 2, min(download_bytes, ledger.bulk_room * 3 // 4))
-
-        if amount() and not ledger.prepaid:
-            await self._account.until_covered(amount)
-            ledger.prepay(amount())
-            self._account.review()
-            with suppress(OSError):  # a restart then forfeits it
-                await self._write(ledger.prepaid)
-                self._emit("prepaid", bytes=ledger.prepaid)
+        A lost disk forfeits it all. So would a crash, were it not on disk before the cell records it.
+        """
+        account, ledger = self._account, self._account.ledger
+        await account.first_tranche(None)
+        with suppress(OSError):  # a restart then forfeits it
+            room = ledger.bulk_room
+            amount = max(room // 4, min(max(room // 2, download_bytes), room - max(own_bytes, room // 16)))
+            if amount > 0 and not self._paid.is_set():
+                ledger.prepay(amount)
+                await self._write((amount, ledger.spent))
+        self._paid.set()
 
     async def keep_drawing(self, patience_s: float, retries: Backoff) -> None:
         """Turn prepaid bytes into an open tranche, whenever bulk bytes have waited this long for the cell."""
         account, ledger = self._account, self._account.ledger
-        while True:
-            amount = await account.until_prepaid_is_needed(patience_s)
+        await self._paid.wait()
+        if ledger.prepaid and not self._is_recorded:
+            await account.until_recorded()
+            with suppress(OSError):
+                await self._write(ledger.prepaid)
+                self._emit("prepaid", bytes=ledger.prepaid)
+        while amount := await account.until_prepaid_is_needed(patience_s):
             try:
                 await self._write(ledger.prepaid - amount)
             except OSError:
@@ -55,5 +70,6 @@ class Prepaid:
                 ledger.draw(amount)
                 account.review()
 
-    async def _write(self, amount: int) -> None:
+    async def _write(self, amount: int | tuple[int, int]) -> None:
+        """Until the cell has recorded it, the amount comes with the mark that it lies under."""
         await self._control_db.put({KEY: msgspec.msgpack.encode(amount)})

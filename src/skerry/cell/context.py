@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from random import Random
 
 from skerry.budget.account import Account
@@ -14,6 +15,8 @@ from skerry.net.health import CellState, Health
 from skerry.net.peers import Peers
 from skerry.waiting import Background, Backoff, now
 
+GRACE_PATIENCES = 2
+AMPLE_SHARE = 2  # times the commit's bytes, as when those of aligning are still to come
 LOW_SHARE = 0.4  # of the commit's bytes; about what is left of them after a commit without faults
 
 
@@ -28,7 +31,7 @@ class Context:
     tasks: Background
     emit: Emit
 
-    @property
+    @cached_property
     def members(self) -> tuple[int, ...]:
         """This site's cell, itself included."""
         return self.topology.members(self.me)
@@ -39,7 +42,31 @@ class Context:
 
     @property
     def patience_s(self) -> float:
-        return self.plan.link.patience_s
+        """The plan's, or longer while this site or its peers are measured to be slow. Read it anew for each wait."""
+        return self.peers.patience.usual_s
+
+    @property
+    def slowness(self) -> float:
+        """By how much to stretch a time that was planned for idle processors. It is 1 in a healthy fleet."""
+        return self.patience_s / self.plan.link.patience_s
+
+    @property
+    def grace_s(self) -> float:
+        """How long a silent site is given to return. A slow fleet needs longer to notice that it has."""
+        return self.grace_for_s(self.me)
+
+    def grace_for_s(self, site: int) -> float:
+        return max(self.plan.merge.grace_s, GRACE_PATIENCES * self.peers.patience.extra_s(site))
+
+    @property
+    def stalled_s(self) -> float:
+        """A transfer that has not moved for this long is stuck. One pull can take as long as the whole sum."""
+        return self.grace_s + self.slowness * self.plan.merge.store_s
+
+    @property
+    def proposal_s(self) -> float:
+        """Ample time for another member to poll the cell, get a slot decided, and say so."""
+        return 4 * self.plan.link.round_trip_s + self.patience_s / 8
 
     def reaches_quorum(self) -> bool:
         return sum(map(self.peers.is_up, self.members)) >= majority(len(self.members))
@@ -47,10 +74,13 @@ class Context:
     def cell_state(self) -> CellState:
         return self.health.cell_state(now())
 
+    def has_ample_bytes(self) -> bool:
+        return self.account.ledger.bulk_room > AMPLE_SHARE * self.plan.budget.merge_bytes
+
     def defers_repairs(self) -> bool:
-        """Whether to give absent members time to return, before redoing their work."""
+        """Whether to give absent members time to return, before redoing their work. That only saves bytes."""
         is_low = self.account.ledger.bulk_room < LOW_SHARE * self.plan.budget.merge_bytes
-        state = self.cell_state()
+        state = CellState.STEADY if self.has_ample_bytes() else self.cell_state()
         return state is CellState.FLAPPING or (state is CellState.DEGRADED and (is_low or self.health.has_restarts()))
 
     async def until_settled(self) -> None:
@@ -58,7 +88,7 @@ class Context:
         await asyncio.sleep(max(0, self.account.settled_at - now()))
 
     def backoff(self, patiences: float, growth: float = 2.0, stalled_s: float = math.inf) -> Backoff:
-        return Backoff(patiences * self.patience_s, self.random, growth, stalled_s)
+        return Backoff(lambda: patiences * self.patience_s, self.random, growth, stalled_s)
 
     def name(self, site: int) -> str:
         return self.plan.sites[site].name

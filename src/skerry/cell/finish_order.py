@@ -1,12 +1,14 @@
 """The observer's order to end training early, and how it spreads from neighbour to neighbour.
 
-An order moves the run's cutoff and nothing else. Of two orders the earlier cutoff wins, so all sites come to agree. A
-site that has not heard yet is like one whose clock is slow: it may be late for the merge, but it votes as ever.
+An order moves the run's cutoff, and a quick one also closes aligning. Of two orders a quick one wins, and then the
+earlier cutoff, so all sites come to agree. A site that has not heard yet is like one whose clock is slow: it may be
+late for the merge, but it votes as ever.
 
 A site tells each neighbour until that neighbour has answered. One that loses the order with its disk greets its
 neighbours without `Standing.has_order`, and is told again.
 """
 
+import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -30,6 +32,7 @@ class FinishOrder:
         self._context, self._clock, self._control_db, self._is_genuine = context, clock, control_db, is_genuine
         self._order: Order | None = None
         self._untold: set[int] = set()
+        self.quick = asyncio.Event()
 
     async def open(self) -> None:
         (stored,) = await self._control_db.get([KEY])
@@ -50,12 +53,14 @@ class FinishOrder:
             if not self._is_genuine(request.order):
                 raise Refusal("the order was not signed for this run with the observer's present key")
             await self._take(request.order)
-        return FinishReply(self._clock.cutoff_s, self._clock.elapsed_s() if self._clock.is_agreed else None)
+        clock, standing = self._clock, self._context.peers.standing
+        elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
+        return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set())
 
     async def _take(self, order: Order) -> None:
-        if self._order is None or order.cutoff_s < self._order.cutoff_s:
+        if self._order is None or (not order.quick, order.cutoff_s) < (not self._order.quick, self._order.cutoff_s):
             self._obey(order)
-            self._context.emit("finish_ordered", cutoff_s=self._clock.cutoff_s)
+            self._context.emit("finish_ordered", cutoff_s=self._clock.cutoff_s, quick=order.quick)
             self.spread()
             with suppress(OSError):  # on a full disk, the neighbours remember it
                 await self._control_db.put({KEY: msgspec.msgpack.encode(order)})
@@ -63,6 +68,8 @@ class FinishOrder:
     def _obey(self, order: Order) -> None:
         self._order, peers = order, self._context.peers
         self._clock.advance_cutoff(order.cutoff_s)
+        if order.quick:
+            self.quick.set()
         peers.standing = msgspec.structs.replace(peers.standing, has_order=True)
 
     async def _keep_telling(self, peer: int) -> None:

@@ -14,7 +14,7 @@ from skerry.cell.poll import Poll
 from skerry.cell.voter import Voter, VoteRequest
 from skerry.errors import RunFailed
 from skerry.fleet.cells import majority
-from skerry.formats.manifest import Decision
+from skerry.formats.manifest import SEAL_SLOT, Decision, Seal
 from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Witness
 from skerry.waiting import now, until
 
@@ -27,7 +27,7 @@ MOST_SETTLING_PATIENCES = 12
 class Member:
     def __init__(self, context: Context, voter: Voter, clock: RunClock) -> None:
         self._context, self._voter, self._clock = context, voter, clock
-        self._round = 0
+        self._round, self._joined_at = 0, 0.0
         self._told_bytes = 0  # the latest mark that this process has sent out without a poll
         self._counted_incarnation = 0  # the meter has been charged for every incarnation up to this one
         self.first_contact = FirstContact(context)
@@ -87,13 +87,13 @@ class Member:
                 return
             await retries.sleep()
 
-    async def _try_ballot(self, ballot: Ballot, value: Decision) -> Decision | None:
-        poll = await self._poll(Prepare(value.site, ballot), Purpose.DECIDE, ballot.incarnation)
+    async def _try_ballot(self, ballot: Ballot, value: Decision | Seal) -> Decision | Seal | None:
+        poll = await self._poll(Prepare(value.site, ballot), Purpose.DECIDE, ballot.incarnation, narrow=True)
         if not poll.refusal:
             accepted = [vote.slot.accepted for vote in poll.tally.votes.values() if vote.slot and vote.slot.accepted]
             if accepted:
                 _, value = max(accepted, key=lambda vote: vote[0])
-            poll = await self._poll(Accept(ballot, value), Purpose.DECIDE, ballot.incarnation)
+            poll = await self._poll(Accept(ballot, value), Purpose.DECIDE, ballot.incarnation, narrow=True)
         if not poll.refusal:
             return value
         rival = poll.refusal.slot
@@ -140,12 +140,15 @@ class Member:
     async def _catch_up(self, incarnation: Incarnation) -> None:
         context = self._context
         retries = context.backoff(0.05)
-        while not await self._join(incarnation):
-            incarnation = self._next_incarnation()
+        for _ in range(2):  # if the site was frozen meanwhile, a copy of it may have run and spent bytes
+            while not await self._join(incarnation):
+                incarnation = self._next_incarnation()
+                self._correct_meter(incarnation)
+                await retries.sleep()
             self._correct_meter(incarnation)
-            await retries.sleep()
-        self._correct_meter(incarnation)
-        await self._voter.write(*context.members)  # a member that cannot grants nothing, but can use its peers' votes
+            await self._voter.write(*context.members, SEAL_SLOT)  # if it cannot, it can still use its peers' votes
+            if now() < self._joined_at + context.patience_s:
+                break
         self._voter.incarnation = self._counted_incarnation = incarnation.number
         self._voter.changed.fire()
         self.caught_up.set()
@@ -157,6 +160,7 @@ class Member:
         joined = await poll.run(
             lambda: tally.meets_every_majority() or (poll.is_exhausted() and tally.likely_meets_every_majority())
         )
+        self._joined_at = poll.voted_at
         for vote in (*tally.votes.values(), poll.refusal):
             if vote and vote.memory:
                 self._voter.memory.merge(vote.memory)

@@ -7,7 +7,7 @@ safe, and a member that lost its own can rebuild it from others'.
 from msgspec.structs import replace
 
 from skerry.errors import RunFailed
-from skerry.formats.manifest import Decision
+from skerry.formats.manifest import Decision, Seal
 from skerry.formats.messages import Ballot, Incarnation, Memory, Slot
 
 
@@ -68,13 +68,13 @@ class CellMemory:
         self.slots[site] = replace(slot, promised=ballot)
         return True
 
-    def accept(self, ballot: Ballot, value: Decision) -> bool:
+    def accept(self, ballot: Ballot, value: Decision | Seal) -> bool:
         if not self.prepare(value.site, ballot):
             return False
         self.slots[value.site] = replace(self.slot(value.site), accepted=(ballot, value))
         return True
 
-    def learn(self, value: Decision) -> None:
+    def learn(self, value: Decision | Seal) -> None:
         slot = self.slot(value.site)
         if slot.decided not in (None, value):
             raise RunFailed("this site's cell decided one slot twice: it lost more disks at once than it survives")

@@ -20,7 +20,7 @@ class Poll:
         self._asking: set[int] = set()
         self._retry_at = dict.fromkeys(context.members, 0.0)
         self._retries: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, growth=1.5))
-        self._began = now()
+        self._began = self.voted_at = now()
         self._answered = Signal()
         self.tally = Tally(context.members)
         self.refusal: Vote | None = None
@@ -56,6 +56,7 @@ class Poll:
         self._asking.remove(member)
         if vote and vote.granted:
             self.tally.add(member, vote)
+            self.voted_at = max(self.voted_at, asked_at)  # at the earliest
             if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
                 # From the call's middle, so that no delay makes a reading wrong by more than the clock's tolerance.
                 self.clock_offsets_s.append(vote.clock_unix_s - (asked_at + now()) / 2)

@@ -5,7 +5,7 @@ import msgspec
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.memory import CellMemory
-from skerry.formats.manifest import Decision
+from skerry.formats.manifest import SEAL_SLOT, Decision, Seal
 from skerry.formats.messages import Accept, Join, Memory, Prepare, Vote, Witness
 from skerry.net.transport import Refusal
 from skerry.storage.disk import Disk
@@ -22,7 +22,7 @@ class Voter:
         self.changed = Signal()  # of the incarnation, or of a decision
 
     async def open(self) -> None:
-        for stored in await self._control_db.get([_key(site) for site in self._context.members]):
+        for stored in await self._control_db.get([_key(site) for site in (*self._context.members, SEAL_SLOT)]):
             if stored:
                 self.memory.merge(msgspec.msgpack.decode(stored, type=Memory))
 
@@ -57,11 +57,16 @@ class Voter:
         return vote
 
     def decided(self, site: int) -> Decision | None:
-        return self.memory.slot(site).decided
+        decided = self.memory.slot(site).decided
+        return None if isinstance(decided, Seal) else decided
 
-    def learn(self, decision: Decision) -> None:
+    def seal(self) -> Seal | None:
+        decided = self.memory.slot(SEAL_SLOT).decided
+        return decided if isinstance(decided, Seal) else None
+
+    def learn(self, decision: Decision | Seal) -> None:
         """Nothing is written, since a decision can always be learned again."""
-        if self.decided(decision.site) != decision:
+        if self.memory.slot(decision.site).decided != decision:
             self.memory.learn(decision)
             self.changed.fire()
 

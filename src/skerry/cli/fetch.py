@@ -12,12 +12,15 @@ from rich.progress import Progress
 
 from skerry.cli.options import bundle_argument, json_option, out_option
 from skerry.cli.output import console, print_json
+from skerry.daemon.snapshot import withheld_scores
 from skerry.errors import BadInput
-from skerry.fleet.bundle import FINAL_FILE, Bundle
+from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
-from skerry.formats.score import Metric, Scores, headline
+from skerry.formats.plan import Plan
+from skerry.formats.score import Scores, headline, pooled_scores
 from skerry.ops.fetch import Fetched, fetch
 from skerry.ops.fetch_snapshot import fetch_snapshot
+from skerry.verify.wording import seal_rows
 
 
 @click.command("fetch")
@@ -37,9 +40,9 @@ from skerry.ops.fetch_snapshot import fetch_snapshot
 def command(
     bundle_path: Path, out: Path, audit: int, wait: bool, snapshot: bool, site: str | None, as_json: bool
 ) -> None:
-    """Download the final model and the sites' summaries, with the observer's bundle.
+    """Download the final model, the average and the sites' summaries, with the observer's bundle.
 
-    If it is cut off, run it again: it keeps what has arrived.
+    While the fleet aligns, it brings the average alone. If it is cut off, run it again: it keeps what has arrived.
     """
     if snapshot and (audit or wait):
         raise BadInput("--snapshot: --audit and --wait are for the final model; leave them out")
@@ -59,7 +62,8 @@ def command(
     if as_json:
         print_json(
             {
-                "model": out / FINAL_FILE,
+                "model": out / _file_of(fetched),
+                "average": out / AVERAGE_FILE,
                 "manifest": fetched.manifest,
                 "scores": scores,
                 "unreachable": fetched.unreachable,
@@ -67,7 +71,7 @@ def command(
             }
         )
     else:
-        _describe(fetched, out, list(scores.values()), bundle.plan.training.metric)
+        _describe(fetched, out, list(scores.values()), bundle.plan)
 
 
 def _snapshot(bundle: Bundle, out: Path, site: str | None, as_json: bool) -> None:
@@ -81,17 +85,27 @@ def _snapshot(bundle: Bundle, out: Path, site: str | None, as_json: bool) -> Non
         )
 
 
-def _describe(fetched: Fetched, out: Path, scores: list[Scores], chosen: Metric | None) -> None:
+def _file_of(fetched: Fetched) -> str:
+    return FINAL_FILE if fetched.manifest.stage == "final" else AVERAGE_FILE
+
+
+def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> None:
     manifest = fetched.manifest
     click.echo(
-        f"Wrote {out / FINAL_FILE}: model {manifest.model_digest[:12]}, from {len(manifest.contributors)} "
+        f"Wrote {out / _file_of(fetched)}: model {manifest.model_digest[:12]}, from {len(manifest.contributors)} "
         f"contributors, with {len(manifest.excluded)} excluded."
     )
-    metric = headline(next(iter(scores), None), chosen)
+    if manifest.stage == "average":
+        click.echo("No site has the final model yet. Fetch again later, or with --wait, to add it.")
+    for label, text in seal_rows(withheld_scores(plan, manifest, fetched.summaries.values()), manifest.cut_short):
+        click.echo(f"{label}: {text}.")
+    metric = headline(next(iter(scores), None), plan.training.metric)
     if metric and (values := [value for each in scores if (value := metric.of(each)) is not None]):
+        figures = metric.of(pooled_scores(scores)), statistics.median(values), min(values, key=metric.merit)
+        pooled, median, worst = map(metric.format, figures)
         click.echo(
-            f"On their own held-out rows, {len(values)} sites score it {metric.format(statistics.median(values))} "
-            f"at the median and {metric.format(min(values, key=metric.merit))} at the worst, by {metric.name}."
+            f"On their own held-out rows, {len(values)} sites score it {median} at the median and {worst} at the "
+            f"worst, by {metric.name}. On all of those rows together it scores {pooled}."
         )
     if absent := [name for name in fetched.unreachable if name not in fetched.summaries]:
         click.echo(f"No summary from {list_names(absent)}. Fetch again to add them.")

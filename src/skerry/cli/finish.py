@@ -16,14 +16,16 @@ from skerry.planning.forecast import forecast
 
 @click.command("finish")
 @bundle_argument
+@click.option("--quick", is_flag=True, help="Also skip aligning, which costs accuracy.")
 @json_option
-def command(bundle_path: Path, as_json: bool) -> None:
+def command(bundle_path: Path, quick: bool, as_json: bool) -> None:
     """End training now, and merge. It takes the observer's bundle, and cannot be undone.
 
-    A few sites are given a signed order, which they pass on to the rest. It is safe to repeat.
+    A few sites are given a signed order, which they pass on to the rest. Given while the fleet aligns, or with
+    --quick, it ends aligning too, and the fleet seals the best model that it has so far.
     """
     bundle = Bundle.open(bundle_path)
-    ordered = uvloop.run(order_finish(bundle))
+    ordered = uvloop.run(order_finish(bundle, quick=quick))
     if as_json:
         print_json(ordered)
         return
@@ -32,7 +34,12 @@ def command(bundle_path: Path, as_json: bool) -> None:
     click.echo(f"Training {when}{'' if ordered.is_new else ', as was already settled'}.")
     if ordered.told:
         click.echo(f"The order is with {list_names(ordered.told)}, and spreads from there.")
-    click.echo(
-        f"The merge takes about {format_duration(forecast(bundle.plan).window_s)}.\n"
-        f"Next: skerry fetch {shlex.quote(str(bundle_path))} --out result --wait"
-    )
+    takes = format_duration(ordered.merge_s)
+    if ordered.quick:
+        click.echo(f"The fleet aligns no further, and seals what it has. That takes about {takes}.")
+    elif bundle.plan.align:
+        average = format_duration(forecast(bundle.plan).commit_window_s)
+        click.echo(f"The merge takes about {takes}. The average exists after {average}, and --quick stops there.")
+    else:
+        click.echo(f"The merge takes about {takes}.")
+    click.echo(f"Next: skerry fetch {shlex.quote(str(bundle_path))} --out result --wait")

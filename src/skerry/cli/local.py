@@ -22,9 +22,11 @@ from skerry.fleet.config import load_fleet
 from skerry.fleet.units import Budget, format_bytes, format_duration
 from skerry.formats.score import describe_scores
 from skerry.rehearsal.faults import Faults
-from skerry.report.aligning import describe_losses
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
+from skerry.verify.wording import budget_would_help, describe_losses, grouped, seal_rows
+
+MOST_ROWS = 5
 
 
 @click.command()
@@ -112,25 +114,29 @@ def print_summary(summary: Summary) -> None:
             f"{summary.merge_share_of_bytes:.0%} of all bytes went to the merge",
         ),
     ]
-    if correction := summary.correction:
-        rows.append(
-            ("Aligning", f"{correction.passes} of {summary.passes_planned} passes; {describe_losses(correction)}")
-        )
-    elif summary.passes_planned and summary.contributors:
-        rows.append(("Aligning", "no site took part, so the model is the plain average"))
+    rows += grouped("Excluded", summary.exclusions.items(), MOST_ROWS)
+    rows += grouped("Data", ((site, note) for site, notes in summary.data_notes.items() for note in notes), MOST_ROWS)
+    if summary.passes_planned and summary.contributors:
+        sealed = describe_losses(summary.correction) if summary.correction else "the final model is the plain average"
+        rows.append(("Aligning", f"{summary.passes:,} of {summary.passes_planned:,} passes; {sealed}"))
+    if budget_would_help(summary.is_falling, summary.cut_short, summary.withheld):
+        rows.append(("", "the loss was still falling, so a larger budget would help"))
+    rows += seal_rows(summary.withheld, summary.cut_short)
     if summary.merge_window_s is not None:
         window = f"{format_duration(summary.merge_window_s)}, or {summary.merge_window_T:.2f} T"
         late = f"; {format_duration(summary.overtime_s)} past the deadline" if summary.overtime_s else ""
         rows.append(("Merge window", f"{window}; the floor is {summary.merge_floor_T:.2f} T{late}"))
     if summary.passes_planned and summary.commit_window_T is not None:
         rows.append(
-            ("Of that, the commit", f"{summary.commit_window_T:.2f} T; the floor is {summary.commit_floor_T:.2f} T")
+            ("Of that, the average", f"{summary.commit_window_T:.2f} T; the floor is {summary.commit_floor_T:.2f} T")
         )
     if summary.skipped_rows or summary.skipped_batches or summary.rollbacks:
         skipped = f"{summary.skipped_rows:,} rows and {summary.skipped_batches:,} batches"
         rows.append(("Skipped", f"{skipped}, with {summary.rollbacks:,} rollbacks; `skerry status` at a site says why"))
     if scores := describe_scores(summary.score, summary.metric):
         rows.append(("Score", scores))
+    if summary.correction and (scores := describe_scores(summary.average_score, summary.metric)):
+        rows.append(("Before aligning", scores))
     print_table(rows)
 
 

@@ -1,6 +1,8 @@
 """`skerry plan`: what a run will cost and survive, before any byte is spent."""
 
 import dataclasses
+import statistics
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -12,8 +14,8 @@ from skerry.fleet.cells import KEEPERS
 from skerry.fleet.config import Fleet, load_fleet, with_budget
 from skerry.fleet.units import Budget, Price, format_bytes, format_duration
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Plan
-from skerry.planning.compute import PASSES
+from skerry.formats.plan import Plan, SitePlan
+from skerry.planning.compute import EPOCHS
 from skerry.planning.forecast import Forecast, forecast
 from skerry.planning.planner import make_plan
 
@@ -127,12 +129,17 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         rows += "; a site that has more trains on only some. Without `steps`, it sees them all"
     else:
         steps = f"{training.updates:,} updates" if training.updates else "flat out"
-        rows = f"all of each site's, {PASSES} times or more if its machine has the time; `skerry doctor` says if it has"
+        rows = f"all of each site's, {EPOCHS} times or more if its machine has the time; `skerry doctor` says if it has"
     gossip = f"{plan.gossip.rounds:,} exchanges of {format_bytes(plan.gossip.round_bytes)} ({plan.gossip.method})"
-    aligning = "none"
+    aligning, turns = "none", ""
     if align := plan.align:
-        passes = f"up to {align.sums.passes:,} passes of {format_bytes(align.pass_bytes)}"
-        aligning = f"a preview and {passes}, in about {span(align.expected_s)} and at most {span(align.duration_s)}"
+        sums, cells = align.sums, len(plan.cells)
+        aligning = f"up to {sums.passes(cells):,} passes of {format_bytes(align.pass_bytes)}"
+        aligning += f", in about {span(align.expected_s)} and at most {span(align.duration_s)}"
+        if sums.laps:
+            width = "one cell" if sums.width == 1 else f"{sums.width} cells"
+            turns = f"{sums.turns(cells):,} turns of {width} and {sums.turn_passes:,} passes"
+            turns += f", then {sums.closing_passes:,} passes of all sites; a site works in {sums.site_passes:,}"
     commit = f"{span(expected.commit_window_s)}, with a floor of {span(expected.commit_floor_s)}"
     precision = "lossless" if plan.merge.bits is None else f"{plan.merge.bits:g} bits a value"
     until_told = ", and until its neighbours have the result" if plan.merge.stays_until_told else ""
@@ -142,10 +149,11 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Rows", rows),
         ("Gossip", gossip if plan.gossip.rounds else "none"),
         ("Core", _core(plan.layout)),
-        ("Aligning", aligning),
         ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),
+        ("Aligning", aligning),
+        *([("Turns", turns)] if turns else []),
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
-        *([("", f"of which the commit takes {commit}")] if plan.align else []),
+        *([("", f"the average comes first, in {commit}")] if plan.align else []),
         ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence in the commit"),
         ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers{until_told}"),
         ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),
@@ -153,6 +161,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("", f"{expected.lost_disks_survived} in each cell back with a lost disk at once"),
         ("", f"the loss of any {KEEPERS} of a saved contribution's {KEEPERS + 1} holders"),
         ("Disk", f"{format_bytes(expected.disk_bytes)} a site, besides its data"),
+        ("Memory", f"about {format_bytes(expected.memory_bytes)} a site, besides its data and a batch's activations"),
     ]
     if price:
         for label, way, what in (("Bill", "sent", "the bytes that the fleet sends"), ("", "both", "both directions")):
@@ -181,6 +190,13 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
             "Aligning does not fit, so the final model is the plain average of the sites' own."
             " Raise the budget or the duration."
         )
-    if len({(site.budget_bytes, site.up_bytes_s, site.down_bytes_s) for site in plan.sites}) > 1:
-        notes.append("All sites follow one plan, made for the smallest budget and the slowest link.")
+    limits: dict[str, Callable[[SitePlan], float]] = {
+        "the smallest budget": lambda site: site.budget_bytes,
+        "the slowest link": lambda site: min(site.up_bytes_s, site.down_bytes_s),
+    }
+    for what, amount in limits.items():
+        least, usual = min(plan.sites, key=amount), statistics.median(map(amount, plan.sites))
+        if amount(least) < usual:
+            share = f"{amount(least) / usual:.0%} of the median site's"
+            notes.append(f"All sites follow one plan, made for {what}: that of {least.name}, at {share}.")
     return notes

@@ -24,7 +24,9 @@ from skerry.ops.salvage import plan_salvage
     help='When every site will be running its new bundle, such as "in 2 h".',
 )
 @click.option("--without", metavar="SITE", multiple=True, help="Leave out a site that is gone for good.")
-@click.option("--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: as in FLEET]")
+@click.option(
+    "--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: FLEET's, less its gossip]"
+)
 @click.option("--name", type=parse_name, metavar="NAME", help="The new run's name. [default: the old one + -salvage]")
 @json_option
 def command(
@@ -39,7 +41,8 @@ def command(
     """Start a new run from the checkpoints of one whose merge can never finish.
 
     FLEET is the stuck run's fleet file. Copy each new bundle over the site's old one, and restart its node. No site
-    trains: each contributes its last checkpoint, and the stuck run stays unfinished.
+    trains: each contributes its last checkpoint, and the stuck run stays unfinished. If sites have its average,
+    `fetch` that first: it has the work of the sites that are gone.
     """
     stuck = load_fleet(fleet_path)
     fleet, plan = plan_salvage(stuck, name or f"{stuck.run.name}-salvage", start, budget, without)

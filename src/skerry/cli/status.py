@@ -1,7 +1,7 @@
 """`skerry status`"""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -17,12 +17,10 @@ from skerry.formats.plan import OBSERVER, Plan
 from skerry.formats.score import describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
-from skerry.report.aligning import describe_losses
+from skerry.verify.wording import Row, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 20
 MOST_WAITERS = 2
-
-Row = tuple[str, str]
 
 
 @click.command("status")
@@ -76,10 +74,11 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         "Budget",
         f"{format_bytes(site.bytes_spent)} of {format_bytes(site.budget_bytes)} spent ({purposes or 'idle'})",
     )
-    yield from _aligning_rows(plan, [site])
+    yield from _aligning_rows(plan, site, site.phase == "aligning")
     if site.elapsed_s >= plan.cutoff_s:
         saved = "contribution saved; " if site.saved else ""
-        yield "Merge", f"{saved}holds {site.pieces_held} of the {site.pieces} pieces of the result"
+        held = "" if site.average_digest else f"{site.pieces_held} of the {site.pieces} pieces of "
+        yield "Merge", f"{saved}holds {held}the average"
         yield "Outcome", site.outcome + (f": {site.reason}" if site.reason else "")
     if site.model_digest:
         yield "Model", site.model_digest
@@ -89,7 +88,7 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         points = [point.score for point in snapshot.history if point.score is not None]
         earlier = points[: -1 : max(1, len(points) // 4)]
         over_time = " → ".join(map(trainer.metric.format, [*earlier, trainer.score]))
-        yield "Score", f"{trainer.metric.name.replace('_', ' ')} {over_time} of this site's own model"
+        yield "Score", f"{trainer.metric.words} {over_time} of this site's own model"
     yield from (("Waiting", _describe(need)) for need in needs([snapshot]))
     if site.unreachable:
         yield "Unreachable", list_names(site.unreachable)
@@ -130,7 +129,7 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
             yield "Clock", _timeline(as_ordered(plan, sites), fleet.elapsed_s, fleet.overdue)
             if ordered := sum(site.ordered_cutoff_s is not None for site in sites):
                 yield "Order", f"to finish early has reached {ordered} of the {len(sites)} sites that answered"
-        yield from _aligning_rows(plan, sites)
+        yield from _aligning_rows(plan, fleet, "aligning" in fleet.phases)
         top = max(sites, key=lambda s: s.bytes_spent / s.budget_bytes)
         yield (
             "Budget",
@@ -145,31 +144,26 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     for need in fleet.waiting[:most]:
         yield "Waiting", f"{_describe(need)} (at {list_names(need.waiting_at, most and MOST_WAITERS)})"
     troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
-    yield from _grouped("Excluded", fleet.excluded.items(), most)
-    yield from _grouped("Problem", troubles, most)
+    yield from grouped("Excluded", fleet.excluded.items(), most)
+    yield from grouped("Problem", troubles, most)
     notes = ((name, note) for name, snapshot in fleet.sites.items() for note in snapshot.trainer.data_notes)
-    yield from _grouped("Files", notes, most)
-    yield from _grouped("No answer", fleet.unreachable.items(), most)
+    yield from grouped("Files", notes, most)
+    yield from grouped("No answer", fleet.unreachable.items(), most)
 
 
-def _aligning_rows(plan: Plan, sites: list[SiteStatus]) -> Iterator[Row]:
-    """By the site that is furthest along."""
-    if plan.align and (reports := [site.align for site in sites if site.align]):
-        report = max(reports, key=lambda report: report.passes)
-        yield "Aligning", f"{report.passes} of up to {plan.align.sums.passes} passes; {describe_losses(report)}"
-    elif any(site.phase == "aligning" for site in sites):
-        yield "Aligning", "making the preview"
-
-
-def _grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:
-    """One row for each reason, with the sites that it holds for."""
-    groups: dict[str | None, list[str]] = {}
-    for name, reason in reasons:
-        groups.setdefault(reason, []).append(name)
-    for reason, names in list(groups.items())[:most]:
-        yield label, f"{list_names(names, most)}: {reason}"
-    if most and len(groups) > most:
-        yield label, "and more; --all lists them"
+def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -> Iterator[Row]:
+    if plan.align and (report := seen.align):
+        sums = plan.align.sums
+        passes = f"{report.passes:,} of up to {sums.passes(len(plan.cells)):,} passes"
+        yield "Aligning", f"{passes}; {describe_losses(report)}"
+        if report.cells and is_aligning:
+            names = [plan.sites[site].name for cell in report.cells for site in plan.cells[cell]]
+            whose = "all sites" if len(names) == len(plan.sites) else list_names(names, MOST_WAITERS)
+            yield (
+                "Turn",
+                f"{report.turn + 1} of {report.turns}, by {whose}; about {format_duration(report.left_s)} left",
+            )
+    yield from seal_rows(seen.withheld, seen.cut_short)
 
 
 def _trend_line(trend: Trend) -> list[str]:

@@ -9,20 +9,23 @@ from rich.text import Text
 
 from skerry.cli.options import json_option
 from skerry.cli.output import console, print_json, print_table
-from skerry.formats.manifest import Manifest
+from skerry.formats.manifest import Correction, Manifest
 from skerry.verify.verdict import Verdict
 from skerry.verify.verify import verify
+from skerry.verify.wording import seal_rows
 
 _STYLES = {"passed": "bold green", "failed": "bold red", "not checked": "yellow"}
+_RIVALS = {"constant": "a constant prediction", "parent": "the model that it started from"}
 
 
 @click.command()
 @click.argument("path", type=click.Path(path_type=Path))
+@click.option("--promises", "only_promises", is_flag=True, help="Exit with 0 even if the model is of no use.")
 @json_option
-def command(path: Path, as_json: bool) -> None:
-    """Check a final model and print its manifest.
+def command(path: Path, only_promises: bool, as_json: bool) -> None:
+    """Check a final model or an average, print its manifest, and judge whether it is of use.
 
-    Given the folder that `local` or `fetch` wrote, also recompute the average and check each promise. Exits with 1 if
+    Given the folder that `local` or `fetch` wrote, also recompute both models and check each promise. Exits with 1 if
     a check fails; what the folder holds no evidence for is "not checked".
     """
     verdict = verify(path)
@@ -32,7 +35,7 @@ def command(path: Path, as_json: bool) -> None:
         if verdict.manifest:
             _print_manifest(verdict.manifest, in_full=verdict.kind == "model")
         print_verdict(verdict)
-    sys.exit(0 if verdict.ok else 1)
+    sys.exit(0 if verdict.ok or (only_promises and verdict.promises_ok) else 1)
 
 
 def print_verdict(verdict: Verdict) -> None:
@@ -45,6 +48,17 @@ def print_verdict(verdict: Verdict) -> None:
             screen.print(Padding.indent(Text(f"{check.name}{note}: {check.detail}", style="dim"), 15))
     for gap in verdict.gaps:
         screen.print(Text.assemble((f"{'no record':<12}", _STYLES["not checked"]), f" {gap}"))
+    for check in verdict.use:
+        status = (f"{check.status:<12}", _STYLES[check.status])
+        screen.print(Text.assemble(status, f" Of use, beside {_RIVALS[check.name]}"))
+        screen.print(Padding.indent(Text(check.detail, style="dim"), 15))
+    for note in verdict.notes:
+        screen.print(Text.assemble((f"{'note':<12}", _STYLES["not checked"]), f" {note}"))
+
+
+def _describe(correction: Correction) -> str:
+    shaped = f", shaped by {len(correction.shaped_by):,} sites" if correction.shaped_by else ""
+    return f"{correction.id[:12]}, of {correction.best_pass:,} passes{shaped}"
 
 
 def _print_manifest(manifest: Manifest, in_full: bool) -> None:
@@ -55,6 +69,8 @@ def _print_manifest(manifest: Manifest, in_full: bool) -> None:
             ("Model digest", manifest.model_digest),
             ("Precision", "lossless" if manifest.bits is None else f"{manifest.bits:g} bits"),
             ("Sites", f"{len(manifest.contributors):,} contributed, {len(manifest.excluded):,} excluded"),
+            *(("Correction", _describe(correction)) for correction in manifest.corrections[:1]),
+            *seal_rows(manifest.withheld, None),
         ]
     )
     click.echo()

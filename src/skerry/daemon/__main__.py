@@ -12,6 +12,7 @@ ARRIVAL_S = 60.0
 async def host_first_trainer(daemon: Daemon) -> None:
     """Stay for the program that started us. A site whose first trainer fails its checks has nothing to stay on for."""
     trainer = daemon.trainer
+    await daemon.parent.is_here.wait()
     await trainer.wait_for(lambda: trainer.visits > 0, ARRIVAL_S)
     await trainer.wait_for(lambda: not trainer.attached, None)
     if not daemon.folder.joined.exists():

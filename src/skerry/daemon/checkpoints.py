@@ -9,20 +9,18 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import ml_dtypes  # noqa: F401  (teaches NumPy bfloat16)
 import msgspec
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
-from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
-from safetensors.numpy import save_file
 
-from skerry.formats.events import Emit
+from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import Correction
-from skerry.storage.files import make_folder, replacing
+from skerry.storage.files import make_folder
+from skerry.tensors.files import write_tensors
 from skerry.tensors.state import State
 
 CHECKPOINT_VERSION = 1
@@ -37,6 +35,7 @@ class Label(Struct, frozen=True, kw_only=True):
     typical_weight: float
     behind: bool  # the site had not yet caught up with its peers' model
     correction: Correction | None = None  # which the weights include
+    refused: str | None = None  # why the weights must not be shared: the site's readings are far from the fleet's
     version: int = CHECKPOINT_VERSION
 
 
@@ -52,7 +51,7 @@ class Damaged(Exception):
 
 
 class Checkpoints:
-    def __init__(self, folder: Path, emit: Emit) -> None:
+    def __init__(self, folder: Path, emit: Emit = unheard) -> None:
         self._folder = folder
         self._emit = emit
 
@@ -66,7 +65,7 @@ class Checkpoints:
         parts = {"weights": checkpoint.weights, "rest": checkpoint.rest}
         tensors = {f"{part}/{name}": array for part, arrays in parts.items() for name, array in arrays.items()}
         checksums = {part: _checksum(label, arrays) for part, arrays in parts.items()}
-        save = partial(_save, path, tensors, {"label": label, **checksums})
+        save = partial(write_tensors, path, tensors, {"label": label, **checksums})
         try:
             save()
         except OSError:
@@ -93,14 +92,6 @@ class Checkpoints:
     def _keep_only(self, kept: list[Path]) -> None:
         for path in set(self._folder.iterdir()) - set(kept):
             path.unlink()
-
-
-def _save(path: Path, tensors: dict[str, NDArray[Any]], metadata: dict[str, str]) -> None:
-    with replacing(path) as draft:
-        try:
-            save_file(tensors, draft, metadata)
-        except SafetensorError as error:
-            raise OSError(f"{path}: {error}") from error
 
 
 def _read(path: Path, weights_only: bool) -> Checkpoint:

@@ -16,7 +16,7 @@ import uvloop
 
 from skerry import linux
 from skerry.daemon import trainer_messages as messages
-from skerry.daemon.call_back import CALL_BACK, call_back
+from skerry.daemon.calling import CALL_BACK, call_back
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.earlier_runs import earlier_handlers
 from skerry.daemon.event_log import EventLog
@@ -26,15 +26,16 @@ from skerry.daemon.host import Host
 from skerry.daemon.inspection import answer_inspection
 from skerry.daemon.learner import FolderLearner
 from skerry.daemon.metrics import serve_metrics
+from skerry.daemon.parent import ParentModel
 from skerry.daemon.port import kept_for_node
 from skerry.daemon.rounded_model import rounded_model
-from skerry.daemon.site import Site
+from skerry.daemon.site import NO_MODEL, Site
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
 from skerry.errors import EXCLUDED_STATUS, BadInput, shareable
 from skerry.fleet.bundle import Bundle
-from skerry.formats.messages import MODEL, Gossip, Inspect
+from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
 from skerry.formats.plan import OBSERVER
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
@@ -121,6 +122,8 @@ class Daemon:
         self.trainer.align_port = site.align.trainer if site.align else None
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._gossip_relay.follow)
+        self.parent = ParentModel(bundle, site.peers, host.random, self.trainer.record_failure)
+        site.route(PullParent, self.parent.answer)
         site.route(Inspect, self._answer_inspection)
         self.snapshot()
         stack.callback(self._status_writer.post)
@@ -138,6 +141,7 @@ class Daemon:
         site, beside = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._status_writer.keep_current(self.snapshot), self._train_and_gossip(), self._announce_end()):
             tasks.spawn(chore)
+        tasks.spawn(self.parent.obtain(self.site.caught_up))
         for disk in self._disks:
             tasks.spawn(disk.failure())
         tasks.spawn(DoctorUsage(self.bundle.path).keep_settling(self.site.account, self.site.caught_up))
@@ -175,8 +179,9 @@ class Daemon:
             await change(self.site.clock.moved)
 
     async def _announce_end(self) -> None:
-        await self.site.finished.wait()
-        self.trainer.announce(messages.Finished())
+        await self.site.ended.wait()
+        self.trainer.dismissed |= not self.site.manifest
+        self.trainer.announce(messages.Finished() if self.site.manifest else messages.Failed(NO_MODEL))
 
     def _on_report(self) -> None:
         if self.site.caught_up.is_set():

@@ -1,4 +1,4 @@
-"""Telling latecomers of an earlier run its result, after this site has moved on to the next run.
+"""Telling an earlier run's latecomers and observer its result, after this site has moved on to the next run.
 
 The answers come from that run's piece store in `earlier/`, which is only read. This site is no longer a member of that
 run's cell, so it abstains from every vote and keeps nothing. The bytes are charged to the present run.
@@ -13,18 +13,21 @@ import msgspec
 
 from skerry.budget.meter import Purpose
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.inspection import answer_inspection
 from skerry.daemon.router import decode_request
+from skerry.daemon.snapshot import read_snapshot
 from skerry.errors import BadInput
-from skerry.fleet.bundle import FINAL_FILE
+from skerry.fleet.bundle import FINAL_FILE, STATUS_FILE
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats import messages as m
-from skerry.formats.series import DECISIONS, TOTALS_PREFIX, piece_key
+from skerry.formats.chunks import CHUNKS_PREFIX
+from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX, piece_key
 from skerry.merge.pieces.resume import shorten
 from skerry.net.transport import Handler, Parcel
-from skerry.storage.sqlite import SqliteReader
+from skerry.storage.sqlite import read_values
 from skerry.tensors.files import read_manifest
 
-FINISHED = m.Standing(finished=True)
+FINISHED = m.Standing(averaged=True, sealed=True)
 
 
 def earlier_handlers(bundle_path: Path) -> dict[str, Handler]:
@@ -34,11 +37,11 @@ def earlier_handlers(bundle_path: Path) -> dict[str, Handler]:
         piece_db = StateFolder(final_path.parent / STATE_DIR).piece_db
         with suppress(BadInput):
             if piece_db.exists() and (manifest := read_manifest(final_path)):
-                handlers[manifest.plan] = partial(_receive, piece_db)
+                handlers[manifest.plan] = partial(_receive, piece_db, final_path.with_name(STATUS_FILE))
     return handlers
 
 
-async def _receive(piece_db: Path, _: int, payload: bytes) -> Parcel:
+async def _receive(piece_db: Path, status_path: Path, _: int, payload: bytes) -> Parcel:
     answer: object = None
     bulk = False
     match request := decode_request(payload):
@@ -50,19 +53,19 @@ async def _receive(piece_db: Path, _: int, payload: bytes) -> Parcel:
             answer = m.Opinion(None, overdue=False, holding=False)
         case m.Keep():
             answer = m.Kept(willing=False)
+        case m.Inspect() if snapshot := await asyncio.to_thread(read_snapshot, status_path):
+            answer = answer_inspection(request, lambda: snapshot)
         case m.Pull():
-            is_total = request.series.startswith(TOTALS_PREFIX)
-            pieces = (
-                await asyncio.to_thread(_read, piece_db, request) if is_total or request.series == DECISIONS else {}
-            )
-            answer, bulk = m.Pieces(pieces, False, FINISHED), is_total and bool(pieces)
+            is_bulk = request.series.startswith((TOTALS_PREFIX, CHUNKS_PREFIX))
+            is_result = is_bulk or request.series in (DECISIONS, SEAL)
+            pieces = await asyncio.to_thread(_read, piece_db, request) if is_result else {}
+            answer, bulk = m.Pieces(pieces, False, FINISHED), is_bulk and bool(pieces)
     return Parcel(msgspec.msgpack.encode(answer), Purpose.EARLIER_RUN, bulk, m.Urgency.RESTORING)
 
 
 def _read(piece_db: Path, request: m.Pull) -> dict[int, bytes]:
     try:
-        with SqliteReader(piece_db) as reader:
-            stored = reader.get([piece_key(request.series, piece) for piece in request.pieces])
+        stored = read_values(piece_db, [piece_key(request.series, piece) for piece in request.pieces])
     except (OSError, BadInput):  # an operator may delete the earlier run's state at any time
         return {}
     return shorten({piece: data for piece, data in zip(request.pieces, stored, strict=True) if data}, request.begun)

@@ -18,9 +18,12 @@ class StateFolder:
         self.piece_db = path / "shelf.db"
         self.generations = path / "generations.json"
         self.checkpoints = path / "checkpoints"
-        self.corrected = path / "corrected"  # the last checkpoint plus the correction, in the same format
+        self.corrected = path / "corrected"  # of format 2 only: the last checkpoint plus the site's own correction
         self.initial = path / "initial.safetensors"
+        self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
         self.score = path / "score.json"
+        self.withheld = path / "withheld.msgpack"  # the final model's sums, where no seal has judged it
+        self.targets = path / "targets"  # what the fleet takes them for, where this site's own rows would mislead it
         self.trainer_lock = path / "trainer.lock"
         self.trainer_socket = path / "trainer.sock"
         self.joined = path / "joined"  # exists once a trainer has passed its checks here

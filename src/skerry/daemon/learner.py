@@ -1,4 +1,4 @@
-"""The merge's view of a real site: it contributes a checkpoint, and the final model goes into the bundle."""
+"""The merge's view of a real site: it contributes a checkpoint, and the fleet's models go into the bundle."""
 
 import asyncio
 
@@ -6,9 +6,10 @@ from skerry.daemon.checkpoints import Checkpoint, Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import Bundle, file_digest
 from skerry.formats.events import Emit
 from skerry.formats.manifest import Manifest
+from skerry.formats.withheld import Withheld
 from skerry.merge.learner import NothingToContribute, Trained
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State
@@ -20,7 +21,9 @@ class FolderLearner:
     def __init__(self, bundle: Bundle, trainer: TrainerServer, emit: Emit) -> None:
         self._bundle, self._trainer = bundle, trainer
         self._folder = StateFolder(bundle.state_dir)
+        self._average_digest = ""
         trained = StateFolder(bundle.salvaged_state_dir or bundle.state_dir)
+        # A run of format 2 that was stopped in its commit must not mix sites' own models with their aligned ones.
         self._checkpoints = [Checkpoints(folder, emit) for folder in (trained.corrected, trained.checkpoints)]
 
     @property
@@ -30,9 +33,8 @@ class FolderLearner:
     async def freeze(self) -> Trained:
         """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
         trainer, merge = self._trainer, self._bundle.plan.merge
-        stepping = (*ACTIVE, "stalled")  # it also looks stalled when the whole machine has just woken up
+        stepping = {*ACTIVE, "stalled"} - {"aligning"}  # it also looks stalled when the whole machine has just woken up
         await trainer.wait_for(lambda: trainer.status.state not in stepping, min(trainer.patience_s, merge.grace_s / 2))
-        await trainer.wait_for(lambda: trainer.status.state != "aligning", merge.grace_s / 2)
         await trainer.wait_for(lambda: trainer.status.state not in WRITING, merge.store_deadline_s / 2)
         checkpoint = await asyncio.to_thread(self._last_checkpoint)
         if checkpoint is None and trainer.status.problem == (reason := self._bundle.plan.training.too_few_rows):
@@ -40,9 +42,15 @@ class FolderLearner:
         if checkpoint is None or checkpoint.label.steps == 0:
             raise NothingToContribute(f"it had no checkpoint at the cutoff: {_why_untrained(trainer.status)}")
         label = checkpoint.label
+        if label.refused:
+            raise NothingToContribute(label.refused)
         if label.behind:
             raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
-        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, label.correction)
+        return _trained(checkpoint)
+
+    async def checkpoint(self, steps: int) -> Trained | None:
+        last = await asyncio.to_thread(self._last_checkpoint)
+        return _trained(last) if last and last.label.steps == steps else None
 
     def _last_checkpoint(self) -> Checkpoint | None:
         return next(filter(None, (each.last(weights_only=True) for each in self._checkpoints)), None)
@@ -53,8 +61,27 @@ class FolderLearner:
             await asyncio.sleep(INITIAL_POLL_S)
         return state
 
+    async def share_average(self, state: State) -> None:
+        await asyncio.to_thread(write_state, self._folder.average, self._bundle.plan.layout, state)
+        self._average_digest = await asyncio.to_thread(file_digest, self._folder.average)
+
+    async def is_average_sound(self) -> bool:
+        try:
+            return await asyncio.to_thread(file_digest, self._folder.average) == self._average_digest
+        except OSError:
+            return False
+
+    async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
+        return await self._trainer.score(correction, adjusts=adjusts)
+
     async def publish(self, state: State, manifest: Manifest) -> None:
-        await asyncio.to_thread(write_state, self._bundle.final_path, self._bundle.plan.layout, state, manifest)
+        path = self._bundle.final_path if manifest.stage == "final" else self._bundle.average_path
+        await asyncio.to_thread(write_state, path, self._bundle.plan.layout, state, manifest)
+
+
+def _trained(checkpoint: Checkpoint) -> Trained:
+    label = checkpoint.label
+    return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, label.correction)
 
 
 def _why_untrained(trainer: TrainerStatus) -> str:

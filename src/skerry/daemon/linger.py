@@ -70,7 +70,7 @@ class Linger:
         return [
             peer
             for peer in context.topology.neighbours(context.me)
-            if not (standings[peer].finished if peer in standings else peer in self._told)
+            if not (standings[peer].sealed if peer in standings else peer in self._told)
         ]
 
     async def _keep_telling(self) -> None:

@@ -84,7 +84,7 @@ class SiteCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         snapshot = self._snapshot()
-        site, trainer = snapshot.site, snapshot.trainer
+        site, trainer, withheld = snapshot.site, snapshot.trainer, snapshot.site.withheld
         labels = {"run": self._plan.name, "site": site.site}
         for name, meaning, value in (
             ("elapsed_seconds", "Time since the start, on the run's clock", site.elapsed_s),
@@ -108,6 +108,15 @@ class SiteCollector(Collector):
             ("drift", "Distance to peers' models, as measured by exchanges", trainer.drift),
             ("exchanges", "Completed gossip exchanges", trainer.exchanges),
             ("rollbacks", "Returns to a checkpoint after unsound weights", trainer.rollbacks),
+            ("aligning_passes", "Passes so far, over all turns", site.align.passes if site.align else None),
+            ("aligning_left_seconds", "At the pace so far", site.align.left_s if site.align else None),
+            ("aligning_cut_short", "1 if aligning ended before its time", site.cut_short is not None),
+            ("withheld_score", "The final model's, on all sites' withheld rows", withheld.final if withheld else None),
+            (
+                "model_of_use",
+                "0 if that is no better than a constant or its parent",
+                withheld is None or withheld.is_of_use,
+            ),
         ):
             if value is not None:
                 gauge = GaugeMetricFamily(f"skerry_{name}", meaning)

@@ -57,7 +57,7 @@ def affordable_bits(plan: Plan, ledger: Ledger) -> float:
 
 
 def round_checkpoint(plan: Plan, folder: StateFolder, bits: float) -> bytes:
-    checkpoint = Checkpoints(folder.checkpoints, lambda *_, **__: None).last(weights_only=True)
+    checkpoint = Checkpoints(folder.checkpoints).last(weights_only=True)
     initial = folder.initial_weights(plan)
     if checkpoint is None or initial is None or checkpoint.label.behind or not checkpoint.label.steps:
         raise Refusal("it has no checkpoint of the fleet's model yet")

@@ -12,13 +12,19 @@ from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.errors import RunFailed
 from skerry.formats import messages as m
+from skerry.formats.align_messages import AlignRequest
+from skerry.formats.chunks import CHUNKS_PREFIX
+from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.plan import OBSERVER
+from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
+from skerry.merge import chunks
 from skerry.merge.align import stage
 from skerry.merge.merge import Merge
 from skerry.merge.serve import purpose_of
 from skerry.net.transport import Parcel, Refusal
 
-Routed = TypeVar("Routed", m.Gossip, m.Inspect)
+Routed = TypeVar("Routed", m.Gossip, m.Inspect, m.PullParent)
+RESULT = TOTALS_PREFIX, CHUNKS_PREFIX
 REQUESTS: msgspec.msgpack.Decoder[m.Request] = msgspec.msgpack.Decoder(m.Request)
 
 
@@ -32,7 +38,7 @@ def decode_request(payload: bytes) -> m.Request:
 class Router:
     def __init__(self, context: Context, voter: Voter, member: Member, merge: Merge, order: FinishOrder) -> None:
         self._context, self._voter, self._member, self._merge = context, voter, member, merge
-        self._peers, self._order = context.peers, order
+        self._peers, self._order, self._sender = context.peers, order, merge.commit.copies.sender
         self._routes: dict[type, Callable[[int, Any], Awaitable[bytes | None]]] = {}
 
     def route(self, kind: type[Routed], handler: Callable[[int, Routed], Awaitable[bytes | None]]) -> None:
@@ -48,10 +54,15 @@ class Router:
         except RunFailed as error:  # a transport would only tell the caller
             self._context.tasks.fail(error)
             raise Refusal(str(error)) from error
-        purpose = _purpose(peer, request)
-        has_pieces = isinstance(answer, m.Pieces) and bool(answer.pieces) and purpose is not Purpose.DECIDE
-        has_total = isinstance(answer, m.AlignReply) and bool(answer.total and answer.total.payload)
-        bulk = has_pieces or has_total or (isinstance(request, m.Gossip) and answer is not None) or request == m.MODEL
+        align = self._merge.align if isinstance(request, AlignRequest) else None
+        purpose = align.purpose_of(answer) if align else _purpose(peer, request)
+        is_small = isinstance(request, m.Pull) and request.series in (DECISIONS, SEAL)
+        has_pieces = isinstance(answer, m.Pieces) and bool(answer.pieces) and not is_small
+        if purpose is Purpose.HANDOVER and not has_pieces:  # or a site that has spent those bytes would seem to be down
+            purpose = Purpose.UPKEEP
+        has_total = stage.has_payload(answer)
+        is_relayed = isinstance(request, m.Gossip | m.PullParent) and answer is not None
+        bulk = has_pieces or has_total or is_relayed or request == m.MODEL
         return Parcel(msgspec.msgpack.encode(answer), purpose, bulk, m.urgency_of(request))
 
     def _check_allowed(self, peer: int, request: m.Request) -> None:
@@ -62,7 +73,7 @@ class Router:
                 raise Refusal("this connection is only for orders")
             case m.Hello() | m.Inspect() | m.Pull():
                 return
-            case m.Gossip() | m.Addend() | m.PollTotal() if peer != OBSERVER:
+            case _ if isinstance(request, m.Gossip | m.PullParent | m.Relay | AlignRequest) and peer != OBSERVER:
                 return
             case m.Prepare(site=site) | m.AskOpinion(site=site):
                 concerned = [site]
@@ -72,7 +83,7 @@ class Router:
                 concerned = [record.site, *record.keepers, *keepers]
             case _:
                 concerned = []
-        if not {peer, *concerned} <= set(self._context.members):
+        if not {peer, *concerned} <= {*self._context.members, SEAL_SLOT}:
             raise Refusal("only members of this cell may ask that, and only about each other")
 
     async def answer(self, peer: int, request: m.Request) -> object:
@@ -83,6 +94,8 @@ class Router:
                     if not request.standing.has_order:
                         self._order.tell(peer)
                 return self._peers.standing
+            case m.Relay() | m.Survey() | m.Assess() | m.Prepare() | m.Accept() if _is_for_seal(request):
+                return await self._merge.sealing.answer(peer, request)
             case m.Join() | m.Witness() | m.Prepare() | m.Accept():
                 return await self._voter.vote(peer, request)
             case m.Finish():
@@ -90,31 +103,43 @@ class Router:
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():
-                self._merge.hear(request)
+                self._merge.commit.hear(request)
             case m.AskOpinion():
-                return self._merge.decide.opinion(request.site)
-            case m.Addend() | m.PollTotal() if self._merge.align:
+                return self._merge.commit.decide.opinion(request.site)
+            case _ if isinstance(request, AlignRequest) and self._merge.align:
                 return await self._merge.align.answer(peer, request)
             case m.Keep():
-                self._merge.note_commit()
-                return await self._merge.copies.answer(request)
+                return await self._merge.commit.copies.answer(request)
+            case m.Pull() if request.series.startswith(RESULT) and not self._sender.has_the_turn(peer):
+                return m.Pieces({}, False, self._peers.standing)
+            case m.Pull() if request.series.startswith(CHUNKS_PREFIX):
+                return await self._merge.chunks.answer(request)
             case m.Pull():
-                return await self._merge.server.answer(peer, request)
-            case m.Gossip() | m.Inspect() if type(request) in self._routes:
+                return await self._merge.commit.server.answer(peer, request)
+            case m.Gossip() | m.Inspect() | m.PullParent() if type(request) in self._routes:
                 return await self._routes[type(request)](peer, request)
         return None
 
 
+def _is_for_seal(request: m.Request) -> bool:
+    match request:
+        case m.Relay() | m.Survey() | m.Assess() | m.Accept(value=Seal()) | m.Learn(value=Seal()):
+            return True
+    return isinstance(request, m.Prepare) and request.site == SEAL_SLOT
+
+
 def _purpose(peer: int, request: m.Request) -> Purpose:
     match request:
-        case m.Pull():
-            return purpose_of(peer, request)
         case _ if peer == OBSERVER:
             return Purpose.OBSERVER
+        case m.Pull():
+            return chunks.purpose_of(request) if request.series.startswith(CHUNKS_PREFIX) else purpose_of(peer, request)
+        case _ if _is_for_seal(request):
+            return Purpose.SEAL
         case m.Gossip():
             return Purpose.GOSSIP
-        case m.Addend() | m.PollTotal():
-            return stage.purpose_of(request.name)
+        case m.PullParent():
+            return Purpose.EARLIER_RUN
         case m.Keep() | m.Announce():
             return Purpose.STORE
         case m.Prepare() | m.Accept() | m.Learn() | m.AskOpinion():

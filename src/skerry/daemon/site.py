@@ -28,7 +28,13 @@ from skerry.net.peers import Peers
 from skerry.waiting import Background, change, now, race
 
 TRANCHE_DELAY_S = 0.3  # of queues and syncing, on top of the round trips
+CRAWLING_SHARE = (
+    0.3  # of its planned rate. Where bytes are tight, a faster site keeps its work, which peers would pay for
+)
 ONE_DOWNLOAD = 1.1  # finished sums: what serving one latecomer costs, with its calls
+OWN_MARGINS = 16  # what a site keeps for its own restarts, unless a neighbour is late. A lost disk takes up to three
+
+NO_MODEL = "every site was excluded, so there is no model; each site's log says why"
 
 
 class Site:
@@ -46,23 +52,32 @@ class Site:
         self._context = Context(plan, index, topology, self.peers, self.account, host.random, self._tasks, host.emit)
         self._voter = Voter(self._context, host.control_db, self.clock)
         self._member = Member(self._context, self._voter, self.clock)
+        self._order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
         self._merge = Merge(
-            self._context, self._voter, self._member, self.clock, host.piece_db, host.learner, host.offload
+            self._context,
+            self._voter,
+            self._member,
+            self.clock,
+            host.piece_db,
+            host.learner,
+            host.offload,
+            self._order.quick,
         )
+        self._commit = self._merge.commit
         self._prepaid = Prepaid(self.account, host.control_db, host.emit)
         self._linger = Linger(self._context, host.control_db)
-        self._order = FinishOrder(self._context, self.clock, host.control_db, host.is_genuine)
         self._router = Router(self._context, self._voter, self._member, self._merge, self._order)
         self.align = self._merge.align
         self.route = self._router.route
         self.caught_up = self._member.caught_up
         self.finished = asyncio.Event()
+        self.ended = asyncio.Event()  # with a model, or without
         self.manifest: Manifest | None = None
 
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
-        await asyncio.gather(self.account.open(), self._voter.open(), self._merge.open(), self._order.open())
-        await self._prepaid.open()
+        await asyncio.gather(self.account.open(), self._voter.open(), self._order.open())
+        await asyncio.gather(self._merge.open(), self._prepaid.open())
         self._host.emit("started")
         try:
             self._tasks.spawn(self.account.keep_reserving(self._context.backoff(0.25, growth=1.5)))
@@ -86,16 +101,19 @@ class Site:
             budget_bytes=self.plan.sites[self.index].budget_bytes,
             bytes_spent=ledger.used,
             bytes_by_purpose={purpose.name.lower(): amount for purpose, amount in ledger.by_purpose().items()},
-            saved=self._merge.store.saved,
+            saved=self._commit.store.saved,
             outcome="excluded" if excluded else "contributed" if decision else "unknown",
             reason=decision.reason if isinstance(decision, Exclusion) else None,
-            pieces_held=self._merge.pieces_held(),
+            pieces_held=self._commit.pieces_held(),
             pieces=self.plan.merge.pieces,
             waiting=self._waiting(),
-            unreachable=self._context.names(self.peers.health.down_since),
+            unreachable=self._context.names(self.peers.unreachable()),
             ordered_cutoff_s=self.clock.cutoff_s if self.clock.cutoff_s < self.plan.cutoff_s else None,
             model_digest=self.manifest.model_digest if self.manifest else None,
-            align=self.align.trainer.report if self.align else None,
+            average_digest=self._merge.average.model_digest if self._merge.average else None,
+            align=self.align.status() if self.align else None,
+            cut_short=self.manifest.cut_short if self.manifest else self._merge.cut_short(),
+            withheld=self.manifest.withheld if self.manifest else None,
         )
 
     async def _answer_itself(self, peer: int, request: Request) -> object:
@@ -107,41 +125,49 @@ class Site:
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())
+        self._tasks.spawn(self._prepaid.keep_drawing(self._context.patience_s / 4, self._context.backoff(0.25, 1.5)))
         self._tasks.spawn(self._watch_own_link())
         self.manifest = await self._merge.run()
         self.account.ledger.finish()
-        self.peers.share_standing(msgspec.structs.replace(self.peers.standing, finished=True), Purpose.SPREAD)
+        standing = msgspec.structs.replace(self.peers.standing, averaged=True, sealed=True)
+        self.peers.share_standing(standing, Purpose.SEAL if self.align else Purpose.SPREAD)
+        self.ended.set()
         if not self.manifest:
             await self._linger.without_model()
-            raise RunFailed("every site was excluded, so there is no model; each site's log says why")
+            raise RunFailed(NO_MODEL)
         self._tasks.spawn(self._provide_for_latecomers())
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
         self.account.report()
-        await self._linger.with_model(lambda: self._merge.server.last_served_at)
+        await self._linger.with_model(self._merge.last_served_at)
 
     async def _provide_for_latecomers(self) -> None:
         """A lost disk forfeits what is prepaid, so a site that has just restarted first waits to see that it lasts."""
-        context, has_restarted = self._context, self.peers.standing.late or not self._merge.committing.is_set()
+        has_restarted = self.peers.standing.late or not self._commit.begun.is_set()
         if has_restarted and not self.account.ledger.prepaid:
             await asyncio.sleep(self.plan.merge.grace_s)
-        await self._prepaid.pay(round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes)))
-        await self._prepaid.keep_drawing(context.patience_s / 4, context.backoff(0.25, growth=1.5))
+        sum_bytes = round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes))
+        present = set(filter(self.peers.is_up, self.peers.averaged))
+        is_needed = not present.issuperset(self._context.topology.neighbours(self.index))
+        own_bytes = 0 if is_needed else OWN_MARGINS * self.plan.budget.margin_bytes
+        await self._prepaid.pay(max(sum_bytes, self.plan.budget.seal_bytes), own_bytes)
 
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.
 
         So does one whose disk fails, or that has long been unable to reach what its share needs.
         """
-        await self._merge.committing.wait()
+        await self._commit.begun.wait()
         checks, able_at = self._context.backoff(0.125, growth=1.05), now()
-        while not self.finished.is_set() and (self.peers.standing.late or not self.peers.standing.slow):
+        while self.peers.standing.late or not self.peers.standing.slow:
             await checks.sleep()
-            if self._context.reaches_quorum() and not any(item.sites for item in self._merge.out_of_reach()):
+            if self.peers.standing.averaged:
+                return
+            if self._context.reaches_quorum() and not any(item.sites for item in self._commit.out_of_reach()):
                 able_at = now()
             if (
-                self._merge.has_disk_failed()
-                or self._host.transport.is_slow()
+                self._commit.has_disk_failed()
+                or self._host.transport.is_slow(0.5 if self._context.has_ample_bytes() else CRAWLING_SHARE)
                 or now() - able_at > self.plan.merge.grace_s
             ):
                 self._host.emit("slow")
@@ -152,7 +178,7 @@ class Site:
         looks = self._context.backoff(1, growth=1.2)
         previous: tuple[Waiting, ...] = ()
         logged: tuple[Waiting, ...] = ()
-        while not self.peers.standing.finished:
+        while not self.peers.standing.sealed:
             await asyncio.sleep(self._context.patience_s / 2)
             waiting = self._waiting()
             lasting = tuple(item for item in waiting if item in previous)
@@ -168,17 +194,17 @@ class Site:
     def _phase(self) -> Phase:
         if self.finished.is_set():
             return "finished"
-        if self._merge.has_begun or self._merge.pieces_held():
+        if self._commit.begun.is_set() or self._commit.pieces_held():
             return self._merge.phase()
         if not self.caught_up.is_set():
             return "catching_up"
         return "training" if self.clock.elapsed_s() >= 0 else "waiting_for_start"
 
     def _waiting(self) -> tuple[Waiting, ...]:
-        if self.peers.standing.finished:
+        if self.peers.standing.sealed:
             return self._linger.waiting()
         if not self._voter.incarnation or not self._context.reaches_quorum():
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
                 return (Waiting("a new run, as its budget is spent", ()),)
             return (Waiting("a quorum of its cell", self._context.names_down(self._context.members)),)
-        return tuple(self._merge.waiting()) if self._merge.has_begun else ()
+        return tuple(self._merge.waiting()) if self._commit.begun.is_set() else ()

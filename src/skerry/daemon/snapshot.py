@@ -1,13 +1,17 @@
 """`status.json`: all that a site says about itself at one moment."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
 
+from skerry.formats.manifest import Manifest
+from skerry.formats.plan import Plan
 from skerry.formats.score import Metric
 from skerry.formats.status import SiteStatus
+from skerry.formats.withheld import Withheld, WithheldScores, pool
 
 SNAPSHOT_VERSION = 1
 _RENAMED_STATE = b'"state":"catching_up"', b'"state":"fetching_model"'  # as 0.2 wrote it, and as it is now
@@ -79,6 +83,15 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     history: tuple[Progress, ...]
     score: dict[str, Any] | None  # of the final model, on this site's own held-out rows
     milestones: dict[str, float] = {}  # when the merge's events first happened here, on the run's clock
+    withheld: bytes = b""  # a run without a seal: the final model's sums on this site's withheld rows
+
+
+def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> WithheldScores | None:
+    """Those of the seal, or else those that the sites have reported of a final model without one."""
+    reports = [each for each in snapshots if each]
+    parts = (msgspec.msgpack.decode(each.withheld, type=Withheld) for each in reports if each.withheld)
+    known = (each.withheld for each in (sealed, *(report.site for report in reports)) if each and each.withheld)
+    return next(known, None) or pool(parts).scores(plan.training.metric, [site.name for site in plan.sites])
 
 
 def read_snapshot(path: Path) -> Snapshot | None:

@@ -14,11 +14,12 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, read_snapshot, write_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.formats.status import SiteStatus
+from skerry.formats.withheld import Withheld
 
 REFRESH_S = 4.0
 SOONEST_REFRESH_S = 0.5  # after an event
 HISTORY_POINTS = 48
-MILESTONES = ("aligned", "frozen", "saved", "excluded", "manifest", "finished")
+MILESTONES = ("frozen", "saved", "excluded", "manifest", "averaged", "aligned", "sealing", "sealed", "finished")
 
 
 class StatusWriter:
@@ -26,13 +27,13 @@ class StatusWriter:
 
     def __init__(self, bundle: Bundle, log: EventLog, elapsed_s: Callable[[], float]) -> None:
         self._bundle, self._log, self._elapsed_s = bundle, log, elapsed_s
-        self._score_path = StateFolder(bundle.state_dir).score
+        self._folder = StateFolder(bundle.state_dir)
         earlier = read_snapshot(bundle.status_path)
         self.earlier_trainer = earlier.trainer if earlier else TrainerStatus()
         self._history = list(earlier.history) if earlier else []
         self._milestones = dict(earlier.milestones) if earlier else {}
         self._score: dict[str, Any] | None = None
-        self._scored = False
+        self._scored, self._withheld = False, b""
         self._news = asyncio.Event()
 
     def emit(self, event: str, /, **fields: object) -> None:
@@ -51,12 +52,15 @@ class StatusWriter:
             self._log.emit("progress", **msgspec.structs.asdict(self._history[-1]), exchanges=trainer.exchanges)
 
     def look_for_score(self) -> None:
-        if self._scored or not self._score_path.exists():
+        if self._scored or not self._folder.score.exists():
             return
         try:
-            self._score = msgspec.json.decode(self._score_path.read_bytes(), type=dict[str, Any] | None)
+            self._score = msgspec.json.decode(self._folder.score.read_bytes(), type=dict[str, Any] | None)
+            if self._folder.withheld.exists():
+                msgspec.msgpack.decode(withheld := self._folder.withheld.read_bytes(), type=Withheld)
+                self._withheld = withheld
         except (OSError, msgspec.DecodeError):
-            self._score_path.unlink()  # it has gone bad on the disk, and the trainer scores the model again
+            self._folder.score.unlink()  # it has gone bad on the disk, and the trainer scores the model again
         else:
             self._scored = True
             self.emit("scored", score=self._score)
@@ -71,6 +75,7 @@ class StatusWriter:
             history=tuple(self._history),
             milestones=dict(self._milestones),
             score=self._score,
+            withheld=self._withheld,
         )
         return self.latest
 

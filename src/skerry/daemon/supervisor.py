@@ -51,7 +51,7 @@ class Supervisor:
         daemon.snapshot()  # which logs the score
 
     async def _keep_training(self, daemon: Daemon) -> None:
-        """Nobody is there to restart a trainer. Once aligning is over, one is needed only for the initial weights.
+        """Nobody is there to restart a trainer. Past the cutoff, a run that does not align needs only initial weights.
 
         Only a task that is wrong from the first start ends the site. Data may yet be mounted, and a disk be cleared.
         """
@@ -59,6 +59,7 @@ class Supervisor:
         longest_s = max(FIRST_RETRY_S, min(LONGEST_RETRY_S, LONGEST_RETRY_SHARE * plan.cutoff_s))
         fatal_causes = ("task",) if self.waits_for_data else ("task", "data")
         retry_s = FIRST_RETRY_S
+        await daemon.parent.is_here.wait()
         while True:
             began_s = time.monotonic()
             if failure := await self._train(daemon):
@@ -70,7 +71,7 @@ class Supervisor:
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, longest_s)
             past_cutoff = site.caught_up.is_set() and site.clock.elapsed_s() >= site.clock.cutoff_s
-            is_over = (past_cutoff and site.status().phase != "aligning") or trainer.status.state == "done"
+            is_over = (past_cutoff and not plan.align) or trainer.status.state == "done"
             has_initial = is_over and await asyncio.to_thread(daemon.folder.initial_weights, plan) is not None
             if trainer.dismissed or has_initial:
                 return

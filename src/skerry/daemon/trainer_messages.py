@@ -7,9 +7,9 @@ import msgspec
 from msgspec import Struct
 
 from skerry.daemon.snapshot import TrainerStatus
-from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
+from skerry.merge.align.trainer_port import Offer, Order
 
-LINK_VERSION = 1
+LINK_VERSION = 2
 LENGTH = struct.Struct("!Q")
 
 
@@ -77,7 +77,7 @@ class Failed(Struct, tag=True):
 
 
 FromTrainer = Attach | Report | Event | Said | Offer
-FromDaemon = Welcome | Clock | Turn | Drop | Stop | Finished | Failed | Totals | Replay | Aligned
+FromDaemon = Welcome | Clock | Turn | Drop | Stop | Finished | Failed | Order
 
 
 def frame(message: FromTrainer | FromDaemon) -> bytes:

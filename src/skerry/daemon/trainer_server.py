@@ -16,6 +16,7 @@ from skerry.daemon import trainer_messages as messages
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
+from skerry.formats.withheld import Withheld
 from skerry.merge.align.trainer_port import Offer, TrainerPort
 from skerry.waiting import Signal, until
 
@@ -106,6 +107,9 @@ class TrainerServer:
         finally:
             del self._turns[exchange]
 
+    async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
+        return await self.align_port.score(correction, adjusts) if self.align_port else None
+
     def drop(self, exchange: int) -> None:
         if self.gossips:
             self._send(messages.Drop(exchange))
@@ -122,6 +126,8 @@ class TrainerServer:
         except (asyncio.IncompleteReadError, ConnectionError):
             if self._trainer is writer:
                 self._detach()
+        except asyncio.CancelledError:
+            pass  # the daemon is ending, and Python 3.11 prints a traceback for a handler that ends cancelled
         finally:
             writer.close()
 
@@ -132,6 +138,7 @@ class TrainerServer:
 
     def _attach(self, writer: asyncio.StreamWriter) -> None:
         self.hang_up()
+        self._end_exchange()
         self._trainer, self._heard_at_s = writer, time.monotonic()
         self.visits += 1
         self._changed.fire()
@@ -140,10 +147,14 @@ class TrainerServer:
 
     def _detach(self) -> None:
         self._trainer = None
+        self._end_exchange()
         for exchange in self._turns:
             self._answer(exchange, None)
         if self._status.state in ACTIVE + WRITING:
-            self.record_failure("the trainer was killed")
+            if messages.Finished in self._standing:  # nothing waits for it now, and the supervisor ends it
+                self._update(replace(self._status, state="done"))
+            else:
+                self.record_failure("the trainer was killed")
         self._changed.fire()
 
     def _handle(self, message: messages.FromTrainer) -> None:
@@ -159,13 +170,15 @@ class TrainerServer:
             case messages.Said(exchange, payload):
                 self._answer(exchange, payload)
             case Offer() if self.align_port:
+                self._end_exchange()
                 self._exchange = asyncio.create_task(self._answer_offer(self.align_port, message))
 
     async def _answer_offer(self, port: TrainerPort, offer: Offer) -> None:
-        asker = self._trainer
-        answer = await port.exchange(offer)
-        if self._trainer is asker:
-            self._send(answer)
+        self._send(await port.exchange(offer))
+
+    def _end_exchange(self) -> None:
+        if self._exchange:
+            self._exchange.cancel()
 
     def _update(self, status: TrainerStatus) -> None:
         before, self._status = self._status, status

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from itertools import zip_longest
 
 from skerry.data.options import column_key
-from skerry.errors import BadInput
+from skerry.errors import QuotingError
 
 MOST_NOTES = 10  # a task may read hundreds of sources, and each status carries their notes
 ADVICE = 'Pass the same features=[...] at every site, or map each to its column with features={"name": "column"}.'
@@ -68,9 +68,10 @@ def check_reads(site: str, fleets: Sequence[str] | None) -> None:
     taken = [read for read in reads.values() if not read.is_stated]
     if not fleets:
         if named := [read for read in taken if not _are_numbered(read.columns)]:
-            raise BadInput(
+            raise QuotingError(
                 f"{site}: {named[0].source} is read without features=, and no site's files were there to compare with "
-                f"when the bundles were written. Pass features={list(named[0].columns)}, and provision again."
+                f"when the bundles were written. Pass features={list(named[0].columns)}, and provision again.",
+                f"{site}: {named[0].source} is read without features=. Pass it, and provision again.",
             )
         return
     agreeing = [read for read in reads.values() if not difference(read.columns, fleets)]
@@ -78,7 +79,9 @@ def check_reads(site: str, fleets: Sequence[str] | None) -> None:
     suspects = [read for read in taken if len(read.columns) > 1] if agreeing else list(reads.values())
     for read in suspects:
         if found := difference(read.columns, fleets):
-            raise BadInput(f"{site} has other feature columns than the fleet: in {read.source}, {found}. {ADVICE}")
+            problem = f"{site} has other feature columns than the fleet: in {read.source}"
+            whole = f"{problem}, {found}. {ADVICE}"
+            raise QuotingError(whole, whole if read.is_stated else f"{problem}. {ADVICE}")
 
 
 def _are_numbered(columns: Sequence[str]) -> bool:

@@ -2,7 +2,7 @@
 
 import itertools
 from abc import abstractmethod
-from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterator, Sequence, Sized
 from typing import Any, cast
 
 import numpy as np
@@ -10,12 +10,14 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import Dataset, IterableDataset, Subset, TensorDataset, default_collate
 
+from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Collate, Guarded, GuardedStream, SkippedRows
 from skerry.errors import BadInput
 
 Data = Dataset[Any]
 MOST_CLASSES = 2**24
 MOST_UNUSABLE_IN_A_ROW = 1024  # of rows drawn at random; past this, the data itself has gone
+GAP_TRIAL_ROWS = 32  # that are tried beside one with a gap, since a masked loss may need some that are whole
 IGNORED = -100  # the label that torch's losses skip
 
 
@@ -60,12 +62,10 @@ def as_data(
         given = given.tensors
     if isinstance(given, list) and given and (collate is not None or _is_list_of_rows(given)):
         given = Subset(cast(Data, given), range(len(given)))
-    elif isinstance(given, tuple | list) and len(given) == 2:
-        given = _as_rows(given[0], given[1], place)
-    elif isinstance(given, tuple) and given:
-        given = _as_tensors(given, place)
     elif isinstance(given, Tensor | np.ndarray):
-        given = _as_tensors([given], place)
+        given = _as_tensors([given], place, takes_gaps)
+    elif (isinstance(given, tuple) and given) or (isinstance(given, list) and len(given) == 2):
+        given = _as_tensors(given, place, takes_gaps)
     if not isinstance(given, Dataset):
         raise BadInput(f"{place} returned {type(given).__name__}. Return a torch Dataset, or (features, labels).")
     if not isinstance(given, Sized):
@@ -104,21 +104,23 @@ def _whole(data: Data) -> Data:
     return _whole(data.dataset) if type(data) is Subset else data
 
 
-def _as_tensors(given: Sequence[object], place: str) -> TensorDataset:
-    tensors = [_as_tensor(each, f"{place}: the values of array {number}") for number, each in enumerate(given, 1)]
-    if len({len(tensor) for tensor in tensors}) > 1:
-        raise BadInput(f"{place} returned arrays of {[len(tensor) for tensor in tensors]} rows. Make them equal.")
-    return TensorDataset(*tensors)
-
-
-def _as_rows(given_features: object, given_labels: object, place: str) -> Rows:
-    features = _as_tensor(given_features, f"{place}: the features")
-    labels = _as_tensor(given_labels, f"{place}: the labels")
-    if len(features) != len(labels):
-        raise BadInput(f"{place} returned {len(features)} rows of features but {len(labels)} labels. Make them equal.")
-    if not labels.is_floating_point():
-        labels = labels.long().squeeze(1) if labels.shape[1:] == (1,) else labels.long()
-    return Rows(features, labels)
+def _as_tensors(given: Sequence[object], place: str, takes_gaps: Callable[[Any], bool]) -> Data:
+    """They keep their shapes, which the task's own loss was written for."""
+    is_pair = len(given) == 2
+    names = ["features", "labels"] if is_pair else [f"values of array {number + 1}" for number in range(len(given))]
+    tensors = [_as_tensor(each, f"{place}: the {name}") for name, each in zip(names, given, strict=True)]
+    if len(set(counts := list(map(len, tensors)))) > 1:
+        sizes = "{} rows of features but {} labels".format(*counts) if is_pair else f"arrays of {counts} rows"
+        raise BadInput(f"{place} returned {sizes}. Make them equal.")
+    if is_pair and not tensors[1].is_floating_point():
+        tensors[1] = tensors[1].long()
+    rows_with_gaps = [tensor.isfinite().logical_not().nonzero()[:1, 0].tolist() for tensor in tensors]
+    for name, rows in zip(names, rows_with_gaps, strict=True):
+        if rows and not takes_gaps([tensor[[*rows, *range(min(GAP_TRIAL_ROWS, len(tensor)))]] for tensor in tensors]):
+            raise BadInput(
+                f"{place}: the {name} hold NaN or infinity, first in row {rows[0]}. Drop or fill those rows."
+            )
+    return Rows(*tensors) if is_pair and not any(rows_with_gaps) else TensorDataset(*tensors)
 
 
 def _as_tensor(given: object, place: str) -> Tensor:
@@ -132,12 +134,7 @@ def _as_tensor(given: object, place: str) -> Tensor:
         raise BadInput(f"{place} are not an array of numbers. Encode any text, and give all rows one shape.") from error
     if values.ndim == 0:
         raise BadInput(f"{place} are a single number. Give an array with one entry for each row.")
-    if values.dtype == torch.float64:
-        values = values.float()
-    if values.is_floating_point() and not (finite := values.isfinite()).all():
-        row = int(finite.logical_not().nonzero()[0, 0])
-        raise BadInput(f"{place} hold NaN or infinity, first in row {row}. Drop or fill those rows.")
-    return values
+    return values.float() if values.dtype == torch.float64 else values
 
 
 def row_count(data: Data) -> int:
@@ -214,9 +211,13 @@ def _no_usable_rows(data: Data) -> Exception:
 
 
 def labels_of(batch: Any) -> Tensor | None:
-    """The labels of a batch that is the model's arguments followed by labels, or None for any other form."""
-    is_labelled = isinstance(batch, tuple | list) and len(batch) >= 2 and isinstance(batch[-1], Tensor)
-    return batch[-1] if is_labelled else None
+    """The labels of a batch that is the model's arguments followed by labels, or None for any other form.
+
+    A column of integers counts as one label for each row.
+    """
+    if not (isinstance(batch, tuple | list) and len(batch) >= 2 and isinstance(labels := batch[-1], Tensor)):
+        return None
+    return labels.squeeze(1) if labels.shape[1:] == (1,) and not labels.is_floating_point() else labels
 
 
 def count_classes(labels: Tensor) -> Tensor | None:
@@ -248,12 +249,10 @@ def label_counts(data: Data) -> Tensor | None:
 
 def for_model(batch: Any, model: nn.Module) -> Any:
     """The batch on the model's device, with its floats in the type of the model's first parameter."""
-    if isinstance(batch, Tensor):
-        first = next(model.parameters())
-        return batch.to(first.device, first.dtype if batch.is_floating_point() else None)
-    if isinstance(batch, Mapping):
-        return {key: for_model(value, model) for key, value in batch.items()}
-    if isinstance(batch, tuple | list):
-        parts = [for_model(part, model) for part in batch]
-        return type(batch)(*parts) if hasattr(batch, "_fields") else type(batch)(parts)
-    return batch
+    first = next(model.parameters())
+
+    def moved(leaf: Any) -> Any:
+        is_tensor = isinstance(leaf, Tensor)
+        return leaf.to(first.device, first.dtype if leaf.is_floating_point() else None) if is_tensor else leaf
+
+    return with_leaves(batch, map(moved, leaves(batch)))

@@ -9,16 +9,25 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.data import cells
+from skerry.data import fields
 from skerry.data.batches import MOST_CLASSES
-from skerry.data.cells import BadCell, Chunk, Column, NotANumber, require
+from skerry.data.fields import BadField, Chunk, Column, NotANumber, require
 from skerry.data.options import BY_FILE, BY_FOLDER, Options, column_key
-from skerry.errors import BadInput
+from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 
 Records = NDArray[np.void]  # features, and as needed label, time, group and position
 
 POSITIONS_A_FILE = 2**36  # a reading's position is its file's number times this, plus its row
+POSITIONS_A_GAP = 2**56  # are added, so that the fullest of the readings that share a time comes first
+_TURBINE = re.compile(
+    r"(wind.?)?(turbine|wtg|wec|wea|anlage|unit|asset|device|machine|engine|station|serial).?"
+    r"(id|name|no|nr|number|code)?\.?|id|name"
+)
+_MIXED = (
+    '{}: the rows seem to be of several turbines. Name the column that tells them apart, as in group="{}". If each '
+    'file or folder is one turbine\'s, pass group="<file>" or group="<folder>".'
+)
 _GAP = 'is empty or not finite. Pass missing="drop" to leave such rows out, or missing="fill"'
 
 
@@ -29,40 +38,42 @@ class Converter:
         self._options = options
         self.features = list(options.features or ())
         self.gaps: dict[str, int] = {}  # by column
-        self._groups: dict[str, int] = {}
+        self._groups: dict[tuple[str, int], int] = {}
+        self._turbines: dict[str, set[str]] = {}  # the values of each unread column that may name one
         self._file, self._files_done, self._rows_done, self._has_decimal_point = Path(), -1, 0, False
 
     def convert(self, chunk: Chunk) -> Records:
         options = self._options
         if chunk.file != self._file:
             self._file, self._files_done, self._rows_done = chunk.file, self._files_done + 1, 0
-            self._has_decimal_point = False
+            self._has_decimal_point, self._turbines = False, self._turbines if options.time else {}
             self._check_columns(chunk)
         self._check_points(chunk)
+        if options.joins_readings and not options.group:
+            self._check_one_turbine(chunk)
         parts = [self._feature(chunk, name) for name in self.features]
         is_array = len(parts) == 1 and parts[0].ndim > 1
-        fields = {"features": parts[0] if is_array else _side_by_side(parts)}
+        record = {"features": parts[0] if is_array else _side_by_side(parts)}
         if isinstance(options.label, str):
-            fields["label"] = self._label(chunk, options.label)
+            record["label"] = self._label(chunk, options.label)
         elif options.labels:
-            fields["label"] = _side_by_side([self._label(chunk, name) for name in options.labels])
+            record["label"] = _side_by_side([self._label(chunk, name) for name in options.labels])
         if options.needs_order:
-            fields |= self._order(chunk)
+            record |= self._order(chunk, record)
         self._rows_done += len(chunk)
-        records = np.empty(len(chunk), [(name, values.dtype, values.shape[1:]) for name, values in fields.items()])
-        for name, values in fields.items():
+        records = np.empty(len(chunk), [(name, values.dtype, values.shape[1:]) for name, values in record.items()])
+        for name, values in record.items():
             records[name] = values
         return records
 
     def _check_columns(self, chunk: Chunk) -> None:
         options = self._options
         for name in (*options.named_columns, *self.features):
-            if column_key(name) not in chunk.columns:
-                raise BadInput(f'{chunk.file}: there is no column "{name}". It has: {list_names(chunk.names)}.')
+            chunk[name]  # raises unless it is there once
         if options.features is not None:
             return
         taken = set(map(column_key, (*options.named_columns, *self.features)))
-        others = [name for name in chunk.names if column_key(name) not in taken]
+        others = [name for name, _ in chunk.columns if column_key(name) not in taken]
         if self.features and others:
             raise BadInput(
                 f'{chunk.file}: the files before it have no column "{others[0]}". Choose with features=[...].'
@@ -87,8 +98,8 @@ class Converter:
         if column_key(name) in self._options.categories:
             return True
         try:
-            cells.numbers(chunk.columns[column_key(name)][:100], self._options)
-        except BadCell as fault:
+            fields.numbers(chunk[name][:100], self._options)
+        except BadField as fault:
             return not isinstance(fault, NotANumber) or fault.row > 0
         return True
 
@@ -97,24 +108,41 @@ class Converter:
         if self._options.decimal or chunk.delimiter in (None, ",") or self._has_decimal_point:
             return
         names = [*self.features, *self._options.labels]
-        found = cells.doubtful_point([chunk.columns[column_key(name)] for name in names])
+        found = fields.doubtful_point([chunk[name] for name in names])
         if isinstance(found, tuple):
             problem = 'has a point that may group thousands. Pass decimal="," if it does, and decimal="." if not'
             raise self._fault(names[found[0]], found[1], problem)
         self._has_decimal_point = found
 
+    def _check_one_turbine(self, chunk: Chunk) -> None:
+        """A column tells turbines apart if it is called so, or if a few words take turns in it."""
+        read = set(map(column_key, (*self._options.named_columns, *self.features)))
+        for name, column in chunk.columns:
+            is_named = bool(_TURBINE.fullmatch(column_key(name)))
+            if column_key(name) in read or not (is_named or fields.is_text(column)):
+                continue
+            names, places = fields.distinct_names(column if is_named else column[:1000])
+            count = len(names)
+            take_turns = 1 < count <= len(places) / 3 and np.mean(places[count:] == places[:-count]) > 0.9
+            if take_turns and np.mean(np.diff(places) != 0) > 0.9 and not self._holds_numbers(chunk, name):
+                is_named = True
+            if is_named and (count < len(places) or count == 1):  # or it numbers the rows
+                self._turbines.setdefault(name, set()).update(names)
+            if len(self._turbines.get(name, ())) > 1:
+                raise QuotingError(*(_MIXED.format(chunk.file, shown) for shown in (name, "...")))
+
     def _feature(self, chunk: Chunk, name: str) -> NDArray[Any]:
-        options = self._options
+        options = self._options.for_column(name)
         advice = f'Leave it out of features=[...], list its words with categories={{"{name}": [...]}}'
         with self._column(chunk, name, f"{advice}, or add the cell's text to missing_values=[...]") as column:
             if (known := options.categories.get(column_key(name))) is None:
-                return self._stored(name, cells.numbers(column, options), options.dtype)
-            found = cells.positions(column, known, "is not one of its categories. Add it to categories=", options)
+                return self._stored(name, fields.numbers(column, options), options.dtype)
+            found = fields.positions(column, known, "is not one of its categories. Add it to categories=", options)
             one_hot = np.where(np.isnan(found)[:, None], np.nan, found[:, None] == np.arange(len(known)))
             return self._stored(name, one_hot, options.dtype)
 
     def _label(self, chunk: Chunk, name: str) -> NDArray[Any]:
-        options = self._options
+        options = self._options.for_column(name)
         advice = (
             "Add the cell's text to missing_values=[...]"
             if options.regression
@@ -122,9 +150,9 @@ class Converter:
         )
         with self._column(chunk, name, advice) as column:
             if options.classes is None:
-                values = cells.numbers(column, options)
+                values = fields.numbers(column, options)
             else:
-                values = cells.positions(
+                values = fields.positions(
                     column, options.classes, "is not one of the classes. Add it to classes=", options
                 )
             if options.regression:
@@ -135,21 +163,24 @@ class Converter:
             require(is_class | ~np.isfinite(values), problem)
             return self._stored(name, values.reshape(-1) if values.size == len(values) else values, "int64")
 
-    def _order(self, chunk: Chunk) -> dict[str, NDArray[Any]]:
+    def _order(self, chunk: Chunk, read: dict[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
         options = self._options
         first = self._files_done * POSITIONS_A_FILE + self._rows_done
         position = np.arange(first, first + len(chunk))
         time, names, places = position.astype(np.float64), [""], np.zeros(len(chunk))
         if options.time:
             with self._column(chunk, options.time, "Name a column of times") as column:
-                time = self._stored(options.time, cells.seconds(column, options), "float64")
+                time = self._stored(options.time, fields.seconds(column, options.for_column(options.time)), "float64")
+            gaps = sum(np.isnan(values).reshape(len(chunk), -1).sum(1) for values in read.values())
+            position = position + np.minimum(gaps, 127) * POSITIONS_A_GAP
         if options.group in (BY_FILE, BY_FOLDER):
             names = [str(chunk.file if options.group == BY_FILE else chunk.file.parent)]
         elif options.group:
             with self._column(chunk, options.group, "") as column:
-                names, places = cells.distinct_names(column)
+                names, places = fields.distinct_names(column)
                 places = self._stored(options.group, places, "float64")
-        numbers = np.array([*(self._groups.setdefault(name, len(self._groups)) for name in names), np.nan], np.float32)
+        keys = [(name, 0 if options.time else self._files_done) for name in names]  # only times can order files
+        numbers = np.array([*(self._groups.setdefault(key, len(self._groups)) for key in keys), np.nan], np.float32)
         return {"time": time, "group": numbers[np.nan_to_num(places, nan=-1).astype(int)], "position": position}
 
     def _stored(self, name: str, values: NDArray[Any], dtype: str) -> NDArray[Any]:
@@ -171,10 +202,10 @@ class Converter:
     @contextmanager
     def _column(self, chunk: Chunk, name: str, advice_for_words: str) -> Iterator[Column]:
         try:
-            yield chunk.columns[column_key(name)]
+            yield chunk[name]
         except NotANumber as fault:
             raise self._fault(name, fault.row, f"{fault.problem}. {advice_for_words}") from None
-        except BadCell as fault:
+        except BadField as fault:
             raise self._fault(name, fault.row, fault.problem) from None
 
     def _fault(self, name: str, row: int, problem: str) -> BadInput:

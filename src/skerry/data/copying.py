@@ -4,6 +4,8 @@ A copy is its records, then the first record of each window as 8 bytes, then its
 length in 8 bytes. Windows share their records, so they add 8 bytes each however long they are.
 """
 
+import itertools
+import re
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -12,16 +14,18 @@ from typing import IO
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 
 from skerry.data.columns import Converter, Records
-from skerry.data.options import Notes, Options
+from skerry.data.options import BY_FILE, BY_FOLDER, Notes, Options
 from skerry.data.sources import read_chunks
 from skerry.data.timeline import Timeline, Windows, has_gap
-from skerry.errors import BadInput
+from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 from skerry.storage.files import replacing
 
-COPY_VERSION = 2
+COPY_VERSION = 3
+COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 START = np.dtype("<i8")
 
@@ -37,6 +41,8 @@ class Summary(msgspec.Struct):
     fields: list[Field] = []
     label_counts: list[int] | None = None
     notes: list[str] = []
+    has_time: bool = False
+    file_ends: list[int] = []  # among the rows, of a copy without groups
 
 
 def make_copy(copy: Path, sources: str, source: str, files: list[Path], options: Options) -> None:
@@ -44,13 +50,15 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], options:
     copy.parent.mkdir(0o700)
     notes, converter = Notes(), Converter(options)
     with replacing(copy) as draft, draft.open("wb") as out, tempfile.TemporaryDirectory(dir=copy.parent) as scratch:
-        writer = _Writer(out, Summary(sources, window=options.window), options, notes)
-        chunks = _records(files, converter, options, notes, Path(scratch))
+        writer = _Writer(out, Summary(sources, window=options.window, has_time=bool(options.time)), options, notes)
+        chunks = _without_copies(_records(files, converter, options, notes, Path(scratch)), options, notes)
         if options.needs_order:
-            _write_in_order(chunks, writer, source, options, notes, Path(scratch))
+            _write_in_order((records for _, records in chunks), writer, source, options, notes, Path(scratch))
         else:
-            for records in chunks:
-                writer.write(records[writer.usable(records)] if options.missing else records)
+            for _, of_file in itertools.groupby(chunks, lambda chunk: chunk[0]):
+                for _, records in of_file:
+                    writer.write(records[writer.usable(records)] if options.missing else records)
+                writer.summary.file_ends.append(writer.summary.rows)
         gaps = [f"{name} {count:,}" for name, count in sorted(converter.gaps.items(), key=lambda gap: -gap[1])]
         if not writer.summary.rows:
             if gaps:
@@ -75,16 +83,43 @@ def first_features(files: list[Path], options: Options) -> list[str]:
 
 def _records(
     files: list[Path], converter: Converter, options: Options, notes: Notes, scratch: Path
-) -> Iterator[Records]:
+) -> Iterator[tuple[Path, Records]]:
     first = None
     for file in files:
         for chunk in filter(len, read_chunks(file, file, options, notes, scratch)):
-            records = converter.convert(chunk)
+            try:
+                records = converter.convert(chunk)
+            except BadInput as error:
+                if options.features or options.names or not chunk.delimiter:
+                    raise
+                # The message may name the file's columns, and those may be a row that was mistaken for the header.
+                place = re.match(rf"{re.escape(str(chunk.file))}, data row \d+", str(error))
+                shared = f"{place[0] if place else file} is refused. `skerry doctor` at the site says why."
+                raise QuotingError(str(error), shared) from None
             first = records.dtype if first is None else first
             if records.dtype != first:
                 shapes = records.dtype["features"].shape, first["features"].shape
                 raise BadInput(f"{file}: rows of shape {shapes[0]} follow rows of {shapes[1]}. Make them alike.")
-            yield records
+            yield chunk.file, records
+
+
+def _without_copies(
+    chunks: Iterable[tuple[Path, Records]], options: Options, notes: Notes
+) -> Iterator[tuple[Path, Records]]:
+    """Refuses a file that begins with the same varied rows as one of a like name, unless times will show repeats."""
+    tops: dict[bytes, Path] = {}
+    last = None
+    for file, records in chunks:
+        top, is_first, last = records[:COMPARED_ROWS], file != last, file
+        if is_first and (not options.time or options.group in (BY_FILE, BY_FOLDER)):
+            rows = [row.tobytes() for row in top["features"]]
+            is_varied = len(set(rows)) > max(2, len(rows) / 4)
+            if is_varied and (twin := tops.setdefault(blake3(b"".join(rows)).digest(), file)) != file:
+                stem, name = sorted((each.name.partition(".")[0] for each in (twin, file)), key=len)
+                if re.search(rf"{re.escape(stem)}(?!\d)", name):
+                    raise BadInput(f"{file} and {twin} begin with the same rows, which would count twice. Keep one.")
+                notes.add("files that begin with the same rows as another, read all the same", file=file)
+        yield file, records
 
 
 class _Writer:
@@ -128,16 +163,12 @@ def _write_in_order(
     timeline = Timeline(map(placed, chunks), scratch)
     if options.missing == "fill":
         timeline.fill()
-    if options.window is None:
-        for records in timeline.drain():
-            writer.write(records[writer.usable(records)] if options.missing else records)
-        return
-    windows = Windows(options, options.every_s or timeline.usual_interval(), notes)
+    windows = Windows(options, options.every_s or (timeline.usual_interval() if options.window else 1), notes)
     with (scratch / "starts").open("w+b") as all_starts:
         for records in timeline.drain():
             kept, starts = windows.advance(records, writer.usable(records))
-            writer.write(kept, starts + options.window - 1 - writer.summary.readings)
-            all_starts.write(starts.astype(START).data)
+            writer.write(kept, starts + (options.window or 1) - 1 - writer.summary.readings)
+            all_starts.write(starts[: None if options.window else 0].astype(START).data)
         windows.finish(source, writer.summary.rows)
         all_starts.seek(0)
         shutil.copyfileobj(all_starts, writer.out)

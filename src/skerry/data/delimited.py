@@ -16,16 +16,19 @@ from typing import Any, TextIO
 import pyarrow as pa
 import pyarrow.csv
 
-from skerry.data.cells import BOOLEANS, GAPS, Chunk
+from skerry.data.fields import BOOLEANS, GAPS, Chunk
 from skerry.data.files import open_bytes
 from skerry.data.options import Notes, Options, column_key
-from skerry.errors import BadInput
+from skerry.errors import BadInput, QuotingError
+from skerry.fleet.units import list_names
 
 BLOCK_CHARACTERS = 4 << 20
 MOST_HEAD_LINES, MOST_UNIT_ROWS = 1000, 3
 DELIMITERS = ",;\t|"
+_UNCLEAR = "the header is unclear. Pass features=[...], and names=[...] if there is no header."
 _BLANK_LINE = re.compile(r"\n[ \t,;|\0\x1a]+(?=\n)")
 _NUMBER_LIKE = re.compile(r"[-+]?[.,]?\d(?!/)")  # 1/min is a unit
+_NUMBER = re.compile(r"[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?")
 
 
 @dataclass(frozen=True)
@@ -70,8 +73,14 @@ def _find_header(head: list[str], shown: Path, options: Options, notes: Notes) -
     header = _stated_header(head, shown, list(options.names)) if options.names else _best_header(head, shown, options)
     wanted = {column_key(name) for name in options.features or header.names} - set(options.categories)
     wanted -= {column_key(name) for name in (*options.ordering_columns, *(options.labels if options.classes else ()))}
-    absent = {*GAPS, *map(column_key, options.missing_values)}
+    absent = {*GAPS, *map(column_key, itertools.chain(options.missing_values, *options.missing_by_column.values()))}
     names, lines = header.names, header.lines
+    places = [place for place, name in enumerate(names) if column_key(name) in wanted]
+    for _, cells in _rows(head[:lines], header.delimiter):
+        if len(cells) == len(names) and places and all(_NUMBER.fullmatch(cells[place]) for place in places):
+            if options.features is None:
+                raise BadInput(f"{shown}: {_UNCLEAR}")
+            notes.add("rows above a header, left out", file=shown)
     for number, (line, cells) in enumerate(_rows(head[header.lines :], header.delimiter)):
         words = [cell.lower() for name, cell in zip(names, cells, strict=False) if column_key(name) in wanted]
         numeric = [bool(_NUMBER_LIKE.match(word)) or word in BOOLEANS for word in words if word not in absent]
@@ -96,26 +105,41 @@ def _stated_header(head: list[str], shown: Path, names: list[str]) -> Header:
 
 
 def _best_header(head: list[str], shown: Path, options: Options) -> Header:
-    """The first row that has most of the columns asked for. If none is, the first row with most cells filled."""
+    """The first row that has all the columns asked for. If none is, the first row with most cells filled.
+
+    Any row may be mistaken for the header, so no message that leaves the site may quote one.
+    """
     wanted = set(map(column_key, options.named_columns))
-    best, best_merit = None, (0, False)
+    best, best_merit = None, (0, False, False)
     for delimiter in DELIMITERS:
         for line, names in _rows(head, delimiter):
             is_comment = names[0].startswith("#")
             names[0] = names[0] if column_key(names[0]) in wanted else names[0].lstrip("# ")
             merit = len(wanted.intersection(map(column_key, names))) if wanted else sum(map(bool, names))
-            if wanted and merit == len(wanted) and len(names) > 1 and not is_comment:
-                return Header(delimiter, names, line)
-            if merit and (merit, not is_comment) > best_merit:
-                best, best_merit = Header(delimiter, names, line), (merit, not is_comment)
-    if best is None:
-        raise BadInput(
-            f'{shown}: no header has a column "{options.named_columns[0]}". Name the column with label="...", pass '
-            "names=[...] if the file has no header, or choose the files with a pattern such as *.csv."
+            if merit and (merit, not is_comment, len(names) > 1) > best_merit:
+                best, best_merit = Header(delimiter, names, line), (merit, not is_comment, len(names) > 1)
+            if wanted and best_merit == (len(wanted), True, True):
+                break
+    found = set(map(column_key, best.names if best else ()))
+    if best is None or wanted - found:
+        absent = next((name for name in options.named_columns if column_key(name) not in found), "label")
+        problem = (
+            f'{shown}: there is no column "{absent}" in any header. Name the columns with label="..." and '
+            "features=[...], pass names=[...] if the file has no header, or choose the files with a pattern like *.csv."
         )
-    if not wanted and any(map(_NUMBER_LIKE.match, best.names)):
-        raise BadInput(f"{shown}: the header is unclear. Pass features=[...], and names=[...] if there is no header.")
+        if best and not any(map(_NUMBER_LIKE.match, best.names)):
+            raise QuotingError(f"{problem} It has: {list_names(best.names)}.", problem)
+        raise BadInput(problem)
+    numbers = list(filter(_NUMBER.fullmatch if wanted else _NUMBER_LIKE.match, best.names))
+    if options.features is None and numbers and not (wanted and _is_axis(numbers)):
+        raise BadInput(f"{shown}: {_UNCLEAR}")
     return best
+
+
+def _is_axis(numbers: list[str]) -> bool:
+    """Columns may be numbered, or be named by a spectrum's rising frequencies."""
+    rising = all((len(one), one) < (len(other), other) for one, other in itertools.pairwise(numbers))
+    return rising and (len(numbers) >= 8 or numbers[0] == "0")
 
 
 class _Body:
@@ -128,9 +152,10 @@ class _Body:
         edge = re.escape(header.delimiter) + r"\n"
         many = len(header.names) - 1
         # A quoted cell may span lines, unless it holds a whole row's delimiters: then two stray quotes have met.
-        swallowing = rf'(?=(?:[^"\n]|"")*+\n)(?:(?:[^"{edge[:-2]}]|"")*+{edge[:-2]}){{{many}}}'
-        cell = rf'"[^"\n]*+"(?= *[{edge}])|"(?!{swallowing})(?:[^"]++|"")*+"(?= *[{edge}])'
-        self._well_quoted = re.compile(rf'(?:[^"]++|(?<![^{edge}])(?:{cell})|(?<=[^{edge}])")*+')
+        # Each `|(?!)` matches nothing. Before Python 3.11.5, a possessive group loses its place without it (gh-100061).
+        swallowing = rf'(?=(?:[^"\n]|""|(?!))*+\n)(?:(?:[^"{edge[:-2]}]|""|(?!))*+{edge[:-2]}){{{many}}}'
+        cell = rf'"[^"\n]*+"(?= *[{edge}])|"(?!{swallowing})(?:[^"]++|""|(?!))*+"(?= *[{edge}])'
+        self._well_quoted = re.compile(rf'(?:[^"]++|(?<![^{edge}])(?:{cell})|(?<=[^{edge}])"|(?!))*+')
 
     def chunks(self, text: TextIO) -> Iterator[Chunk]:
         while block := self._unread + text.read(BLOCK_CHARACTERS) + _read_line(text, self._shown):

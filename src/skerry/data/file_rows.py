@@ -1,8 +1,10 @@
 """What `read_rows` returns: rows or windows that are read from a copy, in any order."""
 
 import bisect
+import math
 import os
 import weakref
+from collections.abc import Iterator
 from datetime import UTC, date, datetime
 from pathlib import Path
 from typing import Any
@@ -69,23 +71,39 @@ class FileRows(Table):
     def split(self, at: float | str | date = 0.1) -> tuple["FileRows", "FileRows"]:
         """The earlier rows and the later ones, such as for training and for holding out. No reading is in both.
 
-        `at` is the later rows' share, or the time at which they begin. Without a `time` column, the order of the
-        files stands for time.
+        `at` is the later rows' share, or the time at which they begin. Without a `time` column nothing orders the
+        files, so the later rows are that share of each file, and of each group in it.
         """
-        cut = self._time_of_share(at) if isinstance(at, float) and 0 < at < 1 else _seconds(at)
+        is_share, has_time = isinstance(at, float) and 0 < at < 1, self.summary.has_time
+        series = list(self._series())
+        if not (has_time or is_share or (isinstance(at, int) and len(series) == 1)):
+            raise BadInput(f'split({at!r}) needs a column of times. Give read_rows time="...", or split by a share.')
+        cut = self._time_of_share(at) if isinstance(at, float) and is_share else _seconds(at)
         earlier: list[Span] = []
         later: list[Span] = []
-        for first, end in self._spans:
-            while first < end:
-                group_end = self._first_with(first, end, "group", self._value(first, "group", 0) + 1, 0)
-                earlier.append((first, self._first_with(first, group_end, "time", cut, self._readings_a_row - 1)))
-                later.append((self._first_with(first, group_end, "time", cut, 0), group_end))
-                first = group_end
+        for first, end in series:
+            if isinstance(at, float) and not has_time:
+                count = max(end - first > 1, round(at * (end - first)))
+                cut = self._value(end - count, "time", 0) if count else math.inf
+            earlier.append((first, self._first_with(first, end, "time", cut, self._readings_a_row - 1)))
+            later.append((self._first_with(first, end, "time", cut, 0), end))
         halves = FileRows(self._copy, earlier), FileRows(self._copy, later)
         for half, side in zip(halves, ("before", "after"), strict=True):
             if not len(half):
                 raise BadInput(f"split({at!r}) leaves no rows {side} that time. Choose another.")
         return halves
+
+    def _series(self) -> Iterator[Span]:
+        """The rows of each group, or else of each file."""
+        ends = self.summary.file_ends
+        for first, end in self._spans:
+            while first < end:
+                if ends:
+                    last = min(end, ends[bisect.bisect_right(ends, first)])
+                else:
+                    last = self._first_with(first, end, "group", self._value(first, "group", 0) + 1, 0)
+                yield first, last
+                first = last
 
     def _time_of_share(self, share: float) -> float:
         indexes = np.linspace(0, len(self) - 1, min(len(self), TIME_SAMPLES)).round().astype(int)

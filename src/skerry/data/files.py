@@ -1,9 +1,10 @@
-"""Finds the files of a source. Every file in a folder counts, unless it is hidden or the system's own."""
+"""Finds the files of a source. Every file in a folder counts, unless it is hidden, a backup or the system's own."""
 
 import bz2
 import glob
 import gzip
 import lzma
+import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ DECOMPRESSORS: dict[str, Callable[[Path], Any]] = {
     ".zst": lambda path: pa.input_stream(path, "zstd"),
     ".lz4": lambda path: pa.input_stream(path, "lz4"),
 }
+BACKUP = re.compile(r"#?(.+?)(~|#|\.~\d+~|[._-](?:bak\d*|bkp|backup|orig|save|te?mp|part|partial|crdownload))", re.I)
 SYSTEM_FILES = ("_success", "_metadata", "_common_metadata", "thumbs.db", "desktop.ini", "__macosx", "lost+found")
 
 
@@ -51,6 +53,10 @@ def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]
         raise BadInput(f"{error.filename}: {error.strerror}. Make it readable, or move it away.") from None
     beside = [labels for file in found.values() for labels in label_files(file, options).values()]
     files = sorted(set(found.values()) - set(beside))
+    for file in files[:]:
+        if (backup := BACKUP.fullmatch(file.name)) and _has_original(file, file.parent / backup[1], files):
+            files.remove(file)
+            notes.add("backups of other files, not read", file=file)
     if not files:
         left_out = "".join(f"; {note}" for note in notes.sentences())
         raise BadInput(f"{path}: no Parquet, CSV or NumPy file is there{left_out}. Check the path.")
@@ -72,6 +78,11 @@ def _files_in(path: Path, notes: Notes) -> Iterator[Path]:
             notes.add("hidden files and folders, not read", file=entry)
         else:
             yield from _files_in(entry, notes)
+
+
+def _has_original(backup: Path, original: Path, files: list[Path]) -> bool:
+    """Of a.csv, that may be a.csv.bak or a.bak."""
+    return any(file != backup and original in (file, file.with_suffix("")) for file in files)
 
 
 def _refuse_doubles(files: list[Path], options: Options) -> None:

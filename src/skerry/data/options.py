@@ -2,9 +2,9 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Self
 
 from skerry.fleet.units import list_names
 
@@ -27,6 +27,7 @@ class Options:
     dtype: str
     missing: Literal["drop", "fill"] | None
     missing_values: Sequence[str]
+    missing_by_column: Mapping[str, Sequence[str]]  # by `column_key`
     window: int | None
     time: str | None
     time_format: str | None
@@ -35,6 +36,10 @@ class Options:
     encoding: str
     decimal: str | None
     names: Sequence[str] | None
+
+    def for_column(self, name: str) -> Self:
+        own = self.missing_by_column.get(column_key(name))
+        return replace(self, missing_values=own) if own else self
 
     @property
     def labels(self) -> list[str]:
@@ -47,6 +52,11 @@ class Options:
     @property
     def named_columns(self) -> list[str]:
         return [*self.labels, *self.ordering_columns, *(self.features or ())]
+
+    @property
+    def joins_readings(self) -> bool:
+        """Whether a row takes values from its neighbours, which must then be of its own turbine."""
+        return (self.window or 1) > 1 or self.missing == "fill"
 
     @property
     def needs_order(self) -> bool:

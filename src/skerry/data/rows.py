@@ -39,7 +39,7 @@ def read_rows(
     regression: bool = False,
     dtype: str = "float32",
     missing: Literal["drop", "fill"] | None = None,
-    missing_values: Sequence[str | float] = (),
+    missing_values: Sequence[str | float] | Mapping[str, Sequence[str | float] | str | float] = (),
     window: int | None = None,
     time: str | None = None,
     time_format: str | None = None,
@@ -61,7 +61,7 @@ def read_rows(
         regression: the labels are quantities, not classes.
         dtype: the features' type, such as "int64" for tokens.
         missing: "drop" leaves out rows with gaps. "fill" repeats a feature's last value, but never a label.
-        missing_values: further ways in which the files write a gap, such as -9999.
+        missing_values: further ways in which the files write a gap, such as -9999. A dict gives them by column.
         window: a row is this many readings, of shape (window, features), with the label of the last.
         time: the column of times. Readings are put in its order, and no window spans a gap in it.
         time_format: how times are written, as for `strptime`, if not as in ISO 8601.
@@ -72,6 +72,7 @@ def read_rows(
         names: the columns of text files that have no header.
         cache: the folder for the copy, which is made again when the files change. By default ~/.cache/skerry.
     """
+    by_column = missing_values if isinstance(missing_values, Mapping) else {}
     try:
         options = Options(
             label=label if isinstance(label, str) else _listed(label),
@@ -81,7 +82,8 @@ def read_rows(
             regression=regression,
             dtype=np.dtype(dtype).name,
             missing=missing,
-            missing_values=_listed(missing_values) or [],
+            missing_values=[] if by_column else _listed(missing_values) or [],
+            missing_by_column={column_key(name): _listed(gaps) or [] for name, gaps in by_column.items()},
             window=None if window is None else range(window).stop,
             time=time,
             time_format=time_format,
@@ -121,6 +123,8 @@ def _check(options: Options) -> None:
         raise ValueError(f'decimal={options.decimal!r}; pass "." or ","')
     if options.window is not None and options.window < 1:
         raise ValueError(f"window={options.window}; pass 1 or more")
+    for name in options.missing_by_column.keys() - map(column_key, options.named_columns):
+        raise ValueError(f'missing_values has the column "{name}"; name it in features=[...] too')
     if options.features == []:
         raise ValueError("features=[]; name at least one column")
     if not options.time and (options.every_s or options.time_format):

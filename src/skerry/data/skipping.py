@@ -8,9 +8,9 @@ from typing import Any, cast
 
 import numpy as np
 from torch import Tensor
-from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset, IterableDataset, TensorDataset, default_collate
 
+from skerry.data.nested import leaves
 from skerry.errors import BadInput
 
 Collate = Callable[[list[Any]], Any]
@@ -19,7 +19,7 @@ GAP = "it holds NaN or infinity"
 
 
 class SkippedRows:
-    """Which rows were left out, each counted once however many passes meet it."""
+    """Which rows were left out, each counted once however many epochs meet it."""
 
     def __init__(self, rows: int) -> None:
         self.count = 0
@@ -92,7 +92,7 @@ class Guarded(Dataset[Any]):
         by_shapes = defaultdict(list)
         for index, row in rows:
             try:
-                parts = tree_leaves(self._collate([row]))
+                parts = list(leaves(self._collate([row])))
             except Exception as error:
                 self.skipped.add(index, without_locals(error))
             else:
@@ -146,5 +146,5 @@ def without_locals(error: Exception) -> Exception:
 
 
 def _gaps(batch: Any) -> tuple[bool, ...]:
-    floats = (part for part in tree_leaves(batch) if isinstance(part, Tensor) and part.is_floating_point())
+    floats = (part for part in leaves(batch) if isinstance(part, Tensor) and part.is_floating_point())
     return tuple(not part.is_sparse and not part.isfinite().all() for part in floats)

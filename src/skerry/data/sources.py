@@ -12,8 +12,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from skerry.data.cells import Chunk, Column
 from skerry.data.delimited import read_delimited
+from skerry.data.fields import Chunk, Column
 from skerry.data.files import find_files, label_files, open_bytes, uncompressed_name
 from skerry.data.options import Notes, Options
 from skerry.errors import BadInput

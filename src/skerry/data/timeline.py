@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.data.columns import POSITIONS_A_FILE, Records
+from skerry.data.columns import POSITIONS_A_FILE, POSITIONS_A_GAP, Records
 from skerry.data.options import Notes, Options
 from skerry.errors import BadInput
 
@@ -153,7 +153,8 @@ class Windows:
         self._options, self._interval, self._notes = options, interval, notes
         self._last: Records | None = None  # the last reading seen
         self._run = 0  # how many unbroken readings end with that one
-        self._seen = self._kept = self._clashes = self._long_runs = 0
+        self._seen = self._kept = self._clashes = self._long_runs = self._breaks = 0
+        self._files = self._changes_of_file = 0
 
     def advance(self, records: Records, is_usable: NDArray[np.bool_]) -> tuple[Records, NDArray[np.int64]]:
         """The readings to keep, and the starts of the windows that end in them, counted over all readings kept."""
@@ -164,13 +165,16 @@ class Windows:
         self._last, self._seen = records[-1:].copy(), self._seen + len(records)
 
         is_repeat, is_copy = step == 0, np.zeros(len(records), bool)
-        is_copy[is_repeat] = _are_equal(records[is_repeat], before[is_repeat])
+        is_copy[is_repeat] = _add_nothing(records[is_repeat], before[is_repeat])
         self._clashes += int((is_repeat & ~is_copy).sum())
+        changes_file, self._files = _file(records) != _file(before), max(self._files, _file(records).max() + 1)
+        self._changes_of_file += int((changes_file & ~is_repeat & ~np.roll(is_repeat, 1)).sum())
+        if not self._options.window:  # so several readings may share a time, such as a date
+            is_emptier = records["position"] - before["position"] > POSITIONS_A_GAP // 2
+            is_repeat = is_copy = is_copy & (changes_file | is_emptier)
         self._notes.add("readings that are there twice, kept once", int(is_copy.sum()))
-        if self._options.time:
-            follows = np.abs(step - self._interval) <= JITTER * self._interval
-        else:
-            follows = step < POSITIONS_A_FILE / 2
+        follows = np.abs(step - self._interval) <= JITTER * self._interval if self._options.time else step < np.inf
+        self._breaks += int((~follows & (step > 0) & (step < np.inf)).sum())
 
         # A copy changes nothing. Any other reading that is left out ends the run.
         keep = is_usable & ~is_repeat
@@ -184,22 +188,40 @@ class Windows:
 
     def finish(self, source: str, windows: int) -> None:
         options = self._options
-        if self._clashes > MOST_CLASHING_SHARE * self._seen:
+        most = MOST_CLASHING_SHARE * self._seen if options.joins_readings or options.window else math.inf
+        interleave = self._changes_of_file > 4 * self._files + self._seen / 100
+        if not options.group and self._clashes <= most and options.joins_readings and interleave:
+            raise BadInput(
+                f"{source}: the files' times interleave. If each file is one turbine's, pass group=\"<file>\". "
+                'If all are one turbine\'s, pass group="<folder>".'
+            )
+        if self._clashes > most and (options.window or not options.group):
             raise BadInput(
                 f'{source}: {self._clashes:,} readings share their "{options.time}" with another. If they are of '
                 'several turbines, name the column that tells them apart with group="...", or pass group="<file>".'
             )
+        if not options.window:
+            return
         self._notes.add("readings that share their time with another, left out", self._clashes)
         apart = f" at intervals of {self._interval:g} (seconds, for dates)" if options.time else ""
         if self._kept and not windows:
             raise BadInput(f"{source}: no {options.window} readings follow each other{apart}. Pass a shorter window.")
-        in_windows = windows + self._long_runs * ((options.window or 1) - 1)
+        if self._breaks * (options.window - 1) > windows / 4:
+            self._notes.add("gaps in time, which no window spans", self._breaks)
+        if options.window > 1 and not (options.time or options.group):
+            self._notes.add("windows of rows as they stand in a file, for want of time= and group=", windows)
+        in_windows = windows + self._long_runs * (options.window - 1)
         self._notes.add("readings in stretches too short for a window, left out", self._kept - in_windows)
 
 
-def _are_equal(records: Records, others: Records) -> NDArray[np.bool_]:
+def _file(records: Records) -> NDArray[np.int64]:
+    return np.asarray(records["position"] % POSITIONS_A_GAP // POSITIONS_A_FILE)
+
+
+def _add_nothing(records: Records, others: Records) -> NDArray[np.bool_]:
+    """Whether each value is a gap, or is the other's."""
     equal = np.ones(len(records), bool)
     for name in {"features", "label"}.intersection(records.dtype.names or ()):
         ours, theirs = records[name], others[name]
-        equal &= ((ours == theirs) | ((ours != ours) & (theirs != theirs))).all(tuple(range(1, ours.ndim)))
+        equal &= ((ours == theirs) | (ours != ours)).all(tuple(range(1, ours.ndim)))
     return equal

@@ -2,16 +2,19 @@
 
 `provision` writes `bundle.json`, `plan.json`, `identity/` and `task/`, and the site writes everything else. So a new
 bundle can be copied over an old one. When the site next starts, it moves the old run's files to `earlier/NAME/`,
-where the new run finds the model or the checkpoints that it starts from. Nothing is ever deleted.
+where the new run finds the model or the checkpoints that it starts from. Runs before that one keep little more
+than their final model, and only the last few keep that.
 """
 
 import fcntl
 import os
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import lru_cache
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Self
 
 from blake3 import blake3
 from msgspec import Struct
@@ -19,11 +22,12 @@ from msgspec import Struct
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, StateOwner, check_owner, record_owner
 from skerry.formats.documents import Versioned, read_json
+from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.linux import try_lock
 from skerry.storage.files import make_folder, sync
 
-BUNDLE_VERSION = 2
+BUNDLE_VERSION = 3
 SITES_DIR = "sites"  # holds a fleet's bundles, each under its site's name
 SETTINGS_FILE = "bundle.json"
 PLAN_FILE = "plan.json"
@@ -32,15 +36,20 @@ IDENTITY_DIR = "identity"
 TASK_DIR = "task"
 EVENTS_FILE = "events.jsonl"
 STATUS_FILE = "status.json"
+AVERAGE_FILE = "average.safetensors"
 FINAL_FILE = "final.safetensors"
+PARENT_FILE = "parent.safetensors"
+MODELS_KEPT = 3  # of earlier runs
 _COPY_AGAIN = "copy the bundle again"
 _LOCK_FILE = "lock"
 _LOCK_PATIENCE_S = 2.0  # `status` holds the lock for a moment, and so does a node that was just killed
 
-T = TypeVar("T")
+
+class ParentMissing(BadInput):
+    pass
 
 
-class Parent(Struct, frozen=True):
+class ParentFile(Struct, frozen=True):
     """The file of `init_from`, known by its content. A final model is the same file at every site."""
 
     path: str  # where it was provisioned
@@ -57,7 +66,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     index: int
     task: str  # a module's name, or a path from the bundle
     data: str
-    parent: Parent | None
+    parent: ParentFile | None
     salvages: str | None  # the run whose last checkpoints are contributed, in place of training
     metrics: tuple[str, int] | None
     addresses: list[tuple[str, int]] | None  # in a large fleet, they are in ADDRESSES_FILE
@@ -80,7 +89,9 @@ class Bundle:
         self.events_path = path / EVENTS_FILE
         self.status_path = path / STATUS_FILE
         self.metrics_path = path / "metrics.json"
+        self.average_path = path / AVERAGE_FILE
         self.final_path = path / FINAL_FILE
+        self.fetched_parent_path = self.state_dir / PARENT_FILE
 
     @classmethod
     def open(cls, path: Path | str) -> Self:
@@ -90,8 +101,8 @@ class Bundle:
                 f"{path} is not a bundle: it has no {SETTINGS_FILE}. "
                 "`skerry provision --out DIR` writes them to DIR/sites/NAME and DIR/observer"
             )
-        settings = _read(path / SETTINGS_FILE, Settings, BUNDLE_VERSION)
-        plan = _read(path / PLAN_FILE, Plan, PLAN_VERSION)
+        settings = read_json(_readable(path / SETTINGS_FILE, BUNDLE_VERSION), Settings, _COPY_AGAIN)
+        plan = read_plan(_readable(path / PLAN_FILE, PLAN_VERSION), _COPY_AGAIN)
         if plan.digest != settings.plan:
             raise BadInput(f"{path / PLAN_FILE} was edited, or belongs to another run; copy the whole bundle again")
         return cls(path, settings, plan)
@@ -99,23 +110,25 @@ class Bundle:
     @property
     def init_from(self) -> Path | None:
         """This machine's copy of the model that the run starts from. It moves when the run's daemon first starts."""
-        parent = self.settings.parent
-        if parent is None:
+        if (parent := self.settings.parent) and not (found := self.find_parent()):
+            raise ParentMissing(
+                f"the run starts from {parent.path}, which this machine has no copy of. A site's node gets it from its "
+                f"neighbours, out of their budgets. Or copy that file to {self.path / PARENT_FILE}"
+            )
+        return found if parent else None
+
+    def find_parent(self) -> Path | None:
+        if (parent := self.settings.parent) is None:
             return None
-        by_hand = self.path / "parent.safetensors"
         places = (
-            by_hand,
+            self.path / PARENT_FILE,
+            self.fetched_parent_path,
             *sorted(self.path.glob(f"{EARLIER_DIR}/*/{FINAL_FILE}")),
             self.final_path,  # an earlier run's, until this one first starts
             Path(parent.path),
         )
-        for place in places:
-            if place.is_file() and file_digest(place) == parent.digest:
-                return place
-        raise BadInput(
-            f"the run starts from {parent.path}, which this machine has no copy of. Copy the new bundle over the "
-            f"earlier run's, or copy that file to {by_hand}"
-        )
+        files = (place for place in places if place.is_file())
+        return next((file for file in files if _digest_at(file, file.stat().st_ctime_ns) == parent.digest), None)
 
     @property
     def salvaged_state_dir(self) -> Path | None:
@@ -156,7 +169,7 @@ class Bundle:
 
     @property
     def _run_files(self) -> tuple[Path, ...]:
-        return self.events_path, self.status_path, self.final_path, self.state_dir
+        return self.events_path, self.status_path, self.average_path, self.final_path, self.state_dir
 
     @property
     def _owner(self) -> StateOwner:
@@ -173,6 +186,18 @@ class Bundle:
             if path.exists():
                 path.rename(folder / path.name)
         sync(folder)
+        self._thin_out({run, self.settings.salvages})
+
+    def _thin_out(self, kept_whole: set[str | None]) -> None:
+        """A run that never finished keeps its checkpoints for as long as another keeps its model, for a salvage."""
+        parent, older = self.find_parent(), (self.path / EARLIER_DIR).glob(f"*/{EVENTS_FILE}")
+        folders = [log.parent for log in sorted(older, key=lambda log: -log.stat().st_mtime)]
+        for age, folder in enumerate((folder for folder in folders if folder.name not in kept_whole), 1):
+            if age >= MODELS_KEPT or (folder / FINAL_FILE).exists():
+                shutil.rmtree(folder / STATE_DIR, ignore_errors=True)
+                (folder / AVERAGE_FILE).unlink(missing_ok=True)
+            if age >= MODELS_KEPT and folder / FINAL_FILE != parent:
+                (folder / FINAL_FILE).unlink(missing_ok=True)
 
 
 @contextmanager
@@ -185,13 +210,23 @@ def _private_umask() -> Iterator[None]:
 
 
 def file_digest(path: Path) -> str:
-    return blake3().update_mmap(path).hexdigest()
+    digest = blake3()
+    with path.open("rb") as file:  # in a mapped file, a bad sector would kill the process
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return digest.hexdigest()
 
 
-def _read(path: Path, form: type[T], version: int) -> T:
+@lru_cache
+def _digest_at(path: Path, changed_ns: int) -> str:
+    """A site looks for its parent again and again, among files of a model's size."""
+    return file_digest(path)
+
+
+def _readable(path: Path, version: int) -> Path:
     if (found := read_json(path, Versioned, _COPY_AGAIN).version) > version:
         raise BadInput(
             f"{path} is in format {found}, and this skerry reads up to format {version}; "
             "install the same version of skerry where you provision and on the sites"
         )
-    return read_json(path, form, _COPY_AGAIN)
+    return path

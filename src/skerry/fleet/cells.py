@@ -6,6 +6,7 @@ from collections.abc import Sequence
 FEWEST_SITES = 4
 CELL_SIZE = 32  # a cell has at least this many sites, unless the whole fleet is smaller
 KEEPERS = 3
+CELLS_A_HOME = 3  # fewer pieces cost less processor time, but each home then waits for more bytes
 
 Cells = tuple[tuple[int, ...], ...]
 
@@ -66,9 +67,10 @@ class Topology:
         ranked = [peer for step in range(groups) for peer in rotated(members[(own + step) % groups :: groups], place)]
         return ranked[1:]
 
-    def home(self, piece: int) -> int:
-        """The cell that adds up all cells' sums of this piece."""
-        return piece // self.columns % len(self.cells)
+    def home(self, piece: int, pieces: int) -> int:
+        """The cell that adds up all cells' sums of this piece. Homes are dealt round the cells, seat by seat."""
+        row, seat = divmod(piece, self.columns)
+        return (row + seat * pieces // self.columns) % len(self.cells)
 
     def workers(self, cell: int, piece: int) -> list[int]:
         """The cell's members, in the order in which they take on this piece.
@@ -81,6 +83,6 @@ class Topology:
         return [first, *rotated(others, row)]
 
     def piece_count(self, fewest: int) -> int:
-        """The smallest number of pieces, from `fewest` up, that gives every column and every cell equal work."""
-        grid = self.columns * len(self.cells)
-        return grid * math.ceil(fewest / grid)
+        """From `fewest` up. Every seat has as many, and no site is home to two while another in its seat has none."""
+        rows, cells = math.ceil(fewest / self.columns), len(self.cells)
+        return self.columns * (max(rows, cells // CELLS_A_HOME) if rows < cells else cells * math.ceil(rows / cells))

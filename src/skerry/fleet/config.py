@@ -83,6 +83,10 @@ class TrainingTable(Table):
     init_from: Path | None = None
     least_rows: int | None = Field(None, ge=1)
     standardize: bool = True
+    loss: Annotated[Literal["classes", "flags", "quantities"], _lower] | None = None
+    # Lets a true minority of sites train, such as a few at 60 Hz among many at 50. It is empty since one site in wrong
+    # units can spoil the fleet's model. List a site once its readings have been checked. See journal/bad-data.md.
+    keep_outliers: tuple[str, ...] = ()
     checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
     metric: str | None = Field(None, min_length=1)
     better: Annotated[Literal["higher", "lower"], _lower] | None = None
@@ -103,12 +107,18 @@ class LinkTable(Table):
     down_bytes_s: Rate = Field(alias="down")
     round_trip_s: Duration = Field(alias="round_trip")
     packet_overhead_bytes: Bytes = Field(0, alias="packet_overhead", le=1000)
+    # "bbr" is up to twice as fast where 5% of packets are lost at random, and up to a quarter slower on clean links.
+    # Choose it only for links that lose packets while they are idle. "reno" gains nothing. See journal/transport.md.
     congestion: Annotated[Literal["cubic", "bbr", "reno"], _lower] = "cubic"
+    # "both" caps a bill that also counts bytes received. It is off since it halves what a site may send.
+    # Choose it if the carrier bills both directions. See journal/overlay.md.
     billing: Annotated[Literal["sent", "both"], _lower] = "sent"
     price: Annotated[units.Price, from_text(units.parse_price)] | None = None
 
 
 class GossipTable(Table):
+    # "whole" sends the core unrounded, so it buys far fewer exchanges. It is the control for "sketch", and of use
+    # only with bytes to spare, as a sketch's rounding costs nothing that was measured. See journal/sketch.md.
     method: Annotated[Literal["sketch", "whole", "none"], _lower] = "sketch"
     budget: BudgetAmount | None = None
     core: bool = True
@@ -116,6 +126,9 @@ class GossipTable(Table):
 
 class MergeTable(Table):
     align: bool = True
+    align_time: Annotated[units.Span, from_text(units.parse_span)] | None = None
+    # "lossless" gains about 0.03 point over 4 bits, for five times the commit's bytes. Choose it only where the average
+    # must be that of the sites' unrounded weights. See journal/encodings.md.
     precision: Annotated[Precision, from_text(_parse_precision)] | None = None
     cell_size: int = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
     grace_s: PositiveDuration | None = Field(None, alias="grace")
@@ -138,6 +151,8 @@ class _FleetFile(Table):
     gossip: GossipTable = GossipTable()
     merge: MergeTable = MergeTable.model_validate({})
     metrics: MetricsTable = MetricsTable()
+    # Lets sites that can only dial out reach each other. It is off since it needs a relay, and adds 92 B to each
+    # packet. Turn it on for sites behind NAT that have no VPN. See journal/overlay.md.
     overlay: OverlayTable | None = None
     sites: SitesTable = SitesTable()
 
@@ -172,6 +187,8 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
     if training.init_from:
         training = training.model_copy(update={"init_from": folder / training.init_from.expanduser()})
     listed = _rows(path, file.sites, sites)
+    if unknown := sorted(set(training.keep_outliers) - {row.name for row in listed}):
+        raise BadInput(f"{path}: training.keep_outliers: the fleet has no site called {unknown[0]}")
     roster = tuple(
         Site(
             name=row.name,

@@ -63,12 +63,12 @@ def read_roster(path: Path) -> list[Row]:
     rows: list[Row] = []
     first_lines: dict[str, int] = {}
     regions: dict[str, str] = {}
-    for line, cells in _records(path):
+    for line, fields in _records(path):
         if len(rows) == MOST_SITES:
             raise BadInput(f"{path}, line {line}: a fleet has at most {MOST_SITES:,} sites; split it")
-        region = cells.get("region", "")
-        cells["region"] = regions.setdefault(_folded(region), region)
-        row = validate(Row, cells, f"{path}, line {line}")
+        region = fields.get("region", "")
+        fields["region"] = regions.setdefault(_folded(region), region)
+        row = validate(Row, fields, f"{path}, line {line}")
         # Names that differ only in case would share a folder on some file systems.
         unique = {f'the site "{_folded(row.name)}"': f'the site "{row.name}"'}
         if row.address:
@@ -87,23 +87,23 @@ def _folded(text: str) -> str:
 
 
 def _records(path: Path) -> Iterator[tuple[int, dict[str, str]]]:
-    """Each row's line number, and its filled cells in the columns that we know."""
+    """Each row's line number, and its filled fields in the columns that we know."""
     header, rows = _find_header(path)
     _refuse_misspelt(path, header)
     unused = {column: f'"{column}"' for column in header if column and column not in _COLUMNS}
     commented_out: list[str] = []
-    for line, cells in rows:
-        named = {column: cell for column, cell in zip(header, cells, strict=False) if cell and column in _COLUMNS}
-        if not any(cells) or [cell.lower() for cell in cells] == header:
+    for line, fields in rows:
+        named = {column: field for column, field in zip(header, fields, strict=False) if field and column in _COLUMNS}
+        if not any(fields) or [field.lower() for field in fields] == header:
             continue
-        starts_with_mark = cells[0].startswith("#") and (header[0] in _COLUMNS or "name" not in named)
+        starts_with_mark = fields[0].startswith("#") and (header[0] in _COLUMNS or "name" not in named)
         if starts_with_mark or named.get("name", "").startswith("#"):
             commented_out.append(str(line))
             continue
-        if any(cells[len(header) :]):
+        if any(fields[len(header) :]):
             raise BadInput(f"{path}, line {line}: more cells than the header has; quote a cell that holds a comma")
-        for place, (column, cell) in enumerate(zip(header, cells, strict=False)):
-            if cell and not column:
+        for place, (column, field) in enumerate(zip(header, fields, strict=False)):
+            if field and not column:
                 unused[str(place)] = f"number {place + 1}, which has no heading"
         yield line, named
     if unused:
@@ -127,12 +127,12 @@ def _refuse_misspelt(path: Path, header: list[str]) -> None:
 
 
 def _find_header(path: Path) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
-    """The header is the first row with a "name" cell, which also tells the delimiter. Titles above it are skipped."""
+    """The header is the first row with a "name" field, which also tells the delimiter. Titles above it are skipped."""
     lines = io.StringIO(read_text(path), newline="").readlines()
     for delimiter in ",;\t|":
         top = [next(csv.reader([line[:10_000]], delimiter=delimiter, skipinitialspace=True)) for line in lines[:20]]
-        for number, cells in enumerate(top):
-            header = [cell.strip().lower() for cell in cells]
+        for number, fields in enumerate(top):
+            header = [field.strip().lower() for field in fields]
             if "name" in header:
                 _refuse_sites_above(path, header, top[:number])
                 return header, _rows(path, lines, number + 1, delimiter, len(header))
@@ -141,10 +141,10 @@ def _find_header(path: Path) -> tuple[list[str], Iterator[tuple[int, list[str]]]
 
 def _refuse_sites_above(path: Path, header: list[str], above: list[list[str]]) -> None:
     """Sorting a sheet can move its header down."""
-    for line, cells in enumerate(above, 1):
-        named = {column: cell.strip() for column, cell in zip(header, cells, strict=False) if column in _COLUMNS}
-        filled = {column: cell for column, cell in named.items() if cell}
-        if len(filled) > 1 and not cells[0].startswith("#"):
+    for line, fields in enumerate(above, 1):
+        named = {column: field.strip() for column, field in zip(header, fields, strict=False) if column in _COLUMNS}
+        filled = {column: field for column, field in named.items() if field}
+        if len(filled) > 1 and not fields[0].startswith("#"):
             try:
                 Row.model_validate(filled)
             except ValidationError:
@@ -153,14 +153,14 @@ def _refuse_sites_above(path: Path, header: list[str], above: list[list[str]]) -
 
 
 def _rows(path: Path, lines: list[str], skipped: int, delimiter: str, columns: int) -> Iterator[tuple[int, list[str]]]:
-    """A cell may span lines, unless it holds a whole row's delimiters: then two stray quotes have met."""
+    """A field may span lines, unless it holds a whole row's delimiters: then two stray quotes have met."""
     reader = csv.reader(lines[skipped:], delimiter=delimiter, skipinitialspace=True, strict=True)
     line = skipped + 1
     try:
-        for cells in reader:
-            if any(len(cell.strip().splitlines()) > 1 and cell.count(delimiter) >= columns - 1 for cell in cells):
+        for fields in reader:
+            if any(len(field.strip().splitlines()) > 1 and field.count(delimiter) >= columns - 1 for field in fields):
                 raise csv.Error
-            yield line, [cell.strip() for cell in cells]
+            yield line, [field.strip() for field in fields]
             line = skipped + reader.line_num + 1
     except csv.Error:
         raise BadInput(

@@ -4,7 +4,7 @@ import difflib
 import re
 import reprlib
 import tomllib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Annotated, Any, TypeVar, get_args
 
@@ -17,6 +17,11 @@ from skerry.fleet import units
 LARGEST_FILE_BYTES = 8_000_000
 LONGEST_NAME_BYTES = 100
 DEEPEST = 16
+# Each `|(?!)` matches nothing. Before Python 3.11.5, a possessive group loses its place without it (gh-100061).
+_TEXT = re.compile(  # TOML's four kinds of string, closed or not, and its comments
+    r'"""(?:[^"\\]|\\[\s\S]|"(?!"")|(?!))*+"{0,5}|"(?:[^"\\\n]|\\.|(?!))*+"?|'
+    r"'''(?:[^']|'(?!'')|(?!))*+'{0,5}|'[^'\n]*+'?|#.*"
+)
 _TOO_DEEP = f"tables or lists are nested more than {DEEPEST} deep; is it the right file?"
 
 
@@ -78,7 +83,7 @@ def read_text(path: Path) -> str:
 
 def read_toml(path: Path, model: type[T]) -> T:
     text = read_text(path)
-    if re.search(rf"""^\[*+(?:[\w"' -]++\.){{{DEEPEST}}}""", text, re.MULTILINE):  # tomllib is quadratic in these
+    if re.search(rf"(?:\.[^.,=\n]*+){{{DEEPEST}}}", _TEXT.sub("", text)):  # tomllib is quadratic in a key's parts
         raise BadInput(f"{path}: {_TOO_DEEP}")
     try:
         content = tomllib.loads(text)
@@ -120,6 +125,12 @@ def suggest(word: str, known: Iterable[str]) -> str:
     if close := difflib.get_close_matches(word.lower(), known, n=1):
         return f'did you mean "{close[0]}"?'
     return f"expected one of {', '.join(known[:8])}{', ...' if len(known) > 8 else ''}"
+
+
+def site_index(name: str, names: Sequence[str], place: str) -> int:
+    if name not in names:
+        raise BadInput(f'{place}: there is no site "{name}"; {suggest(name, names)}')
+    return names.index(name)
 
 
 def _explain(model: type[BaseModel], problem: ErrorDetails) -> str:

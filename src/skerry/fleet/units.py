@@ -44,6 +44,17 @@ class Budget:
         return round(self.amount * model_bytes if self.in_models else self.amount)
 
 
+@dataclass(frozen=True)
+class Span:
+    """Seconds, or a multiple of a time that is known only later, such as the run's duration."""
+
+    seconds: float = 0.0
+    multiple: float = 0.0
+
+    def to_seconds(self, unit_s: float, speedup: float = 1.0) -> float:
+        return self.seconds / speedup + self.multiple * unit_s
+
+
 def parse_bytes(text: str) -> int:
     return round(_parse_size(text, '"800 MB" or "1.5 GiB"'))
 
@@ -91,6 +102,11 @@ def parse_share(text: str) -> float:
     if unit.lower() not in ("%", "percent") or number > 100:
         raise ValueError(f'"{text}" is not a share; write it like "5%"')
     return number / 100
+
+
+def parse_span(text: str) -> Span:
+    is_share = text.strip().lower().endswith(("%", "percent"))
+    return Span(multiple=parse_share(text)) if is_share else Span(parse_duration(text))
 
 
 @dataclass(frozen=True)

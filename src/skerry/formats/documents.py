@@ -1,5 +1,6 @@
 """Reading the JSON files that skerry writes, with a short message for one that is missing or damaged."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,9 +17,15 @@ class Versioned(msgspec.Struct):
     version: int
 
 
-def read_json(path: Path, form: type[T], fix: str = "it may be damaged, or from another version of skerry") -> T:
+def read_json(path: Path, form: type[T], *fix: str) -> T:
+    return read_file(path, msgspec.json.Decoder(form).decode, *fix)
+
+
+def read_file(
+    path: Path, decode: Callable[[bytes], T], fix: str = "it may be damaged, or from another version of skerry"
+) -> T:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=form)
+        return decode(path.read_bytes())
     except OSError as error:
         raise BadInput(f"{path} cannot be read ({error.strerror}); {fix}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

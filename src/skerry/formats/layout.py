@@ -1,7 +1,7 @@
 """The shapes of a model's state, without its values."""
 
 import math
-from collections.abc import Container
+from collections.abc import Iterable
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -60,12 +60,12 @@ class Layout(Struct, frozen=True):
 
     @property
     def unscaled(self) -> "Layout":
-        return self.without_scales({tensor.name for tensor in self.tensors})
+        """A parent's weights keep the scales that they are expressed in."""
+        return self.with_scalings(scaling for scaling in self.scalings if scaling.given or scaling.fixed)
 
-    def without_scales(self, weights: Container[str]) -> "Layout":
-        """Leaves the layers with these weights unscaled, unless their scales are a parent run's, which they need."""
-        kept = tuple(scaling for scaling in self.scalings if scaling.fixed or scaling.weights[0][0] not in weights)
-        scales = (tensor for tensor in self.tensors if any(tensor.name == scaling.name for scaling in kept))
+    def with_scalings(self, scalings: Iterable[Scaling]) -> "Layout":
+        kept = tuple(scalings)
+        scales = (TensorSpec(each.name, (2, each.size), "float32", False, changes=True) for each in kept)
         structure = self.structure and replace(self.structure, scalings=kept)
         return replace(self, tensors=(*self.own_tensors, *scales), structure=structure)
 

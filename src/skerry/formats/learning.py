@@ -37,14 +37,3 @@ class LearningSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 DEFAULT_LEARNING = LearningSettings()
-VERSION_1_LEARNING = LearningSettings(  # what a plan without settings means
-    rate=0.52,
-    step_momentum=0.0,
-    table_boost=0.25,
-    table_decay=0.003,
-    normalised_decay=0.006,
-    decay_until=0.0,
-    small_fleet_decay=0.0,
-    tail=0.15,
-    imbalance_blend=0.0,
-)

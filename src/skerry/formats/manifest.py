@@ -1,27 +1,32 @@
-"""What a cell decides about each of its sites, and the manifest that the final model carries."""
+"""What a cell decides about each of its sites, what the fleet seals, and the manifests that its two models carry."""
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from typing import Literal
 
-import msgspec
 from blake3 import blake3
 from msgspec import Struct
+from msgspec.structs import replace
 
+from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
 from skerry.formats.plan import Plan
+from skerry.formats.withheld import WithheldScores
 
-MANIFEST_VERSION = 2
+MANIFEST_VERSION = 3
 METADATA_KEY = "skerry"
+SEAL_SLOT = -9  # beside its members' slots, each cell remembers its votes on the seal
 
 
-class Correction(Struct, frozen=True):
-    """What aligning added to a site's model. Sites that applied the same rounds have the same one."""
+class Correction(Struct, frozen=True, omit_defaults=True):
+    """What aligning added to the average. In version 2, each site added one to its own model."""
 
-    id: str  # the lineage of those rounds
+    id: str  # the name of its list of chunks
     passes: int
-    best_pass: int  # 0 if none helped, and nothing was added
+    best_pass: int  # in version 2, 0 if none helped and nothing was added
     loss_before: float | None  # the fleet's, on withheld training rows
     loss_after: float | None
+    shaped_by: tuple[str, ...] = ()  # the sites whose gradients are in it, whether or not they are in the average
 
 
 class Record(Struct, frozen=True, array_like=True, tag=0):
@@ -32,7 +37,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     weight: int
     steps: int
     keepers: tuple[int, ...] = ()
-    correction: Correction | None = None
+    correction: Correction | None = None  # in version 2, one that the site had added by itself
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -43,13 +48,28 @@ class Exclusion(Struct, frozen=True, array_like=True, tag=1):
 Decision = Record | Exclusion
 
 
+class Seal(Struct, frozen=True, array_like=True, tag=2):
+    """The fleet's one decision on what is added to the average."""
+
+    correction: Candidate | None
+    cut_short: str | None = None
+    passes: int = 0  # that were made, which is more than the correction's if an earlier model was sealed
+    is_falling: bool = False
+    withheld: WithheldScores | None = None
+    judged_weight: int = 0
+
+    @property
+    def site(self) -> int:
+        return SEAL_SLOT
+
+
 class Contributor(Struct, frozen=True):
     site: str
     weight: int
     steps: int
     digest: str
     keepers: tuple[str, ...]
-    correction: str | None = None  # the id of one of the manifest's corrections
+    correction: str | None = None  # in version 2, the id of one of the manifest's corrections
 
 
 class Excluded(Struct, frozen=True):
@@ -58,24 +78,30 @@ class Excluded(Struct, frozen=True):
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
-    """Contributors are listed cell by cell, in the order in which they are added."""
+    """Contributors are the sites in the average. They are listed cell by cell, in the order in which they are added."""
 
     version: int = MANIFEST_VERSION
     run: str
     plan: str  # the plan's digest
     parent: str | None
     initial_digest: str
-    model_digest: str  # of the final tensors
+    model_digest: str  # of the file's tensors
     bits: float | None
     contributors: tuple[Contributor, ...]
     excluded: tuple[Excluded, ...]
-    corrections: tuple[Correction, ...] = ()  # the most common first
+    corrections: tuple[Correction, ...] = ()  # the sealed one, or none; in version 2, all that the sites had added
     scales: dict[str, tuple[tuple[float, ...], ...]] = {}  # the means and spreads that were folded into the average
+    stage: Literal["average", "final"] = "final"
+    average_digest: str | None = None  # in a final model: the `model_digest` of the average
+    cut_short: str | None = None  # why aligning ended before its time
+    is_falling: bool = False  # more passes would have given a better model
+    withheld: WithheldScores | None = None  # by which the seal chose
+    judged_weight: int = 0  # of the contributors whose rows those are
     seal: str = ""  # a checksum of the other fields
 
     def sealed(self) -> "Manifest":
-        unsealed = canonical_json(msgspec.structs.replace(self, seal=""))
-        return msgspec.structs.replace(self, seal=blake3(unsealed).hexdigest())
+        unsealed = canonical_json(replace(self, seal=""))
+        return replace(self, seal=blake3(unsealed).hexdigest())
 
 
 def contribution_digest(pieces: Iterable[bytes]) -> bytes:
@@ -89,7 +115,12 @@ def total_weight(decisions: Iterable[Decision]) -> int:
     return sum(decision.weight for decision in decisions if isinstance(decision, Record))
 
 
-def build_manifest(
+def is_sealed(plan: Plan, decisions: Iterable[Decision]) -> bool:
+    """Whether aligning and a seal follow the average. In version 2, sites may have aligned before they contributed."""
+    return plan.align is not None and not any(isinstance(each, Record) and each.correction for each in decisions)
+
+
+def average_manifest(
     plan: Plan,
     decisions: Sequence[Decision],
     model_digest: str,
@@ -98,7 +129,7 @@ def build_manifest(
     names = [site.name for site in plan.sites]
     records = [decision for decision in decisions if isinstance(decision, Record)]
     return Manifest(
-        version=plan.version,  # so a run ends with the same file at every site, whichever release finished it there
+        stage="average",
         run=plan.name,
         plan=plan.digest,
         parent=plan.parent,
@@ -119,4 +150,28 @@ def build_manifest(
         ),
         corrections=tuple(each for each, _ in Counter(r.correction for r in records if r.correction).most_common()),
         excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
+    ).sealed()
+
+
+def final_manifest(
+    plan: Plan, average: Manifest, seal: Seal | None = None, model_digest: str | None = None
+) -> Manifest:
+    """Without a seal, the average is the final model. An earlier version's run then ends with the file of its day."""
+    if seal is None and plan.version < MANIFEST_VERSION:
+        return replace(average, stage="final", version=plan.version).sealed()
+    seal, corrections = seal or Seal(None), list[Correction]()
+    if chosen := seal.correction:
+        losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)
+        names = tuple(plan.sites[site].name for site in chosen.shapers)
+        corrections.append(Correction(chosen.digest.hex(), seal.passes, chosen.passes, *losses, names))
+    return replace(
+        average,
+        stage="final",
+        model_digest=model_digest or average.model_digest,
+        average_digest=average.model_digest,
+        corrections=tuple(corrections),
+        cut_short=seal.cut_short,
+        is_falling=seal.is_falling,
+        withheld=seal.withheld,
+        judged_weight=seal.judged_weight,
     ).sealed()

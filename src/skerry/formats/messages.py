@@ -5,8 +5,11 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
-from skerry.formats.manifest import Decision, Record
+from skerry.formats.align import Candidate, Outcome
+from skerry.formats.align_messages import AlignRequest
+from skerry.formats.manifest import Decision, Record, Seal
 from skerry.formats.plan import OBSERVER
+from skerry.formats.withheld import Withheld
 
 Count = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
@@ -28,11 +31,11 @@ class Ballot(NamedTuple):
 
 
 class Slot(Message, frozen=True):
-    """One acceptor's memory of one site's write-once slot."""
+    """One acceptor's memory of a write-once slot: a site's, or the seal's."""
 
     promised: Ballot | None = None
-    accepted: tuple[Ballot, Decision] | None = None
-    decided: Decision | None = None
+    accepted: tuple[Ballot, Decision | Seal] | None = None
+    decided: Decision | Seal | None = None
 
 
 class Incarnation(NamedTuple):
@@ -65,16 +68,17 @@ class Vote(Message, frozen=True):
 class Standing(Message, frozen=True):
     """The answer to `Hello`."""
 
-    finished: bool = False
+    averaged: bool = False  # it has the average, or knows that there is none
     slow: bool = False  # its share of the work is better given to others
     late: bool = False  # and only because it has just come back: its link is sound
-    collecting: bool = False  # it will make all of its cell's sums: see `merge.keeping.sender`
     short: bool = False  # it cannot pay for both its own copies and its share of the sum
     has_order: bool = False  # to finish early
+    sealed: bool = False  # it has the final model too
+    silent: tuple[Count, ...] = ()  # the few members of its cell that it cannot reach, which other cells need not try
 
 
 class Hello(Message, frozen=True, tag=0):
-    """A probe, and the notice that the sender has finished or is slow."""
+    """A probe, and the notice that the sender has a model or is slow."""
 
     standing: Standing
 
@@ -95,13 +99,13 @@ class Prepare(Message, frozen=True, tag=3):
 
 class Accept(Message, frozen=True, tag=4):
     ballot: Ballot
-    value: Decision
+    value: Decision | Seal
 
 
 class Learn(Message, frozen=True, tag=5):
     """Answered with None, as is `Announce`."""
 
-    value: Decision
+    value: Decision | Seal
 
 
 class Announce(Message, frozen=True, tag=6):
@@ -191,53 +195,13 @@ class Inspect(Message, frozen=True, tag=11):
     topic: str
 
 
-class SliceName(NamedTuple):
-    """One slice of one round of the align stage."""
-
-    round: Count
-    slice: Count
-    lineage: bytes | None  # of the rounds before it: see `merge.align.log`. None asks for a round of any lineage
-
-
-class Addend(Message, frozen=True, tag=20):
-    """The sum of a subtree. The answer is held until the total is known."""
-
-    name: SliceName
-    payload: bytes
-    sites: Count  # that were heard from, with or without a payload
-    short: Count  # of those, the ones that lack the time, the bytes or the need for all planned rounds
-    rounds_left: Count  # the sum of how many more rounds each of those wants
-    missing: tuple[int, ...] = ()  # sites that were given up on, or that can relay no more
-    back: tuple[int, ...] = ()  # absent sites that ask to be counted in again
-
-
-class PollTotal(Message, frozen=True, tag=21):
-    """Answered at once, with the total if the peer has it."""
-
-    name: SliceName
-    least_rounds: Count = 0  # the total is wanted only from a log of this length or more
-
-
-class Total(Message, frozen=True):
-    payload: bytes
-    lineage: bytes  # under which it was added up
-    progress: float  # the share of the stage that is over after this round
-    elapsed_s: float  # on the run's clock, when it was added up
-    missing: tuple[int, ...] = ()
-    back: tuple[int, ...] = ()
-
-
-class AlignReply(Message, frozen=True):
-    """The answer to `Addend` and `PollTotal`."""
-
-    rounds: int  # in the peer's log
-    total: Total | None = None
-    working: bool = False  # the peer is at work on the slice, or soon will be
-    forked: bool = False  # its log has another lineage
-    lineage: bytes = b""  # of its whole log, if forked
-
-
 MODEL = Inspect("model")  # the one question whose answer is bulk
+
+
+class PullParent(Message, frozen=True, tag=40):
+    """Asks for a part of the model that the run starts from. Answered with bytes, or with None."""
+
+    start: Annotated[int, Meta(ge=0, lt=1 << 50)]
 
 
 class Order(Message, frozen=True):
@@ -246,6 +210,7 @@ class Order(Message, frozen=True):
     cutoff_s: Seconds
     certificate: bytes
     signature: bytes
+    quick: bool = False  # and to close aligning at once
 
 
 class Finish(Message, frozen=True, tag=22):
@@ -257,6 +222,46 @@ class Finish(Message, frozen=True, tag=22):
 class FinishReply(Message, frozen=True):
     cutoff_s: float
     elapsed_s: float | None  # None until the site has its cell's clock
+    aligning: bool = False  # it has the average, and not yet the final model
+    quick: bool = False  # it has such an order
+
+
+class Survey(Message, frozen=True, tag=12):
+    """Has aligning ended, and how? Answered with `Assessment`, as is `Assess`. Both may be held for `hold_s`."""
+
+    hold_s: Seconds
+
+
+class Assess(Message, frozen=True, tag=13):
+    """Get this correction's bytes, and score it against the average. Without one, score the average alone."""
+
+    candidate: Candidate | None
+    hold_s: Seconds
+
+
+class Assessment(Message, frozen=True):
+    """One site's, or the sum of many."""
+
+    ready: int = 0  # sites that have ended aligning, or that hold the correction
+    pending: int = 0  # sites that have more to add
+    outcome: Outcome | None = None
+    chunks: int = 0  # of the correction, that are held
+    weight: int = 0  # in the average, of the sites that have scored
+    withheld: Withheld | None = None
+
+
+class Relay(Message, frozen=True, tag=14):
+    """Put this request of the seal to your cell. Answered within `hold_s`."""
+
+    request: Survey | Assess | Prepare | Accept | Learn
+    hold_s: Seconds
+
+
+class Relayed(Message, frozen=True):
+    has_majority: bool = False  # of the cell's members
+    slot: Slot = Slot()  # with the newest accepted value that any voter knows of
+    refused: bool = False  # for a higher ballot, or because the seal is decided
+    assessment: Assessment = Assessment()
 
 
 def urgency_of(request: "Request") -> Urgency:
@@ -276,7 +281,10 @@ Request = (
     | Pull
     | Gossip
     | Inspect
+    | PullParent
+    | Survey
+    | Assess
+    | Relay
     | Finish
-    | Addend
-    | PollTotal
+    | AlignRequest
 )

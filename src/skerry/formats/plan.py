@@ -3,17 +3,18 @@
 from typing import Literal
 
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import Struct, json
 
 from skerry.formats.align import AlignPlan
-from skerry.formats.canonical import canonical_json
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
-from skerry.formats.learning import VERSION_1_LEARNING, LearningSettings
+from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.formats.score import Metric
 
-PLAN_VERSION = 2
+PLAN_VERSION = 3
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
+
+Kind = Literal["classes", "flags", "quantities"]  # of a task's targets
 
 
 class SitePlan(Struct, frozen=True):
@@ -49,6 +50,9 @@ class TrainingPlan(Struct, frozen=True):
     updates: int | None = None
     metric: Metric | None = None  # the headline score, if the fleet file names one
     least_rows: int = 1
+    loss: Kind | None = None  # None leaves it to the sites' votes
+    standardize: bool = True
+    keep_outliers: tuple[str, ...] = ()  # sites that train however far their readings are from the fleet's
 
     def hides(self, rows: int) -> bool:
         """Whether so many rows are enough to hide one. A site with fewer sends nothing that is computed from them."""
@@ -63,7 +67,7 @@ class TrainingPlan(Struct, frozen=True):
 
 class MergePlan(Struct, frozen=True):
     bits: float | None  # of a contribution, for each value; None is lossless
-    pieces: int  # the model is cut into this many; a multiple of (the smallest cell's size x the number of cells)
+    pieces: int  # the model is cut into this many; a multiple of the smallest cell's size
     contribution_bytes: int
     total_bytes: int  # the expected size of the finished sum on the wire
     batch_bytes: int  # the most that one pull asks for, unless a single piece is larger
@@ -77,16 +81,15 @@ class MergePlan(Struct, frozen=True):
 
 class AlignSchedule(Struct, frozen=True):
     sums: AlignPlan
-    allowance_bytes: int  # for the whole stage, with some to spare
+    allowance_bytes: int  # for passes and hand-overs, with some to spare
     pass_bytes: int  # what one pass should cost a site
-    duration_s: float  # the commit begins this long after the cutoff at the latest
-    preview_s: float  # how long the preview should take
-    pass_s: float  # and one pass
+    duration_s: float  # the most time that the plan gives to aligning and the seal
+    expected_s: float  # how long they should take
+    pass_s: float  # and one pass of a turn
+    closing_pass_s: float  # one of all sites
+    handover_s: float
+    seal_s: float
     gradient_s: float  # the processor time that a site may spend on its gradient in one pass
-
-    @property
-    def expected_s(self) -> float:
-        return self.preview_s + self.sums.passes * self.pass_s
 
 
 class BudgetPlan(Struct, frozen=True):
@@ -97,7 +100,8 @@ class BudgetPlan(Struct, frozen=True):
     merge_bytes: int  # below that: the merge's fault-free cost plus slack, out of reach until the cutoff
     observer_bytes: int  # the most that a site sends the observer before it holds the final model
     tranche_bytes: int
-    align_bytes: int = 0  # below the observer's: out of gossip's reach
+    align_bytes: int = 0  # out of gossip's reach too; aligning also gets what the commit leaves of its slack
+    seal_bytes: int = 0  # below the last reserve, and out of aligning's reach
 
 
 class Plan(Struct, frozen=True):
@@ -116,10 +120,11 @@ class Plan(Struct, frozen=True):
     gossip: GossipPlan
     merge: MergePlan
     budget: BudgetPlan
-    align: AlignSchedule | None = None  # None commits the sites' own models at the cutoff
+    align: AlignSchedule | None = None  # None makes the average the final model
     version: int = PLAN_VERSION
-    learning: LearningSettings = VERSION_1_LEARNING
+    learning: LearningSettings = DEFAULT_LEARNING
+    stored: str = ""  # an earlier version's own text: see `formats.migration`
 
     @property
     def digest(self) -> str:
-        return blake3(canonical_json(self)).hexdigest()
+        return blake3(self.stored.encode() or json.encode(self)).hexdigest()

@@ -2,10 +2,15 @@
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from functools import reduce
+from operator import add
 from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, ValidationError, convert, to_builtins
+
+from skerry.formats.tally import Tally
 
 Better = Literal["higher", "lower"]
 Scores = Mapping[str, Any]
@@ -26,6 +31,10 @@ class Metric(Struct, frozen=True):
     @property
     def label(self) -> str:
         return _LABELS.get(self.name, self.name)
+
+    @property
+    def words(self) -> str:
+        return self.name.replace("_", " ")
 
     def of(self, scores: Scores | None) -> float | None:
         value = (scores or {}).get(self.name)
@@ -60,8 +69,35 @@ def shown(scores: Scores, chosen: Metric | None) -> list[Metric]:
 
 
 def describe_scores(scores: Scores, chosen: Metric | None) -> str:
-    return ", ".join(
-        f"{each.name.replace('_', ' ')} {each.format(each.of(scores), 2)}" for each in shown(scores, chosen)
+    return ", ".join(f"{each.words} {each.format(each.of(scores), 2)}" for each in shown(scores, chosen))
+
+
+def tally_in(scores: Scores) -> Tally | None:
+    with suppress(KeyError, ValidationError):
+        return convert(scores["tally"], Tally)
+    return None
+
+
+def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
+    """Of all these sites' rows together. A task's own metric has no sums, and is a mean weighted by rows."""
+    pooled: dict[str, Any] = {"rows": sum(scores["rows"] for scores in of_sites)}
+    for name in {name: None for scores in of_sites for name in numbers(scores)}:
+        known = [(scores["rows"], scores[name]) for scores in of_sites if name in numbers(scores)]
+        pooled[name] = sum(rows * value for rows, value in known) / max(1, sum(rows for rows, _ in known))
+    tallied = [(tally, scores) for scores in of_sites if (tally := tally_in(scores))]
+    if not tallied or len(tallied) < len(of_sites):
+        return pooled
+    total = reduce(add, (tally for tally, _ in tallied))
+    own = {
+        name
+        for each, scores in tallied
+        for name, value in numbers(each.scores()).items()
+        if not math.isclose(Metric.named(name).of(scores) or 0, value)
+    }
+    return (
+        pooled
+        | {name: value for name, value in total.scores().items() if name not in own}
+        | {"tally": to_builtins(total)}
     )
 
 

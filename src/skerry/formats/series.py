@@ -12,6 +12,7 @@ from skerry.formats.manifest import Decision
 
 COPY_PREFIX, TOTALS_PREFIX = "copy/", "total/"
 DECISIONS = "decisions"  # piece c is cell c's list of decisions in MessagePack, in the order of the cell's members
+SEAL = "seal"  # its one piece is the decided `Seal` in MessagePack
 DECISION_BYTES = 60  # about what one takes there
 
 

@@ -6,11 +6,12 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skerry.formats.align import AlignReport
+from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
+from skerry.formats.withheld import WithheldScores
 
 Phase = Literal[
-    "catching_up", "waiting_for_start", "training", "aligning", "storing", "summing", "spreading", "finished"
+    "catching_up", "waiting_for_start", "training", "storing", "summing", "spreading", "aligning", "sealing", "finished"
 ]
 
 
@@ -35,8 +36,11 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     waiting: tuple[Waiting, ...]
     unreachable: tuple[str, ...]
     model_digest: str | None
-    align: AlignReport | None = None  # once the trainer has begun to align
+    align: AlignStatus | None = None  # once aligning has begun
     ordered_cutoff_s: float | None = None  # if `skerry finish` has moved the cutoff
+    average_digest: str | None = None  # once the site holds the average
+    cut_short: str | None = None  # what ended aligning early
+    withheld: WithheldScores | None = None  # the final manifest's
 
 
 def as_ordered(plan: Plan, sites: Iterable[SiteStatus]) -> Plan:

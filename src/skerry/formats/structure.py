@@ -43,7 +43,8 @@ class Scaling(Struct, frozen=True, omit_defaults=True):
     groups: int = 1  # of a convolution's channels
     transposed: bool = False  # the weight has a column for each output
     learned: tuple[tuple[int, int], ...] = ()  # spans of features that other layers write, which stay as they are
-    fixed: bool = False  # the scales are the parent run's, which the initial weights were trained for
+    fixed: bool = False  # in a plan of version 2: the scales are the parent run's, and never move
+    given: tuple[tuple[float, ...], ...] = ()  # the means and spreads in which a parent's weights are expressed
 
 
 class Structure(Struct, frozen=True):

@@ -8,5 +8,5 @@ core        the part of a wide model that trains
 align       the arithmetic of the passes after the cutoff
 simulate    tries all of these on many sites, with no network
 
-The numbers that experiments vary are in `skerry.formats.learning` and `align.settings`.
+The numbers that experiments vary are in `skerry.formats.learning` and `skerry.formats.align`.
 """

@@ -12,7 +12,6 @@ from typing import Protocol, runtime_checkable
 
 from torch import Tensor, nn
 
-from skerry.learning.core_v1 import declared_cuts
 from skerry.planning.core import with_core
 from skerry.tasks.model import layout_of
 
@@ -23,8 +22,7 @@ class Core:
     def __init__(self, model: nn.Module, most_values: int | None = None) -> None:
         layout = layout_of(model)
         if most_values and not any(spec.core for spec in layout.tensors):
-            is_version_1 = layout.structure is None and not layout.untraced
-            layout = with_core(declared_cuts(layout, model) if is_version_1 else layout, most_values)
+            layout = with_core(layout, most_values)
         tensors = model.state_dict(keep_vars=True)
         cut = [spec for spec in layout.tensors if spec.trainable and most_values]
         self._corners = {tensors[s.name]: (slice(s.core[0]), slice(s.core[1])) for s in cut if s.core}
@@ -32,7 +30,7 @@ class Core:
 
     def of(self, weight: Tensor, values: Tensor | None = None) -> Tensor:
         """A view of the weight's core, or of the same place in a tensor of its shape."""
-        values = weight.detach() if values is None else values
+        values = weight.data if values is None else values  # unseen by a forward pass that a loop holds open
         return values[self._corners[weight]] if weight in self._corners else values
 
     def outside(self, weight: Tensor, values: Tensor) -> list[Tensor]:
@@ -54,7 +52,7 @@ class Core:
 
     def after_step(self) -> None:
         for weight, held in self._held.items():
-            for part, values in zip(self.outside(weight, weight.detach()), held, strict=True):
+            for part, values in zip(self.outside(weight, weight.data), held, strict=True):
                 part.copy_(values)
 
 

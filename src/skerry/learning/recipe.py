@@ -10,19 +10,17 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.nn.functional import cross_entropy, mse_loss
 
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
-from skerry.tasks.objective import class_axis
+from skerry.tasks.objective import Loss, Objective
 
 CLIP_MEMORY_STEPS = 50
 
 BuildOptimizer = Callable[[Iterable[nn.Parameter]], torch.optim.Optimizer]
-Loss = Callable[[nn.Module, Any], Tensor]
 
 
 class Recipe:
@@ -127,12 +125,10 @@ class Recipe:
         return True
 
     def _default_loss(self, model: nn.Module, batch: Any) -> Tensor:
-        *features, labels = batch
-        outputs = model(*features).float()
-        if (axis := class_axis(outputs, labels)) is None:
-            return mse_loss(outputs, labels.float().view_as(outputs))
-        outputs, labels = outputs.movedim(axis, -1).flatten(0, -2), labels.flatten().long()
-        if self._label_counts is not None:
-            self._prior = self._prior or self._new_prior(self._label_counts, outputs.shape[-1])
-            outputs = outputs + self._prior.shift(labels)
-        return cross_entropy(outputs, labels)
+        return Objective(None).loss(model, batch, self._adjusted)
+
+    def _adjusted(self, outputs: Tensor, labels: Tensor) -> Tensor:
+        if self._label_counts is None:
+            return outputs
+        self._prior = self._prior or self._new_prior(self._label_counts, outputs.shape[-1])
+        return outputs + self._prior.shift(labels)

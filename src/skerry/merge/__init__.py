@@ -1,10 +1,13 @@
-"""The global merge. `merge` runs its stages. The last four are the commit, and `serve` answers their pulls.
+"""The global merge. `merge` runs its three parts in order.
 
-    align    fine-tunes the fleet's average on all sites' gradients
-    store    gets this site's contribution saved
-    decide   which contributions count, and which sites are excluded
-    sum      of a cell's contributions, and of the cells' sums
-    spread   of the decisions and the finished sum
+    commit   the exact average of the sites' own models; `serve` answers its pulls
+        store    gets this site's contribution saved
+        decide   which contributions count, and which sites are excluded
+        sum      of a cell's contributions, and of the cells' sums
+        spread   of the decisions and the finished sum
+    align    fine-tunes that average on the sites' gradients
+    seal     decides on one correction, or on none
 
-The commit's stages share `keeping` and `pieces`. `learner` is what the merge needs of training.
+The commit's stages share `keeping` and `pieces`, and the last two parts `chunks`. `learner` is what they need of
+training.
 """

@@ -25,6 +25,7 @@ from skerry.waiting import Signal, now, race, until
 
 TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
+QUIET_TICKS = 1.5  # a site's grace period begins when it is asked, so one that has not stored is asked this often
 LATE_FACTOR = 3  # however slow the whole cell is, no site is late before this many times the median site's time
 OWN_FAULT_FACTOR = 2  # the same, for the first deadline
 
@@ -39,6 +40,7 @@ class Decide:
         self._began_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
         self._deadline_s = self._own_fault_deadline_s = float("inf")
+        self._is_learning = False
         self._ticked = Signal()
 
     def undecided(self) -> list[int]:
@@ -69,9 +71,11 @@ class Decide:
                 self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
                 first_s = max(merge.own_fault_deadline_s or self._deadline_s, OWN_FAULT_FACTOR * self._waited_s)
                 self._own_fault_deadline_s = min(self._own_fault_deadline_s, first_s)
-            tick_s = max(merge.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
-            await asyncio.sleep(tick_s)
+            tick_s = max(context.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
+            await asyncio.sleep(tick_s := tick_s * context.random.uniform(0.7, 1.3))  # or pairs would ask each other
             self._waited_s += tick_s
+            if self._waited_s < context.grace_s:
+                context.peers.call_roll(QUIET_TICKS * tick_s, Purpose.DECIDE, self.undecided())
             self._ticked.fire()
 
     def opinion(self, site: int) -> Opinion:
@@ -86,6 +90,13 @@ class Decide:
         """See to it that a slot is decided, and that we hear of it. Runs until cancelled."""
         await race(self._inquire(site, since_cutoff_s), self._close(site))
 
+    async def learn_from(self, member: int) -> None:
+        """A notice of a decision is not sent to a member that seems down."""
+        if not self._is_learning:
+            self._is_learning = True
+            await asyncio.gather(*(self._ask(member, site) for site in self.undecided()))
+            self._is_learning = False
+
     async def abstain(self, reason: str, *, at_once: bool) -> None:
         """Exclude this site: at once, or when no keeper has what it froze before it lost its disk."""
         context = self._context
@@ -95,16 +106,9 @@ class Decide:
         await self._member.propose(Exclusion(context.me, reason))
 
     async def _inquire(self, site: int, since_cutoff_s: float) -> None:
-        """Ask the site about its slot, which also shows whether it is still there.
-
-        Once when its bytes should have left it, to find the sites that no keeper can stand in for; and again and again
-        once the decision is late.
-        """
+        """Once the decision is late, ask the site about its slot, which also shows whether it is still there."""
         context = self._context
-        store_s = context.plan.merge.store_s
-        due = now() + store_s - since_cutoff_s
-        await asyncio.sleep(max(context.patience_s / 4, store_s / KEEPERS - since_cutoff_s))
-        await asyncio.gather(self._ask(site, site), asyncio.sleep(due - now()))
+        await asyncio.sleep(context.plan.merge.store_s - since_cutoff_s)
         retries = context.backoff(0.75, growth=1.3)
         while True:
             await retries.sleep()
@@ -124,8 +128,8 @@ class Decide:
 
         await until(is_due, self._ticked)
         ranked = [peer for peer in (*context.topology.keepers(site), site) if context.peers.is_up(peer)]
-        await asyncio.sleep(ranked.index(context.me) * context.patience_s)  # take turns, so as not to duel
-        retries = context.backoff(0.25, growth=1.5)
+        await asyncio.sleep(ranked.index(context.me) * context.proposal_s)  # take turns, so as not to duel
+        retries = context.backoff(0.125, growth=1.5)
         while await until(is_due, self._ticked):
             reason = self._why_overdue(site)
             if reason or ((own_word := await self._ask(site, site)) and own_word.at_fault):
@@ -140,8 +144,21 @@ class Decide:
         await until(lambda: not reason and self._why_overdue(site), self._ticked, timeout_s=timeout_s)
 
     async def _ask_members(self, site: int) -> list[Opinion]:
-        members = filter(self._context.peers.is_up, self._context.members)
-        return list(filter(None, await asyncio.gather(*(self._ask(member, site) for member in members))))
+        """Waits for a majority and the site's keepers. One more death need not cost another patience."""
+        context = self._context
+        asks = {
+            peer: asyncio.create_task(self._ask(peer, site)) for peer in filter(context.peers.is_up, context.members)
+        }
+        needed = {asks[peer] for peer in (site, *context.topology.keepers(site)[: KEEPERS + 1]) if peer in asks}
+        try:
+            pending = set(asks.values())
+            while pending and (len(asks) - len(pending) < majority(len(context.members)) or pending & needed):
+                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(asks.values(), timeout=context.proposal_s / 2)
+            return [opinion for ask in asks.values() if ask.done() and (opinion := ask.result())]
+        finally:
+            for ask in asks.values():
+                ask.cancel()
 
     async def _ask(self, member: int, site: int) -> Opinion | None:
         opinion = await self._context.peers.try_ask(member, AskOpinion(site), Opinion, Purpose.DECIDE)
@@ -151,16 +168,20 @@ class Decide:
 
     def _why_overdue(self, site: int) -> str | None:
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
-        if silent_s >= self._context.plan.merge.grace_s:
+        if silent_s >= self._context.grace_for_s(site):
             return "its cell could not reach it after the cutoff"
         return TOO_LATE if self._is_late() else None
 
     def _is_late(self) -> bool:
-        return self._waited_s >= self._deadline_s
+        return self._is_past(self._deadline_s, self._context.plan.merge.store_deadline_s)
 
     def _is_pressed(self) -> bool:
         """Whether the first deadline has passed. It is there for a few faulty sites, and not for a wave of restarts."""
-        return self._waited_s >= self._own_fault_deadline_s and not self._context.health.has_many_absent()
+        is_past = self._is_past(self._own_fault_deadline_s, self._context.plan.merge.own_fault_deadline_s or 0)
+        return is_past and not self._context.health.has_many_absent()
+
+    def _is_past(self, deadline_s: float, planned_s: float) -> bool:
+        return self._waited_s >= max(deadline_s, planned_s * self._context.slowness)
 
     def _is_at_fault(self) -> bool:
         """Whether this site has a reason of its own for not having stored, as against keepers that failed."""

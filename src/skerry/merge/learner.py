@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
 from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.withheld import Withheld
 from skerry.tensors.state import State
 
 T = TypeVar("T")
@@ -21,7 +22,7 @@ class Trained:
     weight: int
     steps: int
     typical_weight: float  # of the peers met in gossip, or the site's own; only steers the rounding
-    correction: Correction | None = None  # which `state` includes
+    correction: Correction | None = None  # which `state` includes, if a trainer of format 2 wrote it
 
 
 class NothingToContribute(Exception):
@@ -36,8 +37,23 @@ class Learner(Protocol):
     async def freeze(self) -> Trained:
         """Stop training and return the last sound weights, within a bounded time even if the trainer hangs."""
 
+    async def checkpoint(self, steps: int) -> Trained | None:
+        """What the site froze after so many steps, if it still has that."""
+
     async def initial(self) -> State:
         """The weights that every site started from."""
 
+    async def share_average(self, state: State) -> None:
+        """Leave the average for the trainer, which aligns and scores from it. Its scales are not folded in."""
+
+    async def is_average_sound(self) -> bool:
+        """Whether the trainer would still read what was left for it."""
+
+    async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
+        """Of the average with this correction, on withheld rows. Waits for a trainer, however often it restarts.
+
+        None if the site will never score.
+        """
+
     async def publish(self, state: State, manifest: Manifest) -> None:
-        """Write the final model durably. Called again, with the same values, by a restarted site."""
+        """Write the average or the final model durably. Called again, with the same values, by a restarted site."""

@@ -1,27 +1,36 @@
-"""One site's way through the merge: when each stage starts, and what the site is waiting for."""
+"""One site's way through the merge: the average, aligning, the seal, and the final model.
+
+Nothing but the decided seal leads from the average to a final model. Both are functions of what lies in the piece
+store, so a restarted site writes them again without a quorum, and a latecomer needs only one finished neighbour.
+"""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
 
+from msgspec.structs import replace
+
+from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
-from skerry.formats.manifest import Decision, Manifest, Record, total_weight
-from skerry.formats.messages import Announce
+from skerry.formats.align import Outcome
+from skerry.formats.chunks import chunks_series, index_of
+from skerry.formats.manifest import Decision, Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
 from skerry.formats.status import Phase, Waiting
 from skerry.merge.align.stage import Align
-from skerry.merge.decide import Decide
-from skerry.merge.keeping.copies import Copies
-from skerry.merge.learner import Learner, NothingToContribute, Offload
-from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.chunks import Chunks
+from skerry.merge.commit import Commit
+from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.serve import Server
-from skerry.merge.spread import Spread, publish
-from skerry.merge.store import Store
-from skerry.merge.sum import Sum
+from skerry.merge.seal.assessor import Assessor
+from skerry.merge.seal.stage import Sealing
 from skerry.storage.disk import Disk
+from skerry.tensors import correction
 from skerry.tensors.codec import Codec
-from skerry.waiting import now, race, until
+from skerry.tensors.scales import Scales, fold
+from skerry.tensors.state import State, state_digest
 
 
 class Merge:
@@ -34,195 +43,122 @@ class Merge:
         disk: Disk,
         learner: Learner,
         offload: Offload,
+        quick: asyncio.Event,
     ) -> None:
-        self._context = context
-        self._voter, self._member, self._clock, self._learner, self._offload = voter, member, clock, learner, offload
-        plan = context.plan
-        self._codec = Codec.of(plan)
-        self._piece_store = piece_store = PieceStore(context, disk)
-        self._checking_clock = False
-        self.copies = Copies(context, piece_store, voter, offload)
-        self.store = Store(context, piece_store, voter, member, self.copies, offload)
-        self.decide = Decide(context, voter, member, self.copies, self.store.has_frozen)
-        self.sum = Sum(context, piece_store, self.copies, self._codec, offload)
-        self.spread = Spread(context, piece_store, self.decide, self.sum)
-        self.server = Server(context, piece_store, voter, self.copies, self._fetcher)
-        self.align = Align(context, plan.align, clock, piece_store, learner, offload) if plan.align else None
-        self.aligning = False
-        self._commit_s = plan.cutoff_s  # when the fleet began the commit, on the run's clock
-        self.committing = asyncio.Event()
-
-    @property
-    def has_begun(self) -> bool:
-        return self.aligning or self.committing.is_set()
+        """`quick` is set by an order to close aligning."""
+        self._context, self._member, self._quick = context, member, quick
+        self._learner, self._offload, self._codec = learner, offload, Codec.of(context.plan)
+        self._store = store = PieceStore(context, disk)
+        self.commit = Commit(context, voter, member, clock, store, self._codec, learner, offload)
+        self.chunks = chunks = Chunks(context, store, offload)
+        schedule = context.plan.align
+        self.align = Align(context, schedule, store, chunks, learner, offload) if schedule else None
+        self._assessor = Assessor(context, store, chunks, learner)
+        self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set)
+        self.average: Manifest | None = None  # once it is on disk
+        self._disk_failure: str | None = None
 
     async def open(self) -> None:
-        await self._piece_store.open()
+        """Call once the voter is open."""
+        await self._store.open()
+        await self.chunks.open()
+        if self.align:
+            await self.align.batons.open()
+            await self.sealing.open()
 
     async def run(self) -> Manifest | None:
-        """Returns once the final model is on disk, or None if nobody contributed. Keeping goes on afterwards."""
-        context, cells = self._context, range(len(self._context.topology.cells))
-        context.tasks.spawn(self._take_part())
-        for site in context.members:
-            context.tasks.spawn(self._follow(site))
-        if not self.spread.decisions.has(cells):
-            await race(self._is_cell_half_decided(), until(lambda: context.peers.finished, context.peers.changed))
-        by_cell = await asyncio.gather(*map(self._open_cell, cells))
-        decisions = [decision for of_cell in by_cell for decision in of_cell]
-        context.emit("manifest", contributors=sum(isinstance(decision, Record) for decision in decisions))
-        if not total_weight(decisions):
+        """Returns once the final model is on disk, or None if nobody contributed."""
+        context, plan = self._context, self._context.plan
+        decisions, totals = await self.commit.run()
+        if not totals:
             return None
-        await self.sum.look_for_damage()
-        fetcher = self.spread.open_totals(decisions)
-        self.server.opened.fire()
-        await context.until_settled()
-        totals = await fetcher.obtain(range(context.plan.merge.pieces))
-        for cell_sums in self.sum.by_cell.values():
-            cell_sums.close()
-        for copy in self.copies.by_series.values():
-            copy.sum_fetcher.close()
-        return await publish(context, self._codec, self._learner, self._offload, decisions, totals)
+        state = await self._assemble(decisions, totals)
+        raw, scales, digest = await self._offload(lambda: self._folded(state))
+        average = await self._offload(lambda: average_manifest(plan, decisions, digest, scales))
+        if self.align and is_sealed(plan, decisions):
+            await self._write(partial(self._learner.share_average, state))
+            self.align.trainer.mend_average = partial(self._mend_average, decisions, totals)
+        await self._write(partial(self._learner.publish, raw, average))
+        self.average = average
+        context.emit("averaged", model_digest=digest)
+        seal = None
+        if is_sealed(plan, decisions):
+            del state, raw  # aligning takes hours, and the trainer needs the memory
+            seal = await self._seal(average)
+            chunks = await self._assessor.obtain(seal.correction) if seal.correction else None
+            if seal.correction and chunks:
+                index = await self._offload(partial(index_of, chunks))
+                self._store.remember(chunks_series(seal.correction.digest), [index, *chunks])
+            state = await self._assemble(decisions, totals)
+            raw, _, digest = await self._offload(lambda: self._folded(state, chunks))
+        final = await self._offload(lambda: final_manifest(plan, average, seal, digest))
+        await self._write(partial(self._learner.publish, raw, final))
+        return final
 
-    def hear(self, notice: Announce) -> None:
-        context, record = self._context, notice.record
-        if not self._voter.decided(record.site):
-            self.copies.of(record).set_keepers(notice.keepers)
-            self.sum.prefetch(record, self.sum.own_pieces())
-        if self._clock.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
-            context.tasks.spawn(self._check_clock())
+    def last_served_at(self) -> float:
+        return max(self.commit.server.last_served_at, self.chunks.last_served_at)
 
-    def has_disk_failed(self) -> bool:
-        return bool(self._piece_store.failure)
-
-    def pieces_held(self) -> int:
-        return len(self._piece_store.held[self.spread.totals.series]) if self.spread.totals else 0
+    def cut_short(self) -> str | None:
+        return self._assessor.outcome.cut_short if self._assessor.outcome else None
 
     def phase(self) -> Phase:
-        if self.aligning:
-            return "aligning"
-        if not self._voter.decided(self._context.me):
-            return "storing"
-        return "spreading" if self.pieces_held() else "summing"
+        if not self.average:
+            return self.commit.phase()
+        return "aligning" if self.align and self.sealing.began_at is None else "sealing"
 
     def waiting(self) -> list[Waiting]:
-        if self.align and self.aligning:
-            return self.align.waiting()
-        context, waiting = self._context, self.out_of_reach()
-        if any(not item.sites for item in waiting):
-            waiting.append(Waiting("peers that answer, but lack the bytes or the pieces", ()))
-        if self._piece_store.failure:
-            waiting.append(Waiting(f"its own disk ({self._piece_store.failure})", ()))
-        if now() < context.account.settled_at:
-            waiting.append(Waiting("a pause before it downloads, as it has lost its disk and keeps restarting", ()))
-        if silent := context.names_down(self.decide.undecided()):
-            waiting.append(Waiting("its cell's decision on silent sites", silent))
-        if awaited := self.sum.awaited():
-            waiting.append(Waiting("members that may return before it redoes their sums", context.names_down(awaited)))
-        if storing := self.decide.awaited():
-            waiting.append(Waiting("members that are still storing their contributions", context.names(storing)))
-        if context.me in storing:
-            waiting.append(self.store.waiting())
-        if context.account.would_stall(context.plan.merge.batch_bytes, context.patience_s):
-            waiting.append(Waiting("its cell to record its next bytes", context.names_down(context.members)))
-        silent_sources = ((what, fetcher.silent_sources()) for what, fetcher in self._fetchers())
-        return waiting or [
-            Waiting(f"{what}, from peers that answer", context.names(s)) for what, s in silent_sources if s
-        ]
+        if self._disk_failure or (self.average and self._store.failure):
+            return [Waiting(f"its own disk ({self._disk_failure or self._store.failure})", ())]
+        if not self.average:
+            return self.commit.waiting()
+        return self.align.waiting() if self.align and self.phase() == "aligning" else self.sealing.waiting()
 
-    def out_of_reach(self) -> list[Waiting]:
-        """What this site lacks and can get from nobody that it reaches."""
-        blocked = [(what, fetcher.blockers()) for what, fetcher in self._fetchers()]
-        return [Waiting(what, self._context.names(sites)) for what, sites in blocked if sites is not None]
-
-    def _fetchers(self) -> list[tuple[str, PieceFetcher]]:
-        """Those that the final model waits for, and what each gets."""
-        fetchers = [
-            (f"the contribution of {self._context.name(copy.record.site)}", copy.sum_fetcher)
-            for copy in self.copies.by_series.values()
-            if self._voter.decided(copy.record.site)
-        ]
-        fetchers += [(f"the sums of cell {cell}", fetcher) for cell, fetcher in self.sum.by_cell.items()]
-        fetchers += [("other cells' decisions", self.spread.decisions)]
-        return fetchers + ([("the finished sum", self.spread.totals)] if self.spread.totals else [])
-
-    def _fetcher(self, series: str) -> PieceFetcher | None:
-        fetchers = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
-        return next((fetcher for fetcher in fetchers if fetcher and fetcher.series == series), None)
-
-    async def _check_clock(self) -> None:
-        """A peer is past the cutoff and we are not. If this machine was suspended, it is we who are wrong."""
-        self._checking_clock = True
-        await self._member.witness(lambda: 0)
-        self._checking_clock = False
-
-    async def _take_part(self) -> None:
+    async def _seal(self, average: Manifest) -> Seal:
         context = self._context
-        await self._member.caught_up.wait()
-        if self.align:
-            await self.align.open()
-        await self._clock.until_cutoff()
-        self._commit_s = self._clock.cutoff_s
-        if self.align:
-            await self._align(self.align)
-        self.committing.set()
-        context.account.ledger.start_commit()
+        context.account.ledger.start_aligning()
         context.account.review()
-        if self._clock.elapsed_s() > self._commit_s + context.patience_s:
-            context.peers.hand_off_work(late=True)  # others have taken over our work, and are further along with it
-        context.tasks.spawn(self.sum.take_over())
-        await self.decide.keep_time()
+        context.peers.share_standing(replace(context.peers.standing, averaged=True), Purpose.SPREAD)
+        seal = await self.sealing.run(average, self._align)
+        assert self.align
+        self.align.stop()
+        return seal
 
-    async def _align(self, align: Align) -> None:
-        """A site whose slot is decided has no use for a correction."""
-        self.aligning = True
-        self._context.account.ledger.start_merge()
-        await race(align.run(), self.decide.decision(self._context.me))
-        align.end()
-        self.aligning, self._commit_s = False, min(align.ended_s, self._clock.elapsed_s())
+    async def _align(self) -> Outcome:
+        align = self.align
+        assert align
 
-    def note_commit(self) -> None:
-        """A peer has begun the commit, so the fleet has stopped aligning."""
-        if self.align:
-            self.align.hurry()
+        async def close_when_ordered() -> None:
+            await self._quick.wait()
+            align.close()
 
-    async def _is_cell_half_decided(self) -> None:
-        """Asking other cells for their decisions any sooner would only be polling."""
-        await until(lambda: len(self.decide.undecided()) <= len(self._context.members) / 2, self._voter.changed)
+        await self._member.caught_up.wait()
+        self._context.tasks.spawn(close_when_ordered())
+        return await align.run()
 
-    async def _follow(self, site: int) -> None:
-        """Do our part to get one slot of the cell decided, and act on the decision."""
-        context = self._context
-        await race(self.decide.decision(site), self._work_on(site))
-        decision = await self.decide.decision(site)
-        self.note_commit()
-        self.copies.settle(site)
-        if isinstance(decision, Record):
-            context.emit("decided", of=context.name(site), outcome="contributed", digest=decision.digest.hex())
-            if self._voter.incarnation:
-                self.sum.prefetch(decision, self.sum.own_pieces())
-            if site == context.me:
-                await self.store.collect_acknowledgements(decision)
-        else:
-            context.emit("decided", of=context.name(site), outcome="excluded", reason=decision.reason)
-            if site == context.me:
-                context.emit("excluded", reason=decision.reason)
+    async def _assemble(self, decisions: list[Decision], totals: list[bytes]) -> State:
+        initial = await self._learner.initial()
+        return await self._offload(lambda: self._codec.assemble(totals, total_weight(decisions), initial))
 
-    async def _work_on(self, site: int) -> None:
-        await self.committing.wait()
-        saving = self._contribute() if site == self._context.me else self.store.stand_in_for(site)
-        await race(saving, self.decide.watch(site, self._clock.elapsed_s() - self._commit_s))
+    def _folded(self, average: State, chunks: list[bytes] | None = None) -> tuple[State, Scales, str]:
+        """A file's tensors, the scales that were folded into them, and their digest."""
+        layout = self._codec.layout
+        raw, scales = fold(layout, average if chunks is None else correction.apply(average, chunks, layout))
+        return raw, scales, state_digest(layout.plain, raw)
 
-    async def _contribute(self) -> None:
-        try:
-            await self.store.contribute(self._learner, self._codec)
-        except NothingToContribute as reason:
-            await self.decide.abstain(str(reason), at_once=self.store.has_frozen())
+    async def _mend_average(self, decisions: list[Decision], totals: list[bytes]) -> None:
+        if not await self._learner.is_average_sound():
+            await self._write(partial(self._learner.share_average, await self._assemble(decisions, totals)))
+            self._context.emit("average_mended")
 
-    async def _open_cell(self, cell: int) -> list[Decision]:
-        decisions = await self.spread.decisions_of(cell)
-        if cell == self._context.topology.cell_of(self._context.me):
-            for decision in decisions:
-                self._voter.learn(decision)
-        self.sum.open_cell(cell, decisions)
-        self.server.opened.fire()
-        return decisions
+    async def _write(self, write: Callable[[], Awaitable[None]]) -> None:
+        """Waits for as long as the disk is full."""
+        retries = self._context.backoff(0.5, growth=1.5)
+        while True:
+            try:
+                await write()
+            except OSError as error:
+                self._disk_failure = str(error)
+                await retries.sleep()
+            else:
+                self._disk_failure = None
+                return

@@ -1,13 +1,14 @@
 """Answering pulls: from the piece store, and by fetching or making what a peer waits for."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from functools import partial
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.formats.plan import OBSERVER
-from skerry.formats.series import COPY_PREFIX, DECISIONS, TOTALS_PREFIX
+from skerry.formats.series import COPY_PREFIX, DECISIONS, SEAL, TOTALS_PREFIX
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
@@ -21,6 +22,8 @@ def purpose_of(peer: int, request: Pull) -> Purpose:
         return Purpose.OBSERVER
     if request.series == DECISIONS:
         return Purpose.DECIDE
+    if request.series == SEAL:
+        return Purpose.SEAL
     if request.series.startswith(TOTALS_PREFIX):
         return Purpose.SPREAD
     return Purpose.STORE if request.keeping else Purpose.SUM
@@ -34,10 +37,11 @@ class Server:
         voter: Voter,
         copies: Copies,
         fetcher: Callable[[str], PieceFetcher | None],
+        learn_from: Callable[[int], Coroutine[None, None, None]],
     ) -> None:
         """`fetcher` finds the decisions, a cell's sums or the totals by name, once this site knows that name."""
         self._context, self._piece_store, self._voter = context, piece_store, voter
-        self._copies, self._fetcher = copies, fetcher
+        self._copies, self._fetcher, self._learn_from = copies, fetcher, learn_from
         self.opened = Signal()  # fire it when `fetcher` knows a new name, or when the site has finished
         self.last_served_at = float("-inf")
 
@@ -48,11 +52,11 @@ class Server:
             raise Refusal("there is no such piece")
         if not await self._is_willing(purpose):
             return Pieces({}, False, context.peers.standing)
-        coming = peer != OBSERVER and await self._wait_for(request)
+        coming = peer != OBSERVER and request.hold_s > 0 and await self._wait_for(peer, request)
         pieces = shorten(await self._piece_store.get(request.series, request.pieces), request.begun)
         if (
             pieces
-            and purpose is not Purpose.DECIDE
+            and request.series not in (DECISIONS, SEAL)
             and not self._copies.sender.take(peer, request.series, pieces, purpose)
         ):
             return Pieces({}, False, context.peers.standing)
@@ -62,11 +66,11 @@ class Server:
 
     async def _is_willing(self, purpose: Purpose) -> bool:
         """A finished site takes no more part in the sum. It can pay for the result without its cell."""
-        if self._context.peers.standing.finished:
+        if self._context.peers.standing.averaged:
             return purpose is not Purpose.SUM
         return purpose is Purpose.DECIDE or await self._voter.wait_to_catch_up()
 
-    async def _wait_for(self, request: Pull) -> bool:
+    async def _wait_for(self, peer: int, request: Pull) -> bool:
         """Hold the request until the pieces are here. Returns whether those still missing are on their way."""
         context, series = self._context, request.series
         deadline = now() + request.hold_s
@@ -74,10 +78,11 @@ class Server:
         def held() -> int:
             return len(self._piece_store.held.get(series, set()).intersection(request.pieces))
 
-        if held() == len(request.pieces) or context.peers.standing.finished or self._piece_store.failure:
+        if held() == len(request.pieces) or context.peers.standing.averaged or self._piece_store.failure:
             return False
-        is_coming = self._expect_copy if series.startswith(COPY_PREFIX) else self._expect_named
-        if not await is_coming(request):
+        if not await (
+            self._expect_copy(request) if series.startswith(COPY_PREFIX) else self._expect_named(peer, request)
+        ):
             return False
         arrived = self._piece_store.changed[series]
         if await until(held, arrived, timeout_s=deadline - now()):  # the rest may be close behind
@@ -105,9 +110,14 @@ class Server:
         copy.keep_fetcher.want(request.pieces, owed=request.keeping or copy.comes_from_cell())
         return True
 
-    async def _expect_named(self, request: Pull) -> bool:
-        """A peer may learn a name before we do, from decisions that are on their way to us too."""
-        await until(lambda: self._fetcher(request.series), self.opened, timeout_s=request.hold_s)
+    async def _expect_named(self, peer: int, request: Pull) -> bool:
+        """A peer may learn a name before we do, from decisions that are on their way to us too, or that we missed."""
+        context, deadline = self._context, now() + request.hold_s
+        is_known = partial(self._fetcher, request.series)
+        if not await until(is_known, self.opened, timeout_s=min(request.hold_s, context.proposal_s)):
+            if peer in context.members:
+                context.tasks.spawn(self._learn_from(peer))
+            await until(is_known, self.opened, timeout_s=deadline - now())
         if fetcher := self._fetcher(request.series):
             fetcher.want(request.pieces, owed=True)
         return True

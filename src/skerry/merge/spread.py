@@ -1,4 +1,4 @@
-"""Spread: getting every cell's decisions and the finished sum to this site, and building the final model from them.
+"""Spread: getting every cell's decisions and the finished sum to this site.
 
 A piece of the total is made in its home cell. In each other cell the piece's first worker pulls it from there. The
 second pulls it from the first, and passes it on to the rest. That extra hop deals a seat's pieces out over the whole
@@ -15,19 +15,15 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
-from skerry.formats.manifest import Decision, Manifest, build_manifest, total_weight
+from skerry.formats.manifest import Decision, total_weight
 from skerry.formats.messages import Urgency
 from skerry.formats.series import DECISION_BYTES, DECISIONS, decode_decisions, totals_series
 from skerry.merge.decide import Decide
-from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.sum import Sum
 from skerry.net.health import Pace
-from skerry.tensors.codec import Codec
-from skerry.tensors.scales import fold
-from skerry.tensors.state import state_digest
 
 SPARE_FORWARDERS = 4
 
@@ -62,7 +58,7 @@ class Spread:
             series,
             purpose=Purpose.SPREAD,
             piece_bytes=merge.total_bytes / merge.pieces,
-            route=lambda piece, owed: routes.via_finished(context, piece, self._totals_route(piece, owed)),
+            route=lambda piece, owed: routes.via_averaged(context, piece, self._totals_route(piece, owed)),
             rank=self._totals_rank,
             make=lambda pieces: self._sums.add_cells(series, total_weight(decisions), pieces),
         )
@@ -77,14 +73,17 @@ class Spread:
         decisions = [await self._decide.decision(site) for site in self._context.members]
         await self._piece_store.put(DECISIONS, {self._cell: msgspec.msgpack.encode(decisions)})
 
-    def _decisions_route(self, cell: int, _: bool) -> Iterator[int]:
+    def _decisions_route(self, cell: int, owed: bool) -> Iterator[int]:
+        """If the counterpart has failed, the next seat has one too, and needs no new connection."""
         context = self._context
         seat = context.topology.seat_of(context.me)
         members = [context.me] if cell == self._cell else rotated(context.topology.cells[cell], seat)
-        return routes.via_finished(context, cell, context.health.full_pace_first(members))
+        if cell != self._cell and not owed:
+            members.insert(1, rotated(context.members, seat)[1])
+        return routes.via_averaged(context, cell, context.health.full_pace_first(members))
 
     def _totals_route(self, piece: int, owed: bool) -> Iterator[int]:
-        context, home = self._context, self._context.topology.home(piece)
+        context, home = self._context, routes.home(self._context, piece)
         if not owed and (forwarders := self._forwarders(piece)) and not self._forwards(piece):
             yield forwarders[context.topology.seat_of(context.me) % len(forwarders)]
         for worker in routes.workers(context, self._cell, piece, owed):
@@ -120,14 +119,3 @@ class Spread:
     def _is_free(self, member: int) -> bool:
         health = self._context.health
         return health.is_up(member) and health.pace(member) is not Pace.SLOW and member not in self._busy
-
-
-async def publish(
-    context: Context, codec: Codec, learner: Learner, offload: Offload, decisions: list[Decision], totals: list[bytes]
-) -> Manifest:
-    initial = await learner.initial()
-    plan = context.plan
-    state, scales = await offload(lambda: fold(plan.layout, codec.assemble(totals, total_weight(decisions), initial)))
-    manifest = await offload(lambda: build_manifest(plan, decisions, state_digest(plan.layout.plain, state), scales))
-    await learner.publish(state, manifest)
-    return manifest

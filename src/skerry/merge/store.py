@@ -2,10 +2,11 @@
 
 A contribution is placed with three keepers, proposed, and then acknowledged by them. A keeper acknowledges only with
 both the bytes and the decision on its disk, so saved means in the manifest. If a site dies after its bytes got out,
-one of its keepers takes over.
+one of its keepers takes over. If its pieces go bad, it makes them again from its checkpoint.
 """
 
 import asyncio
+from contextlib import suppress
 
 import msgspec
 
@@ -17,28 +18,37 @@ from skerry.formats.series import copy_series
 from skerry.formats.status import Waiting
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.placement import Placement
-from skerry.merge.learner import Learner, NothingToContribute, Offload
+from skerry.merge.learner import Learner, NothingToContribute, Offload, Trained
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.tensors.codec import Codec
 from skerry.waiting import race, until
 
 FROZEN = "frozen"  # a series whose one piece is the record of this site's contribution
+SAVED = "saved"  # and one whose piece lists the three keepers that acknowledged it
 
 
 class Store:
     def __init__(
-        self, context: Context, piece_store: PieceStore, voter: Voter, member: Member, copies: Copies, offload: Offload
+        self,
+        context: Context,
+        piece_store: PieceStore,
+        voter: Voter,
+        member: Member,
+        copies: Copies,
+        learner: Learner,
+        codec: Codec,
+        offload: Offload,
     ) -> None:
         self._context, self._piece_store, self._voter, self._member = context, piece_store, voter, member
-        self._copies, self._offload = copies, offload
+        self._copies, self._learner, self._codec, self._offload = copies, learner, codec, offload
         self._frozen: Record | None = None
         self.saved = False
 
-    async def contribute(self, learner: Learner, codec: Codec) -> None:
+    async def contribute(self) -> None:
         """Freeze, place and propose this site's contribution. Raises `NothingToContribute`."""
         context = self._context
         while not self._voter.decided(context.me):
-            record = await self._frozen_earlier() or await self._freeze(learner, codec)
+            record = await self._frozen_earlier() or await self._freeze()
             context.emit("frozen", digest=record.digest.hex(), weight=record.weight, steps=record.steps)
             self._frozen = record
             self._copies.sender.review()
@@ -57,9 +67,18 @@ class Store:
         return Waiting("keepers for its contribution", self._context.names(behind))
 
     async def collect_acknowledgements(self, record: Record) -> None:
-        keepers = await Placement(self._context, self._voter, self._copies, record, decided=True).run()
+        """Once only: after a restart, asking again would replace every keeper that is not back yet."""
+        context, store, series = self._context, self._piece_store, copy_series(record.site, record.digest)
+        context.tasks.spawn(store.keep_whole(series, context.plan.merge.pieces, lambda: self._encode_again(record)))
+        if stored := await store.get(SAVED, [0]):
+            keepers = msgspec.msgpack.decode(stored[0], type=tuple[int, ...])
+            for keeper in context.names(keepers):  # a power cut may have taken these from the log
+                context.emit("acknowledged_by", keeper=keeper, digest=record.digest.hex())
+        else:
+            keepers = await Placement(context, self._voter, self._copies, record, decided=True).run()
+            context.tasks.spawn(store.put(SAVED, {0: msgspec.msgpack.encode(keepers)}))
         self.saved = True
-        self._context.emit("saved", digest=record.digest.hex(), keepers=self._context.names(keepers))
+        context.emit("saved", digest=record.digest.hex(), keepers=context.names(keepers))
 
     async def stand_in_for(self, site: int) -> None:
         """Get a site's contribution decided if it falls silent while we hold a whole copy. Runs until cancelled."""
@@ -72,7 +91,7 @@ class Store:
         copy = copies.whole_copy(site)
         assert copy
         ahead = copy.keepers[: copy.keepers.index(context.me)] if context.me in copy.keepers else copy.keepers
-        await asyncio.sleep(sum(map(context.peers.is_up, ahead)) * context.patience_s)
+        await asyncio.sleep(sum(map(context.peers.is_up, ahead)) * 2 * context.proposal_s)
         await self._propose(copy.record)
 
     async def _propose(self, record: Record) -> None:
@@ -93,18 +112,29 @@ class Store:
                 return record
         return None
 
-    async def _freeze(self, learner: Learner, codec: Codec) -> Record:
-        context = self._context
-        trained, initial = await learner.freeze(), await learner.initial()
-        seed = context.plan.seed * len(context.plan.sites) + context.me
-        try:
-            pieces = await self._offload(
-                lambda: codec.encode(trained.state, initial, trained.weight, trained.typical_weight, seed)
-            )
-        except ValueError as error:
-            raise NothingToContribute("its weights were not finite") from error
-        digest = await self._offload(lambda: contribution_digest(pieces))
-        record = Record(context.me, digest, trained.weight, trained.steps, correction=trained.correction)
+    async def _freeze(self) -> Record:
+        trained = await self._learner.freeze()
+        pieces, digest = await self._encode(trained)
+        record = Record(self._context.me, digest, trained.weight, trained.steps, correction=trained.correction)
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})
         return record
+
+    async def _encode_again(self, record: Record) -> list[bytes]:
+        """Nothing, unless the site's checkpoint still gives the very bytes that were decided."""
+        with suppress(NothingToContribute):
+            if trained := await self._learner.checkpoint(record.steps):
+                pieces, digest = await self._encode(trained)
+                return pieces if digest == record.digest else []
+        return []
+
+    async def _encode(self, trained: Trained) -> tuple[list[bytes], bytes]:
+        context, initial = self._context, await self._learner.initial()
+        seed = context.plan.seed * len(context.plan.sites) + context.me
+        try:
+            pieces = await self._offload(
+                lambda: self._codec.encode(trained.state, initial, trained.weight, trained.typical_weight, seed)
+            )
+        except ValueError as error:
+            raise NothingToContribute("its weights were not finite") from error
+        return pieces, await self._offload(lambda: contribution_digest(pieces))

@@ -19,6 +19,7 @@ from skerry.merge.learner import Offload
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.net.health import Pace
 from skerry.tensors.codec import Codec
 from skerry.waiting import change, now, until
 
@@ -37,7 +38,7 @@ class Sum:
 
     def own_pieces(self) -> list[int]:
         """The pieces that this site is the first to be asked for. A slow site leaves them to its substitutes."""
-        if self._context.peers.finished:
+        if self._context.peers.averaged:
             return []
         context, seat = self._context, self._context.topology.seat_of(self._context.me)
         columns, pieces = context.topology.columns, context.plan.merge.pieces
@@ -68,7 +69,7 @@ class Sum:
             cell_sum_series(cell, decisions),
             purpose=Purpose.SUM,
             piece_bytes=merge.total_bytes / merge.pieces,
-            route=lambda piece, owed: routes.collectors(context, cell) + routes.workers(context, cell, piece, owed),
+            route=lambda piece, owed: routes.workers(context, cell, piece, owed),
             rank=lambda *_: Urgency.FORWARDING,
             make=lambda pieces: self._add_contributions(records, pieces),
         )
@@ -110,7 +111,7 @@ class Sum:
     def _start(self, cell: int, pieces: list[int]) -> None:
         """Make our own cell's sums of these pieces; of another cell's, fetch those whose home is here."""
         self._begun.update(pieces)
-        at_home = [piece for piece in pieces if self._context.topology.home(piece) == self._cell]
+        at_home = [piece for piece in pieces if routes.home(self._context, piece) == self._cell]
         self.by_cell[cell].want(pieces if cell == self._cell else at_home)
 
     async def add_cells(self, series: str, total_weight: int, pieces: list[int]) -> None:
@@ -127,7 +128,7 @@ class Sum:
         context, weights = self._context, [record.weight for record in records]
         absent = {context.topology.workers(self._cell, piece)[0] for piece in pieces} - {context.me}
         given_up = context.health.down_since.keys() - {record.site for record in records}  # the cell has waited already
-        await self._give_time_to(absent - given_up)
+        await self._give_time_to({site for site in absent - given_up if context.health.pace(site) is Pace.FULL})
         await self._add(
             self.by_cell[self._cell].series,
             [self._copies.of(record).sum_fetcher for record in records],
@@ -141,8 +142,8 @@ class Sum:
         if not absent:
             return
         context = self._context
-        gone_at = max(context.health.down_since.get(member, now()) for member in absent)
-        left_s = gone_at + 2 * context.plan.merge.grace_s - now()
+        gone_at = max(context.peers.heard_at(member, context.health.down_since.get(member, now())) for member in absent)
+        left_s = gone_at + 2 * context.grace_s - now()
         self._awaited.append(absent)
         try:
             await until(lambda: not context.defers_repairs(), context.peers.changed, timeout_s=left_s)

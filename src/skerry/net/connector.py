@@ -1,8 +1,15 @@
-"""Making connections, by dialling peers and by accepting them, up to the point where the peer has proved who it is."""
+"""Making connections, by dialling peers and by accepting them, up to the point where the peer has proved who it is.
+
+The kernel times the dial itself, because a timer of ours can fire before a stalled event loop has seen the answer.
+
+After a reset both ends dial at once, and only one handshake is paid for: the earlier one, or else the one that the site
+with the lower index has dialled. The other waits a little, in case that one is stuck in a firewall.
+"""
 
 import asyncio
 import socket
-from collections import defaultdict
+import time
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
@@ -12,15 +19,17 @@ from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.flow.uplink_state import UplinkState
 from skerry.net.frames import Malformed
+from skerry.net.patience import Redials, crossing_s, handshake_s, retry_bytes
 from skerry.net.rpc.tasks import Tasks
 from skerry.net.sockets.kernel import Address, new_socket
 from skerry.net.sockets.listener import Listener
 from skerry.net.tls.greeting import Mismatch
 from skerry.net.tls.handshake import Handshakes, PeerInfo
 from skerry.net.tls.stream import Stream
+from skerry.waiting import Signal, until
 
 _MOST_UNPROVEN = 256
-_LEAST_HANDSHAKE_S = 60  # giving up on a busy peer would only make both ends do the handshake again
+_ACCEPTING_HANDSHAKES = 10  # the time that a dialler is given, since it knows best when to give up
 _LOOKUP_PACKETS, _QUERY_BYTES = 4, 66  # a resolver asks for both families, up to twice; a query has the name besides
 _STRANGER = "a stranger"
 
@@ -43,8 +52,11 @@ class Connector:
     ) -> None:
         self._plan, self._addresses, self._handshakes, self._link_state = plan, addresses, handshakes, link_state
         self._new_stream, self._emit, self._adopt, self._review = new_stream, emit, adopt, review
-        self._handshake_s = max(_LEAST_HANDSHAKE_S, 2 * plan.link.patience_s)
+        self._redials = Redials(plan)
+        self._abandoned_bytes = 0  # of handshakes that diallers with the token did not finish
         self._unproven: dict[Stream, None] = {}  # streams that others have dialled, oldest first
+        self._dialling, self._accepting = set[int](), set[int]()  # peers
+        self._proofs, self._proved = Counter[int](), Signal()
         self._refused: dict[str, set[str]] = defaultdict(set)
         self._earlier_plans: Iterable[str] = ()
         self.listener: Listener | None = None
@@ -65,14 +77,24 @@ class Connector:
 
     async def dial(self, peer: int, mss_bytes: int) -> None:
         name = self._handshakes.name_of(peer)
-        async with asyncio.timeout(self._handshake_s):
+        if self.listener and not self._redials.may_dial(peer, time.monotonic()):  # a visitor has no budget to protect
+            raise ConnectionError("it has been dialled in vain too often, and is left alone for a while")
+        if peer in self._accepting and await self._is_proved_soon(peer):
+            return
+        async with asyncio.timeout(handshake_s(self._link_state.patience.with_s(peer))):
             family, address = await self._resolve(self._addresses[peer])
             stream = self._new_stream(new_socket(family, self._plan.link, mss_bytes), self._link_state)
+            proofs = self._proofs[peer]
+            self._dialling.add(peer)
             try:
                 info = await self._handshakes.dial(stream, peer, address)
             except BaseException as error:
                 self.drop(stream, name, error)
+                if self._proofs[peer] == proofs:
+                    self._redials.note_in_vain(peer, stream.meter.total_bytes, time.monotonic())
                 raise
+            finally:
+                self._dialling.discard(peer)
         self._prove(stream, peer, info)
 
     def drop(self, stream: Stream, name: str, error: BaseException) -> None:
@@ -94,22 +116,31 @@ class Connector:
             oldest.close("too many others were waiting")
 
     async def _accept(self, stream: Stream, host: str) -> None:
-        """A connection's bytes count as a stranger's, except while it may still turn out to be a peer's."""
-        name, purpose = _STRANGER, Purpose.STRANGERS
+        """A connection's bytes are a stranger's until it shows the token, and again if it then fails its proof.
+
+        One that only hangs up is a peer, which has crashed or given up. But a token can be copied off the wire, so
+        those too are strangers once they have cost more than the fleet's retries may.
+        """
+        peer, name, purpose = None, _STRANGER, Purpose.STRANGERS
         try:
-            async with asyncio.timeout(self._handshake_s):
+            async with asyncio.timeout(_ACCEPTING_HANDSHAKES * handshake_s(self._link_state.patience.usual_s)):
                 peer = await self._handshakes.read_preamble(stream)
                 if peer in OBSERVERS or 0 <= peer < len(self._plan.sites):
                     name = self._handshakes.name_of(peer)
                 purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
                 stream.meter.move(Purpose.STRANGERS, purpose)
+                if peer in self._dialling and self._handshakes.index < peer and await self._is_proved_soon(peer):
+                    return stream.close("both ends dialled at once")
+                self._accepting.add(peer)
                 info = await self._handshakes.accept(stream, peer, purpose, self._earlier_plans)
         except BaseException as error:
             if isinstance(error, Mismatch):
                 with suppress(TimeoutError, asyncio.CancelledError):
                     await asyncio.wait_for(stream.delivered(), 2 * self._plan.link.round_trip_s + 0.1)
             self.drop(stream, name, error)
-            if purpose != Purpose.STRANGERS:
+            is_sound = not isinstance(error, Mismatch | Malformed) and purpose != Purpose.STRANGERS
+            self._abandoned_bytes += stream.meter.total_bytes if is_sound else 0
+            if purpose != Purpose.STRANGERS and not (is_sound and self._abandoned_bytes <= retry_bytes(self._plan)):
                 stream.meter.move(purpose, Purpose.STRANGERS)
                 if self.listener:
                     self.listener.block(host)
@@ -117,10 +148,18 @@ class Connector:
             raise
         finally:
             self._unproven.pop(stream, None)
+            self._accepting.discard(peer)
         self._prove(stream, peer, info)
+
+    async def _is_proved_soon(self, peer: int) -> bool:
+        proofs = self._proofs[peer]
+        return await until(lambda: self._proofs[peer] > proofs, self._proved, timeout_s=crossing_s(self._plan))
 
     def _prove(self, stream: Stream, peer: int, info: PeerInfo) -> None:
         stream.proven = True
+        self._proofs[peer] += info.process is not None  # a visitor takes no calls
+        self._proved.fire()
+        self._redials.note_connected(peer, time.monotonic())
         if not info.earlier_plan:
             self._refused.pop(self._handshakes.name_of(peer), None)
         self._adopt(stream, peer, info)

@@ -14,7 +14,6 @@ _HEADER = struct.Struct(">BIH")  # the kind and the purpose; the call; the body'
 _MORE = 0x8000
 HEADER_BYTES = _HEADER.size
 MOST_BODY_BYTES = 2**14 - HEADER_BYTES  # a frame fits one TLS record
-WHOLE_CONNECTION = 0  # the number of no call. A GRANT for it sets the pace of all granted answers, in bytes a second
 
 
 class Malformed(Exception):
@@ -28,7 +27,7 @@ class Kind(IntEnum):
     ANSWER = 3
     REFUSAL = 4  # the body is the reason
     OFFER = 5  # the body is the answer's size, and the size of its parts
-    GRANT = 6  # the body is how much of the answer may be sent, from its start; see also `WHOLE_CONNECTION`
+    GRANT = 6  # the body is how much of the answer may be sent, from its start
     CANCEL = 7
     PROBE = 8  # shows that the sender is there, and draws a reset if the other end is gone
     RETIRE = 9  # the sender has a newer connection, and will make no more calls on this one

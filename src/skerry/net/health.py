@@ -41,7 +41,7 @@ class CellState(Enum):
 class Health:
     def __init__(self, members: Sequence[int], neighbours: int, slow: Iterable[int], grace_s: float) -> None:
         """`slow` are the sites whose planned links are slow."""
-        self._members = members
+        self._members = set(members)
         self._most_behind = max(1, neighbours // 4)
         self._flapping_s = FLAPPING_GRACES * grace_s
         self._reported = dict.fromkeys(slow, Pace.SLOW)  # only those below full pace
@@ -68,8 +68,8 @@ class Health:
         return CellState.DEGRADED if self.has_many_absent() else CellState.STEADY
 
     def has_many_absent(self) -> bool:
-        absent = sum(site in self.down_since or self._reported.get(site) is Pace.LATE for site in self._members)
-        return absent > max(1, len(self._members) // 4)
+        late = (site for site, pace in self._reported.items() if pace is Pace.LATE)
+        return len(self._members.intersection((*self.down_since, *late))) > max(1, len(self._members) // 4)
 
     def has_restarts(self) -> bool:
         """Whether some member has come back since the cutoff, so that others may be about to."""
@@ -79,9 +79,9 @@ class Health:
         """A call that timed out shows that the site has been silent since the call began."""
         self.down_since[site] = min(since_s, self.down_since.get(site, since_s))
 
-    def mark_up(self, site: int, now_s: float) -> float:
-        """Returns how long the site was down."""
-        if site in self._members:
+    def mark_up(self, site: int, now_s: float, *, is_new: bool = False) -> float:
+        """Returns how long the site was down. One that `is_new` has only started later than this one."""
+        if site in self._members and not is_new:
             self._returned_at.append(now_s)
         return now_s - self.down_since.pop(site)
 

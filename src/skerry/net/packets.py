@@ -7,6 +7,12 @@ SEGMENT_BYTES = 1448  # the payload of a full packet on Ethernet
 TCP_HEADER_BYTES = 32  # with timestamps
 IP_HEADER_BYTES = {4: 20, 6: 40}  # by version
 ACKS_A_SEGMENT = 0.5  # while segments follow each other closely
+_LONG_ROUND_TRIP_S, _LONG_PACKETS = 0.3, 64
+
+
+def is_long(rate_bytes_s: float, round_trip_s: float) -> bool:
+    """Whether a link has so many packets in flight that each one lost is dear."""
+    return round_trip_s >= _LONG_ROUND_TRIP_S and rate_bytes_s * round_trip_s >= _LONG_PACKETS * SEGMENT_BYTES
 
 
 class Packets(NamedTuple):

@@ -1,7 +1,11 @@
 """Typed calls to other sites. Their outcomes and the peers' standings drive `health`.
 
 A peer that is down is probed at growing intervals, and at once when it calls this site. Counting a healthy peer as
-down is costly, since others then redo its work.
+down is costly, since others then redo its work. So every prompt answer is timed, and `patience` follows those times. A
+probe waits far longer than any other call, so that a peer that is merely slow is asked once, and its delay measured.
+
+A site that is no neighbour was only a substitute, and may never be needed again. It is not probed unless it calls, but
+after a while it is presumed up. A site that has no news of a peer takes the word of that peer's cell that it is down.
 """
 
 import asyncio
@@ -10,6 +14,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache, partial
+from itertools import filterfalse
 from random import Random
 from statistics import median
 from typing import Any, TypeVar, overload
@@ -21,11 +26,14 @@ from skerry.errors import BadInput
 from skerry.formats.messages import Hello, Join, Request, Standing, urgency_of
 from skerry.formats.plan import Plan
 from skerry.net.health import Health, Pace
+from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.transport import Interrupted, Parcel, Refusal, Replaced, Transport, Unreachable
 from skerry.waiting import Background, Backoff, Signal, now
 
 T = TypeVar("T")
 STEADY_PATIENCES = 4  # a peer that was up or down for this long is not just flapping
+PROBE_PATIENCES = 16
+SUBSTITUTE_PATIENCES = 4
 
 
 @cache
@@ -44,12 +52,19 @@ class Peers:
         random: Random,
         tasks: Background,
     ) -> None:
-        self._me, self._neighbours = me, neighbours
+        self._me, self._neighbours = me, dict.fromkeys(neighbours)
+        self._sites = len(plan.sites)
         self._transport, self._answer, self._tasks = transport, answer, tasks
-        self._patience_s = plan.link.patience_s
-        self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(self._patience_s / 8, random))
+        self.patience = transport.patience
+        self._retries: dict[int, Backoff] = defaultdict(lambda: Backoff(lambda: self.patience.usual_s / 8, random))
+        self._rests: dict[int, Backoff] = defaultdict(
+            lambda: Backoff(lambda: SUBSTITUTE_PATIENCES * self.patience.usual_s, random)
+        )
         self._wakeups: dict[int, asyncio.Event] = {}  # one for each peer that is being probed
         self._answered_at: dict[int, float] = {}
+        self._called_at: dict[int, float] = {}  # when each last called this site
+        self._reported_at: dict[int, float] = {}  # when each was last said to be silent
+        self._greeting: set[int] = set()
         self._up_since: dict[int, float] = {}
         self.recovered_at = float("-inf")  # when an outage last ended
         self._next_sweep = self._sweep_gap_s = 0.0
@@ -58,8 +73,8 @@ class Peers:
         slow = [site for site in (me, *neighbours) if rates[site] < usual / 2]
         self._members = next(cell for cell in plan.cells if me in cell)
         self.health = Health(self._members, len(neighbours), slow, plan.merge.grace_s)
-        self.finished: list[int] = []
-        self.collecting: set[int] = set()
+        self.averaged: list[int] = []
+        self.sealed: list[int] = []
         self.short: set[int] = set()
         self.standings: dict[int, Standing] = {}  # the latest of each peer
         self.standing = Standing(slow=me in slow)  # our own
@@ -70,6 +85,10 @@ class Peers:
     def is_up(self, peer: int) -> bool:
         return peer not in self.health.down_since
 
+    def unreachable(self) -> list[int]:
+        """Of the neighbours. Nobody keeps track of the rest."""
+        return [peer for peer in self.health.down_since if peer in self._neighbours]
+
     def is_own_link_slow(self) -> bool:
         return self._transport.is_slow()
 
@@ -77,27 +96,36 @@ class Peers:
     async def ask(
         self, peer: int, request: Request, answer_type: type[T], purpose: Purpose,
         *, bulk: bool = ..., hold_s: float = ..., expect_bytes: int = ..., arrived: bytearray | None = ...,
+        is_resumed: bool = ...,
     ) -> T: ...  # fmt: skip
 
     @overload
     async def ask(
         self, peer: int, request: Request, answer_type: object, purpose: Purpose,
         *, bulk: bool = ..., hold_s: float = ..., expect_bytes: int = ..., arrived: bytearray | None = ...,
+        is_resumed: bool = ...,
     ) -> Any: ...  # fmt: skip
 
     async def ask(
         self, peer: int, request: Request, answer_type: object, purpose: Purpose,
         *, bulk: bool = False, hold_s: float = 0, expect_bytes: int = 0, arrived: bytearray | None = None,
+        is_resumed: bool = False,
     ) -> Any:  # fmt: skip
-        """One call, to a peer or to ourselves. `hold_s` is how long the peer may take to start its answer."""
+        """One call, to a peer or to ourselves. `hold_s` is how long the peer may take to start its answer.
+
+        If the caller says that it `is_resumed`, a failure raises `Interrupted`, and its next call judges the peer.
+        """
         asked_at = now()
         try:
             if peer == self._me:
                 return await self._answer(peer, request)
             if not isinstance(request, Join):
                 await (self.may_call_members if peer in self._members else self.may_call_others).wait()
+            asked_at = now()
             parcel = Parcel(msgspec.msgpack.encode(request), purpose, bulk, urgency_of(request))
-            answer = _decoder(answer_type).decode(await self._call(peer, parcel, hold_s, expect_bytes, arrived))
+            is_probe = isinstance(request, Hello) and not self.is_up(peer)
+            payload = await self._call(peer, parcel, hold_s, expect_bytes, arrived, is_probe)
+            answer = _decoder(answer_type).decode(payload)
         except Interrupted:
             raise
         except Replaced as error:  # no quorum would ever count this machine's bytes
@@ -105,9 +133,14 @@ class Peers:
         except (OverBudget, Refusal) as error:  # our own doing, so it says nothing about the peer
             raise Unreachable(str(error)) from error
         except (Unreachable, msgspec.DecodeError) as error:
+            if is_resumed:
+                raise Interrupted(str(error)) from error
             is_prompt = not (bulk or hold_s or expect_bytes)  # so the peer has owed the answer from the start
-            self._lost(peer, silent_s=min(now() - asked_at, self._patience_s) if is_prompt else 0)
+            self._lost(peer, silent_s=min(now() - asked_at, self.patience.with_s(peer)) if is_prompt else 0)
             raise Unreachable(str(error)) from error
+        is_small = not (bulk or expect_bytes) and len(payload) < SEGMENT_BYTES  # others wait their turn on the link
+        if is_small and (took_s := now() - asked_at - hold_s) > 0:
+            self.patience.note(peer, took_s)
         self._found(peer)
         return answer
 
@@ -128,7 +161,7 @@ class Peers:
     def share_standing(self, standing: Standing, purpose: Purpose, peers: Iterable[int] | None = None) -> None:
         """Trade standings with those of the peers that are up; by default, of all neighbours."""
         self.standing = standing
-        self.note(self._me, msgspec.structs.replace(standing, finished=False))
+        self.note(self._me, msgspec.structs.replace(standing, averaged=False, sealed=False))
         for peer in filter(self.is_up, self._neighbours if peers is None else peers):
             self._tasks.spawn(self._hello(peer, purpose))
 
@@ -140,89 +173,139 @@ class Peers:
     def note(self, peer: int, standing: Standing) -> None:
         self.standings[peer] = standing
         news = standing.slow and self.health.note_pace(peer, Pace.LATE if standing.late else Pace.SLOW)
-        for sites, belongs in (self.collecting, standing.collecting), (self.short, standing.short):
-            if belongs != (peer in sites):
-                sites ^= {peer}
-                news = True
-        if standing.finished != (peer in self.finished):
-            (self.finished.append if standing.finished else self.finished.remove)(peer)
+        for site in standing.silent if peer != self._me else ():
+            if site != self._me and site < self._sites and not self._has_news_of(site):
+                self._reported_at[site] = now()
+                news |= self._mark_down(site, now())
+        if standing.short != (peer in self.short):
+            self.short ^= {peer}
             news = True
+        for done, is_done in (self.averaged, standing.averaged), (self.sealed, standing.sealed):
+            if is_done != (peer in done):
+                (done.append if is_done else done.remove)(peer)
+                news = True
         if news:
             self.changed.fire()
 
     def heard_from(self, peer: int) -> None:
         """The peer can reach this site. Only a probe shows whether this site can reach the peer."""
+        self._called_at[peer] = now()
         if not self.is_up(peer):
             self._wakeups[peer].set()
 
+    def heard_at(self, peer: int, default: float) -> float:
+        """Unlike `health.down_since`, this outlasts an outage of the site's own."""
+        return max((times[peer] for times in (self._answered_at, self._called_at) if peer in times), default=default)
+
+    def call_roll(self, quiet_s: float, purpose: Purpose, peers: Iterable[int] | None = None) -> None:
+        """Greet those that have been quiet for so long, by default of all neighbours, to find the dead early."""
+        for peer in filter(self.is_up, self._neighbours if peers is None else peers):
+            if now() - self.heard_at(peer, -math.inf) > quiet_s and peer != self._me and peer not in self._greeting:
+                self._tasks.spawn(self._hello(peer, purpose))
+
     def probe_again(self) -> None:
         """Probe the peers that are down as if they had only just failed, however long the intervals had grown."""
-        for peer in self.health.down_since:
+        for peer in self.unreachable():
             self._retries[peer].reset()
             self._wakeups[peer].set()
 
     async def _call(
-        self, peer: int, parcel: Parcel, hold_s: float, expect_bytes: int, arrived: bytearray | None
+        self, peer: int, parcel: Parcel, hold_s: float, expect_bytes: int, arrived: bytearray | None, is_probe: bool
     ) -> bytes:
-        """One broken connection says little about a peer, so it gets a second try. Silence does not."""
+        """A broken connection says little about a peer. It gets a second try, and more while it is heard from."""
         call = partial(self._transport.call, peer, parcel, expect_bytes=expect_bytes, arrived=arrived)
-        began = now()
-        try:
-            return await call(patience_s=self._patience_s + hold_s)
-        except Unreachable as error:
-            if isinstance(error, Replaced) or parcel.bulk or not self.is_up(peer) or now() - began >= self._patience_s:
-                raise
-            if arrived:  # the caller's second try will ask for less
-                raise Interrupted(str(error)) from error
-        return await call(patience_s=self._patience_s + hold_s)
+        began, planned_s = now(), self.patience.planned_s
+        patience_s = hold_s + (PROBE_PATIENCES * self.patience.with_s(peer) if is_probe else planned_s)
+        broke_at = -math.inf
+        while True:
+            try:
+                return await call(patience_s=patience_s)
+            except Unreachable as error:
+                is_silence = now() - began >= self.patience.with_s(peer) or self.heard_at(peer, began) <= broke_at
+                if isinstance(error, Replaced) or parcel.bulk or not self.is_up(peer) or is_silence:
+                    raise
+                if arrived:  # the caller's second try will ask for less
+                    raise Interrupted(str(error)) from error
+                broke_at = now()
 
     async def _hello(self, peer: int, purpose: Purpose) -> None:
+        self._greeting.add(peer)
         if standing := await self.try_ask(peer, Hello(self.standing), Standing, purpose):
             self.note(peer, standing)
+        self._greeting.discard(peer)
+
+    def _has_news_of(self, site: int) -> bool:
+        answered_at = self._answered_at.get(site)
+        return answered_at is not None and (site in self._neighbours or now() - answered_at < self.patience.usual_s)
+
+    def _is_reported(self, site: int) -> bool:
+        """Whether a substitute is down by the recent word of its own cell, which goes on probing it."""
+        recent_s = SUBSTITUTE_PATIENCES * self.patience.usual_s
+        return site not in self._neighbours and now() - self._reported_at.get(site, -math.inf) < recent_s
+
+    def _note_health(self) -> None:
+        """A site that misses many members may itself be cut off, so it names none."""
+        silent = () if self.health.has_many_absent() else tuple(filterfalse(self.is_up, self._members))
+        self.standing = msgspec.structs.replace(self.standing, silent=silent)
+        self.changed.fire()
 
     def _lost(self, peer: int, silent_s: float = 0) -> None:
+        if self._mark_down(peer, max(now() - silent_s, self._answered_at.get(peer, -math.inf))):
+            self._note_health()
+
+    def _mark_down(self, peer: int, since_s: float) -> bool:
+        """Returns whether that is news."""
         was_up = self.is_up(peer)
-        self.health.mark_down(peer, max(now() - silent_s, self._answered_at.get(peer, -math.inf)))
+        self.health.mark_down(peer, since_s)
         if was_up:
-            if now() - self._up_since.get(peer, now()) > STEADY_PATIENCES * self._patience_s:
+            if now() - self._up_since.get(peer, now()) > STEADY_PATIENCES * self.patience.with_s(peer):
                 self._retries[peer].reset()
             if peer not in self._wakeups:
                 self._wakeups[peer] = asyncio.Event()
                 self._tasks.spawn(self._probe(peer))
-            self.changed.fire()
+        return was_up
 
     def _found(self, peer: int) -> None:
-        self._answered_at[peer] = now()
+        is_new, self._answered_at[peer] = peer not in self._answered_at, now()
         if self.is_up(peer):
             self._up_since.setdefault(peer, now())
             return
-        was_cut_off = len(self.health.down_since) > len(self._neighbours) / 3
-        outage_s = self.health.mark_up(peer, now())
+        was_cut_off = len(self.unreachable()) > len(self._neighbours) / 3
+        outage_s = self.health.mark_up(peer, now(), is_new=is_new)
         self._up_since[peer] = now()
         self._wakeups[peer].set()
-        self.changed.fire()
-        if (was_cut_off or outage_s > self._patience_s) and now() >= self._next_sweep:
+        if (was_cut_off or outage_s > self.patience.usual_s) and now() >= self._next_sweep:
             if now() - self._next_sweep > self._sweep_gap_s:
                 self._sweep_gap_s = 0.0
-            self._sweep_gap_s = max(2 * self._sweep_gap_s, self._patience_s + outage_s / 8)  # in case a peer flaps
+            self._sweep_gap_s = max(2 * self._sweep_gap_s, self.patience.usual_s + outage_s / 8)  # a peer may flap
             self._next_sweep = now() + self._sweep_gap_s
             self._sweep(presume_up=was_cut_off)
+        self._note_health()
 
     def _sweep(self, *, presume_up: bool) -> None:
         """Whatever cut one peer off may have cut off others. If it was many, the fault was probably our own."""
         self.recovered_at = now()
         for peer in list(self.health.down_since):
+            if not presume_up and self._is_reported(peer):
+                continue
             self._wakeups[peer].set()
-            if presume_up:
+            if presume_up or peer not in self._neighbours:
                 self.health.presume_up(peer)
+            if presume_up and peer in self._neighbours:
                 self._tasks.spawn(self._hello(peer, Purpose.UPKEEP))
 
     async def _probe(self, peer: int) -> None:
-        wakeup = self._wakeups[peer]
+        wakeup, delays = self._wakeups[peer], (self._retries if peer in self._neighbours else self._rests)[peer]
         while not self.is_up(peer):
+            if self._is_reported(peer):  # it has cost this site nothing
+                delays.reset()
             with suppress(TimeoutError):
-                await asyncio.wait_for(wakeup.wait(), self._retries[peer].delay_s())
+                await asyncio.wait_for(wakeup.wait(), delays.delay_s())
+            is_wanted = wakeup.is_set() or peer in self._neighbours
             wakeup.clear()
-            if not self.is_up(peer):
+            if not self.is_up(peer) and is_wanted:
                 await self._hello(peer, Purpose.UPKEEP)
+            elif not self.is_up(peer) and not self._is_reported(peer):
+                self.health.presume_up(peer)
+                self.changed.fire()
         del self._wakeups[peer]

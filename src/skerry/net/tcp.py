@@ -7,7 +7,7 @@ dials anew, and if the new connection works where the old one does not, it takes
 A second connection with the same peer has one of five causes:
 
 - The path no longer carries the first one, or not its full packets, as above.
-- Both ends dialled at once. The site with the lower index retires the older one, and the calls on it run to their end.
+- Both ends dialled at once, and slowly. The site with the lower index retires the older one, whose calls run out.
 - The peer lost the first one. We write to it, and the peer's kernel resets it.
 - The peer restarted. Our calls to its old process fail at once, and the old connection goes as above.
 - Two copies of the peer are running. Both are answered, and our calls go to the one that connected last.
@@ -15,6 +15,7 @@ A second connection with the same peer has one of five causes:
 
 import asyncio
 import socket
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -22,15 +23,15 @@ from pathlib import Path
 from typing import Protocol
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.fleet.cells import Topology
 from skerry.formats.events import Emit
 from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import Plan
 from skerry.net.connector import FAILURES, Connector, describe
 from skerry.net.flow.downlink import Downlink
-from skerry.net.flow.pacing import is_long
-from skerry.net.flow.shares import Shares
 from skerry.net.flow.uplink_state import UplinkState
 from skerry.net.path_mtu import LEAST_IPV6_MSS, PathMtu
+from skerry.net.patience import HANDSHAKE_ROUND_TRIPS, MARGIN, Patience
 from skerry.net.rpc.calls import Rerouted
 from skerry.net.rpc.channel import CallSettings
 from skerry.net.rpc.connection import Connection
@@ -41,10 +42,10 @@ from skerry.net.tls.handshake import Handshakes, PeerInfo
 from skerry.net.tls.identity import Generations, Identity
 from skerry.net.tls.stream import Stream
 from skerry.net.transport import Handler, Parcel, Replaced, Unreachable
-from skerry.waiting import Signal, until
+from skerry.waiting import Signal, change, now
 
-_MOST_CONNECTIONS = 112  # beyond this, idle ones are closed
-_HANDSHAKE_ROUND_TRIPS = 3
+_MOST_CONNECTIONS = 104  # beyond this, idle ones are closed. With the detours, a site then has under 128 sockets
+_MOST_DETOURS = 16  # dials under way to sites that are no neighbours
 _SPARE_PAYLOAD_BYTES = 2**22
 _OBSERVER_BYTES_S = 12.5e6  # the observer has an office's link
 _SMALLEST_CALL_BYTES = 200
@@ -95,11 +96,14 @@ class TcpTransport:
         generations = Generations(identity.generations, generations_path, emit)
         self._handshakes = Handshakes(plan, index, identity, generations, self._listens)
         self._path_mtu = PathMtu(LEAST_IPV6_MSS) if index in OBSERVERS else PathMtu()  # no site can dial the observer
+        self.patience = Patience(plan.link.patience_s, index, time.monotonic)
         self._link_state: UplinkState | None = None
         self._settings: CallSettings
         self._connector: Connector
         self._connections: dict[int, list[Connection]] = {}  # by peer, oldest first
         self._dials: dict[int, asyncio.Task[None]] = {}
+        self._detours: dict[int, float] = {}  # until when each counts
+        self._neighbours = set(Topology(plan.cells).neighbours(index)) if self._listens else range(len(plan.sites))
         self._connected = Signal()
         self._tasks = Tasks(*FAILURES)
 
@@ -108,10 +112,9 @@ class TcpTransport:
         plan, site = self._plan, None if self._index in OBSERVERS else self._plan.sites[self._index]
         up_bytes_s, down_bytes_s = (site.up_bytes_s, site.down_bytes_s) if site else (_OBSERVER_BYTES_S,) * 2
         largest_bytes = max(plan.layout.model_bytes, plan.merge.batch_bytes, plan.gossip.turn_bytes)
-        link = down_bytes_s, plan.link.round_trip_s
-        downlink = Shares(*link) if is_long(*link) else Downlink(*link, self._index)
-        self._settings = CallSettings(handler, downlink, 2 * largest_bytes + _SPARE_PAYLOAD_BYTES, plan.link.patience_s)
-        self._link_state = UplinkState(plan.link, up_bytes_s, downlink, meter, self._review)
+        downlink = Downlink(down_bytes_s, plan.link.round_trip_s, self._index)
+        self._settings = CallSettings(handler, downlink, 2 * largest_bytes + _SPARE_PAYLOAD_BYTES, self.patience)
+        self._link_state = UplinkState(plan.link, up_bytes_s, downlink, meter, self.patience, self._review)
         self._connector = Connector(
             plan,
             self._addresses,
@@ -140,8 +143,8 @@ class TcpTransport:
                 if is_gossip or answer:
                     raise
 
-    def is_slow(self) -> bool:
-        return self._link_state is not None and self._link_state.slow_link.is_slow()
+    def is_slow(self, share: float = 0.5) -> bool:
+        return self._link_state is not None and self._link_state.slow_link.is_slow(share)
 
     async def close(self) -> None:
         """Gives the answers that were just sent a moment to arrive."""
@@ -169,11 +172,18 @@ class TcpTransport:
 
     async def _connect(self, peer: int, patience_s: float) -> Connection:
         name = self._handshakes.name_of(peer)
+        if peer not in self._neighbours and self._link_state:
+            await self._wait_to_detour(peer)
         if self._link_state is None:
             raise Unreachable(f"{name}: this site is stopping")
+        if connection := self._current(peer):
+            return connection
         dial = self._dial(peer, self._path_mtu.mss_bytes(peer))
-        timeout_s = patience_s + _HANDSHAKE_ROUND_TRIPS * self._plan.link.round_trip_s
-        await until(lambda: dial.done() or self._current(peer), self._connected, timeout_s=timeout_s)
+        due_s = now() + patience_s + HANDSHAKE_ROUND_TRIPS * self._plan.link.round_trip_s
+        while not (dial.done() or self._current(peer)):
+            if (left_s := due_s + HANDSHAKE_ROUND_TRIPS * self.patience.extra_s(peer) - now()) <= 0:
+                break
+            await change(self._connected, deadline=now() + left_s)
         if connection := self._current(peer):
             return connection
         error = dial.exception() if dial.done() and not dial.cancelled() else None
@@ -182,17 +192,31 @@ class TcpTransport:
         failure = Replaced if isinstance(error, OwnKeyRetired) else Unreachable
         raise failure(f"{name}: {describe(error or TimeoutError())}")
 
+    async def _wait_to_detour(self, peer: int) -> None:
+        """A site that finds its neighbours slow looks for substitutes, and would otherwise dial the whole fleet."""
+        while not self._current(peer):
+            counted = ((site, until_s) for site, until_s in self._detours.items() if until_s > now())
+            self._detours = {site: until_s for site, until_s in counted if self._is_dialling(site)}
+            if peer in self._detours or len(self._detours) < _MOST_DETOURS:
+                self._detours.setdefault(peer, now() + self.patience.usual_s)
+                return
+            await change(self._connected, deadline=min(self._detours.values()))
+
     def _dial(self, peer: int, mss_bytes: int) -> asyncio.Task[None]:
         """Unless a dial is under way already."""
-        if (dial := self._dials.get(peer)) is None or dial.done():
-            dial = self._dials[peer] = self._tasks.spawn(self._connector.dial(peer, mss_bytes))
-            dial.add_done_callback(lambda _: self._connected.fire())
-        return dial
+        if not self._is_dialling(peer):
+            self._dials[peer] = self._tasks.spawn(self._connector.dial(peer, mss_bytes))
+            self._dials[peer].add_done_callback(lambda _: self._connected.fire())
+        return self._dials[peer]
+
+    def _is_dialling(self, peer: int) -> bool:
+        return peer in self._dials and not self._dials[peer].done()
 
     def _check_path(self, connection: Connection) -> None:
         """Dial again if the kernel is stuck on a connection that may be forgotten, or on a segment that is large."""
         peer, stall = connection.peer, connection.stream.stall
-        if not stall.timeouts or (peer in self._dials and not self._dials[peer].done()):
+        is_delayed = MARGIN * stall.lasted_s < self.patience.extra_s(peer)  # by no more than answers lately were
+        if not stall.timeouts or is_delayed or self._is_dialling(peer):
             return
         if connection.stream.is_quiet:
             connection.is_suspect = True
@@ -229,7 +253,7 @@ class TcpTransport:
             older.is_suspect = older.process == fresh.process
             if older.process != fresh.process:
                 older.calls.fail("it has restarted")
-            elif older.stream.is_quiet:
+            elif older.stream.heard_s < stream.opened_s and older.stream.is_quiet:
                 older.close("the path has forgotten the connection")
                 continue
             older.probe()

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from skerry.budget.meter import Meter, Purpose
 from skerry.formats.messages import Urgency
+from skerry.net.patience import Patience
 
 
 class Unreachable(Exception):
@@ -38,6 +39,8 @@ Handler = Callable[[int, bytes], Awaitable[Parcel]]  # takes the caller's proven
 
 
 class Transport(Protocol):
+    patience: Patience  # the transport tells it of this site's own lag, and callers tell it of their peers'
+
     async def start(self, meter: Meter, handler: Handler) -> None:
         """Listen. Each request is handled in a task of its own, which is cancelled if its caller goes away."""
 
@@ -48,13 +51,13 @@ class Transport(Protocol):
 
         Only a request whose connection was stuck may be sent twice, and never one of gossip.
 
-        Raises `Unreachable` if the connection fails or the peer makes no progress for `patience_s`, and
-        `OverBudget` if our own meter refuses. Cancelling the call stops the peer's answer. `expect_bytes` is the
-        likely size of a bulk answer, so that concurrent answers can be kept from flooding our downlink. If the call
-        fails or is cancelled, `arrived` holds the start of the answer, as far as it came.
+        Raises `Unreachable` if the connection fails or the peer makes no progress for `patience_s`, plus whatever
+        measured delays add to the plan's patience. Raises `OverBudget` if our own meter refuses. Cancelling the call
+        stops the peer's answer. `expect_bytes` is the likely size of a bulk answer, so that concurrent answers can be
+        kept from flooding our downlink. If the call fails or is cancelled, `arrived` holds the start of the answer.
         """
 
-    def is_slow(self) -> bool:
-        """Whether this site's own link lately carried less than half of its planned rate."""
+    def is_slow(self, share: float = 0.5) -> bool:
+        """Whether this site's own link lately carried less than this share, at most half, of its planned rate."""
 
     async def close(self) -> None: ...

@@ -3,7 +3,12 @@ groups:
   - name: skerry
     rules:
       - alert: SkerrySiteDown
-        expr: up{job="skerry"} == 0 unless on (instance) max_over_time(skerry_phase{state="finished"}[7d]) == 1
+        # Unless it finished its latest run.
+        expr: >
+          up{job="skerry"} == 0 unless on (instance) (
+            last_over_time(skerry_phase{state="finished"}[7d]) == 1 and on (instance, run)
+            topk by (instance) (1, max_over_time(timestamp(skerry_phase{state="finished"})[7d:10m]))
+          )
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -48,6 +53,18 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.site }} was excluded from the final model. `skerry status` says why."
+
+      - alert: SkerryAligningCutShort
+        expr: skerry_aligning_cut_short == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Aligning was cut short at {{ $labels.site }}, which costs accuracy. `skerry status` says why."
+
+      - alert: SkerryModelOfNoUse
+        expr: skerry_model_of_use == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The final model is no better than a constant, or worse than its parent. See `skerry verify`."
 
       - alert: SkerryOverdue
         expr: skerry_elapsed_seconds > skerry_deadline_seconds and on (run, site) skerry_phase{state="finished"} == 0

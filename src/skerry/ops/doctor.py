@@ -8,7 +8,7 @@ from importlib.metadata import version
 
 from skerry.daemon.inspection import torch_version
 from skerry.errors import BadInput
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import Bundle, ParentMissing
 from skerry.fleet.units import format_bytes
 from skerry.formats.plan import OBSERVER
 from skerry.ops.finding import Finding
@@ -34,6 +34,8 @@ async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
 def _finding(name: str, check: Callable[[Bundle], str], bundle: Bundle) -> Finding:
     try:
         return Finding(name, "ok", check(bundle))
+    except ParentMissing as error:
+        return Finding(name, "failed" if bundle.index == OBSERVER else "not checked", str(error))
     except (BadInput, OSError) as error:
         return Finding(name, "failed", str(error))
 

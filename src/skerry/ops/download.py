@@ -4,10 +4,10 @@ import asyncio
 from collections import deque
 from collections.abc import Callable, Sequence
 
+from skerry.daemon.calling import Caller
 from skerry.formats.messages import Pieces, Pull
 from skerry.formats.series import piece_key
 from skerry.net.transport import Unreachable
-from skerry.ops.observer import Caller
 from skerry.storage.disk import Disk
 
 MOST_AT_ONCE = 64

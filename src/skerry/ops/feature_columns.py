@@ -12,7 +12,7 @@ from skerry.data.options import column_key
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import list_names
-from skerry.tasks.loading import SiteInfo, load_task
+from skerry.tasks.loading import fleets_site, load_task
 
 log = logging.getLogger(__name__)
 
@@ -29,9 +29,8 @@ def fleet_columns(fleet: Fleet) -> FleetColumns:
         return FleetColumns()  # `site_data` may then be slow, or work only at a site
     by_site: dict[str, list[str]] = {}
     for index, site in enumerate(fleet.sites):
-        info = SiteInfo(index, len(fleet.sites), site.name, site.data, fleet.run.seed)
         try:
-            columns = first_columns(partial(task.site_data, info))
+            columns = first_columns(partial(task.site_data, fleets_site(fleet, index)))
         except BadInput:
             continue  # its files are elsewhere, or it will say what is wrong with them itself
         if columns is not None:

@@ -1,7 +1,8 @@
 """Downloading a run's result.
 
-The observer builds the final model as a site does: from the cells' decisions, the finished sum and the initial
-weights. So the same few bytes cross the links, shared among all finished sites, and the file comes out identical.
+The observer builds both models as a site does: the average from the cells' decisions, the finished sum and the initial
+weights, and the final model from that and the sealed correction. So the same few bytes cross the links, shared among
+all the sites that hold them, and the files come out identical. Before the seal it brings the average alone.
 """
 
 import asyncio
@@ -15,34 +16,38 @@ from pathlib import Path
 
 import msgspec
 
+from skerry.daemon.calling import Answers, Caller
 from skerry.daemon.inspection import SUMMARY
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
-from skerry.formats.manifest import Manifest, build_manifest, total_weight
+from skerry.formats.chunks import chunks_series, entries_in, index_of, name_of, size_of
+from skerry.formats.manifest import Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
 from skerry.formats.messages import Hello, Standing
 from skerry.formats.plan import Plan
-from skerry.formats.series import DECISION_BYTES, DECISIONS, copy_series, decode_decisions, totals_series
+from skerry.formats.series import DECISION_BYTES, DECISIONS, SEAL, copy_series, decode_decisions, totals_series
 from skerry.net.transport import Unreachable
 from skerry.ops.download import Downloader
 from skerry.ops.finish import ordered_cutoff_s
-from skerry.ops.observer import Answers, Caller, observing
+from skerry.ops.observer import observing
 from skerry.storage.files import write_atomically
 from skerry.storage.sqlite import SqliteDisk
+from skerry.tensors import correction
 from skerry.tensors.codec import Codec
 from skerry.tensors.files import read_manifest, read_state, write_state
-from skerry.tensors.scales import fold
+from skerry.tensors.scales import Scales, fold
 from skerry.tensors.state import State, state_digest
 from skerry.verify.fetched import FetchedFolder
 
 ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
+SEAL_BYTES = 2000  # a guess
 
 Progress = Callable[[str, int], Callable[[], None]]  # takes what is pulled and how many pieces; gives a counter
 
 
 @dataclass(frozen=True)
 class Fetched:
-    manifest: Manifest
+    manifest: Manifest  # the average's, if no site has the final model yet
     summaries: dict[str, Snapshot]
     unreachable: dict[str, str]
     audit_pieces_missing: int
@@ -57,7 +62,7 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
             await _await_merge(bundle, observer)
         fresh, unreachable = await _gather_summaries(observer, wait)
         if not manifest:
-            _check_one_model(fresh, unreachable)
+            _check_one_model(fresh, unreachable, has_waited=wait)
         write_atomically(out.plan_path, msgspec.json.encode(plan))
         summaries = out.summaries() | fresh
         write_atomically(out.summaries_path, msgspec.json.encode(summaries))
@@ -68,7 +73,8 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
 
             manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
-    shutil.rmtree(out.download_path.parent)
+    if manifest.stage == "final":  # until then, the finished sum is kept for the final model
+        shutil.rmtree(out.download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
 
 
@@ -87,7 +93,7 @@ async def _await_merge(bundle: Bundle, observer: Caller) -> None:
 
     async def has_finished(site: int) -> bool | None:
         with suppress(Unreachable):
-            return (await observer.ask(site, Hello(Standing()), Standing)).finished
+            return (await observer.ask(site, Hello(Standing()), Standing)).sealed
         return None
 
     while (left_s := plan.start_unix_s + ordered_cutoff_s(bundle) - time.time()) > 0:
@@ -119,32 +125,53 @@ async def _fetch_model(
 ) -> Manifest:
     plan = bundle.plan
     sites = {index: snapshots[site.name].site for index, site in enumerate(plan.sites) if site.name in snapshots}
-    finished = {index: site for index, site in sites.items() if site.model_digest}
-    sources = sorted(finished, key=lambda index: finished[index].bytes_spent - finished[index].budget_bytes)
+    by_room = sorted(sites, key=lambda index: sites[index].bytes_spent - sites[index].budget_bytes)
+    finished = [index for index in by_room if sites[index].model_digest]
+    sources = finished or [index for index in by_room if sites[index].average_digest]
     initial = await asyncio.to_thread(_initial_weights, bundle, out.initial_path)
 
-    async def whole(what: str, series: str, count: int, total_bytes: int) -> list[bytes]:
-        held = await downloader(what, count).get(series, range(count), total_bytes // count, sources)
+    async def whole(what: str, series: str, count: int, total_bytes: int, first: int = 0) -> list[bytes]:
+        pieces = range(first, first + count)
+        held = await downloader(what, count).get(series, pieces, total_bytes // max(1, count), sources)
         if len(held) < count:
             raise RunFailed(
                 f"the sites served only {len(held)} of the {count} pieces of {what}. They may be cut off, out of "
                 "budget, or restarted without most of their cell. Fetch again later to go on from here"
             )
-        return [held[piece] for piece in range(count)]
+        return [held[piece] for piece in pieces]
+
+    def folded(state: State, held_digest: str | None) -> tuple[State, str, Scales]:
+        raw, scales = fold(plan.layout, state)
+        if (digest := state_digest(plan.layout.plain, raw)) != held_digest:
+            raise RunFailed("the pieces do not add up to the model that the sites hold; fetch again, into a new folder")
+        return raw, digest, scales
 
     cells = await whole("the manifest", DECISIONS, len(plan.cells), DECISION_BYTES * len(plan.sites))
     decisions = [decision for cell in cells for decision in decode_decisions(cell)]
-    totals = await whole("the model", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
+    totals = await whole("the average", totals_series(decisions), plan.merge.pieces, plan.merge.total_bytes)
     average = Codec.of(plan).assemble(totals, total_weight(decisions), initial)
-    state, scales = fold(plan.layout, average)
-    if (digest := state_digest(plan.layout.plain, state)) != finished[sources[0]].model_digest:
-        raise RunFailed("the pieces do not add up to the model that the sites hold; fetch again, into a new folder")
-    manifest = build_manifest(plan, decisions, digest, scales)
+    holder, seal = sites[sources[0]], None
+    state, digest, scales = folded(average, holder.average_digest or holder.model_digest)
+    manifest = average_manifest(plan, decisions, digest, scales)
+    write_state(out.average_path, plan.layout, state, manifest)
+    if not finished:
+        return manifest
+    if is_sealed(plan, decisions):
+        seal = msgspec.msgpack.decode((await whole("the seal", SEAL, 1, SEAL_BYTES))[0], type=Seal)
+    if seal and seal.correction:
+        series = chunks_series(seal.correction.digest)
+        entries = entries_in((await whole("the correction's index", series, 1, SEAL_BYTES))[0])
+        chunks = await whole("the correction", series, len(entries), sum(map(size_of, entries)), first=1)
+        if name_of(index_of(chunks)) != seal.correction.digest:
+            raise RunFailed("the correction's bytes are not those that were sealed; fetch again, into a new folder")
+        write_atomically(out.correction_path, msgspec.msgpack.encode(chunks))
+        state, digest, _ = folded(correction.apply(average, chunks, plan.layout), holder.model_digest)
+    manifest = final_manifest(plan, manifest, seal, digest)
     write_state(out.final_path, plan.layout, state, manifest)
     return manifest
 
 
-def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]) -> None:
+def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str], *, has_waited: bool) -> None:
     digests = {snapshot.site.model_digest: name for name, snapshot in snapshots.items() if snapshot.site.model_digest}
     if len(digests) > 1:
         raise RunFailed(f"a promise is broken: {' and '.join(digests.values())} hold different final models")
@@ -154,9 +181,12 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
             f"no site answered ({name}: {reason}). If they have finished and stopped lingering, "
             "start `skerry node` again on some of them, and they serve the result again"
         )
-    if not digests:
+    if not digests and not any(snapshot.site.average_digest for snapshot in snapshots.values()):
+        if has_waited:  # the merge has ended
+            raise RunFailed(f"none of the {len(snapshots)} sites that answered has a model; `skerry status` says why")
         raise RunFailed(
-            f"none of the {len(snapshots)} sites that answered has finished; see `skerry status`, or add --wait"
+            f"none of the {len(snapshots)} sites that answered has finished, or has the average; "
+            "see `skerry status`, or add --wait"
         )
 
 
@@ -184,9 +214,9 @@ async def _fetch_audit(
     others = [piece for piece in range(plan.merge.pieces) if piece not in chosen]
     chosen += random.sample(others, max(0, min(count - len(chosen), len(others))))
     out.write_audit(chosen)
-    index_of = {site.name: index for index, site in enumerate(plan.sites)}
+    site_of = {site.name: index for index, site in enumerate(plan.sites)}
     wanted = {
-        contributor: [piece for piece in chosen if not out.piece_path(index_of[contributor.site], piece).exists()]
+        contributor: [piece for piece in chosen if not out.piece_path(site_of[contributor.site], piece).exists()]
         for contributor in manifest.contributors
     }
     pulling = downloader("the audit", sum(map(len, wanted.values())))
@@ -199,7 +229,7 @@ async def _fetch_audit(
         return len(pieces) - len(held)
 
     bringing = (
-        bring(index_of[contributor.site], contributor.digest, [index_of[k] for k in contributor.keepers], pieces)
+        bring(site_of[contributor.site], contributor.digest, [site_of[k] for k in contributor.keepers], pieces)
         for contributor, pieces in wanted.items()
     )
     return sum(await asyncio.gather(*bringing))

@@ -1,4 +1,4 @@
-"""Ordering a run to end its training now. A few sites are told, and they tell the rest."""
+"""Ordering a run to end its training now, or its aligning too. A few sites are told, and they tell the rest."""
 
 import asyncio
 import random
@@ -12,9 +12,11 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_duration
 from skerry.formats.documents import read_json
 from skerry.formats.messages import Finish, FinishReply, Order
+from skerry.formats.plan import Plan
 from skerry.net.tls.signatures import sign_order
 from skerry.net.transport import Unreachable
 from skerry.ops.observer import observing
+from skerry.planning.forecast import forecast
 from skerry.storage.files import write_atomically
 
 ENOUGH_SITES = 3
@@ -28,9 +30,11 @@ class Ordered:
     elapsed_s: float
     is_new: bool  # if not, training had already been told to end, or had ended
     told: list[str]
+    quick: bool = False  # aligning closes at once, and the fleet seals what it has
+    merge_s: float = 0.0  # about how long the rest takes, from the cutoff or from now
 
 
-async def order_finish(bundle: Bundle) -> Ordered:
+async def order_finish(bundle: Bundle, *, quick: bool = False) -> Ordered:
     """The new cutoff is set by a site's clock, since the fleet follows its own. It leaves the order time to spread."""
     plan, reasons = bundle.plan, list[str]()
     async with observing(bundle, ordering=True) as observer:
@@ -56,10 +60,14 @@ async def order_finish(bundle: Bundle) -> Ordered:
                 if (elapsed_s := max(clocks)) < 0:
                     raise BadInput(f"the run starts in {format_duration(-elapsed_s)}; to call it off, stop the nodes")
                 known_s, soon_s = min(reply.cutoff_s for reply in replies.values()), elapsed_s + plan.link.patience_s
-                ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [])
-                if ordered.cutoff_s == plan.cutoff_s:
+                is_aligning = any(reply.aligning for reply in replies.values())
+                quick |= is_aligning or any(reply.quick for reply in replies.values())
+                merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
+                ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
+                if ordered.cutoff_s == plan.cutoff_s and not quick:
                     return ordered
-                order, batch = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s), list(replies)
+                order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick)
+                batch = list(replies)
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
             if len(ordered.told) >= ENOUGH_SITES:
                 break
@@ -67,6 +75,13 @@ async def order_finish(bundle: Bundle) -> Ordered:
         raise RunFailed(f"no site took the order ({reasons[-1]}); try again")
     write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({plan.digest: ordered.cutoff_s}))
     return ordered
+
+
+def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
+    expected = forecast(plan)
+    if not (quick and plan.align):
+        return expected.window_s
+    return plan.align.seal_s + (2 * plan.align.handover_s if is_aligning else expected.commit_window_s)
 
 
 def ordered_cutoff_s(bundle: Bundle) -> float:

@@ -3,6 +3,8 @@
 Every packet goes through a relay. `journal/overlay.md` has the measurements against direct tunnels.
 """
 
+import math
+import re
 import shutil
 import subprocess
 from collections.abc import Mapping
@@ -16,6 +18,7 @@ from skerry.fleet.units import format_address
 
 CONFIG_FILE = "nebula.yml"
 _MTU_BYTES = 1388  # with the most that Nebula adds, 1500
+_RELAY = "@relay-"
 _LIFETIME = "876000h"  # a century; a key is retired by the blocklist instead
 _DIALLING_PORTS = "32768-60999"  # Linux's default. Nebula's firewall forgets idle connections, and on a restart all
 
@@ -29,23 +32,25 @@ class Overlay:
     """Keeps its keys in `folder`, so that provisioning again gives each machine the same configuration."""
 
     def __init__(self, table: OverlayTable, folder: Path, generations: Mapping[str, int], round_trip_s: float) -> None:
-        """`generations` has the present generation of each member's key."""
+        """`generations` has the present generation of each member's key. Any other key that it made is retired."""
         self._table, self._folder, self._generations = table, folder, generations
         self._retry_ms = max(100, round(500 * round_trip_s))  # Nebula's 100 ms would repeat each handshake many times
         folder.mkdir(mode=0o700, exist_ok=True)
         if not (folder / "ca.crt").exists():
             self._run("ca", "-name", "skerry", "-duration", _LIFETIME)
         self._retired = [
-            msgspec.json.decode(self._run("print", "-json", "-path", path))["fingerprint"]
-            for name, generation in sorted(generations.items())
-            for earlier in range(1, generation)
-            for path in sorted((folder / "hosts" / name).glob(f"{earlier}-*.crt"))
+            fingerprint
+            for path in sorted(folder.glob("hosts/*/*.crt"))
+            if not path.parent.name.startswith(_RELAY)
+            and int(path.name.partition("-")[0]) < generations.get(path.parent.name, math.inf)
+            # Nebula prints one certificate until 1.9, and from 1.10 a list with one for each of its formats.
+            for fingerprint in re.findall(r'"fingerprint":"(\w+)"', self._run("print", "-json", "-path", path).decode())
         ]
 
     def relay_config(self, number: int) -> bytes:
         _, port = self._table.relays[number - 1]
         return self._config(
-            f"@relay-{number}",
+            f"{_RELAY}{number}",
             str(self._table.relay_host(number)),
             listen={"host": "[::]", "port": port},
             lighthouse={"am_lighthouse": True},

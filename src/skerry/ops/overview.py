@@ -7,10 +7,12 @@ from dataclasses import dataclass
 
 import msgspec
 
-from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot
+from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot, withheld_scores
 from skerry.fleet.bundle import Bundle
+from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
 from skerry.formats.status import as_ordered
+from skerry.formats.withheld import WithheldScores
 
 TREND_POINTS = 8
 WRONG_CLOCK_S = 30.0
@@ -51,6 +53,9 @@ class Overview:
     trend: list[Trend]
     unreachable: dict[str, str]
     sites: Mapping[str, Snapshot]
+    align: AlignStatus | None  # by the site that is furthest along
+    cut_short: str | None
+    withheld: WithheldScores | None
 
 
 def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> Overview:
@@ -66,6 +71,9 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         trend=_trend([point for snapshot in snapshots.values() for point in snapshot.history if point.steps]),
         unreachable=unreachable,
         sites=snapshots,
+        align=max((s.align for s in sites if s.align), key=lambda each: (each.passes, not each.cells), default=None),
+        cut_short=next((s.cut_short for s in [s for s in sites if s.model_digest] or sites if s.cut_short), None),
+        withheld=withheld_scores(plan, None, snapshots.values()),
     )
 
 

@@ -20,7 +20,7 @@ from importlib.metadata import version
 import msgspec
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
-from skerry.daemon.call_back import CALL_BACK, call_back
+from skerry.daemon.calling import CALL_BACK, Caller, call_back, calling
 from skerry.daemon.doctor_usage import DoctorUsage
 from skerry.daemon.inspection import PULSE, Pulse, pulse, torch_version
 from skerry.daemon.port import borrowed
@@ -32,7 +32,7 @@ from skerry.fleet.units import format_address, format_bytes, format_duration, fo
 from skerry.formats.plan import OBSERVER
 from skerry.net.transport import Parcel, Refusal, Unreachable
 from skerry.ops.finding import Finding
-from skerry.ops.observer import Caller, calling, observing
+from skerry.ops.observer import observing
 from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries

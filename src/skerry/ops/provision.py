@@ -18,14 +18,14 @@ from skerry.fleet.bundle import (
     SETTINGS_FILE,
     SITES_DIR,
     TASK_DIR,
-    Parent,
+    ParentFile,
     Settings,
     file_digest,
 )
 from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address
-from skerry.fleet.schema import suggest
+from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import StateOwner, check_owner
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
@@ -146,7 +146,7 @@ class _Bundles:
             index=OBSERVER,
             task=self.task,
             data="",
-            parent=Parent(str(init_from), file_digest(init_from)) if init_from else None,
+            parent=ParentFile(str(init_from), file_digest(init_from)) if init_from else None,
             salvages=self.salvages,
             metrics=self.metrics,
             addresses=None if is_large else self.addresses,
@@ -194,11 +194,7 @@ def _addresses(fleet: Fleet) -> list[Address]:
 
 def _identity_name(fleet: Fleet, name: str) -> str:
     names = [site.name for site in fleet.sites]
-    if name in names:
-        return name
-    if name == "observer":
-        return OBSERVER_NAME
-    raise BadInput(f'--replace: there is no site "{name}"; {suggest(name, names)}')
+    return OBSERVER_NAME if name == "observer" and name not in names else names[site_index(name, names, "--replace")]
 
 
 def _unit(plan: Plan) -> bytes:

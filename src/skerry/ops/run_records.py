@@ -4,13 +4,14 @@ from dataclasses import replace
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Raw, Struct, field
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import IDENTITY_DIR, SITES_DIR
 from skerry.fleet.config import Fleet, Start
-from skerry.formats.documents import read_json
+from skerry.formats.documents import read_file, read_json
 from skerry.formats.layout import Layout
+from skerry.formats.migration import decode_plan
 from skerry.formats.plan import Plan
 from skerry.net.tls.identity import AUTHORITY_FILE, FLEET_FILE, Authority
 from skerry.planning.planner import make_plan
@@ -21,7 +22,7 @@ AUTHORITY_DIR = "authority"
 
 
 class _Provisioned(Struct):
-    plan: Plan
+    text: Raw = field(name="plan")
     delay_s: float | None
     request: PlanRequest
 
@@ -55,14 +56,14 @@ def open_authority(fleet: Fleet, out: Path) -> Authority:
 
 def record_run(fleet: Fleet, plan: Plan) -> None:
     request = replace(request_of(fleet, plan.layout, plan.initial_digest, plan.parent), start_unix_s=plan.start_unix_s)
-    write_atomically(_path(fleet), msgspec.json.encode(_Provisioned(plan, fleet.run.start.delay_s, request)))
+    record = _Provisioned(Raw(msgspec.json.encode(plan)), fleet.run.start.delay_s, request)
+    write_atomically(_path(fleet), msgspec.json.encode(record))
     (authority_folder(fleet) / ".gitignore").write_text("*\n")
 
 
 def recorded_plan(fleet: Fleet) -> Plan | None:
     """The plan under which a run of this name was last provisioned."""
-    record = _read(fleet)
-    return record.plan if record else None
+    return read_file(_path(fleet), _decode_plan) if _path(fleet).exists() else None
 
 
 def pinned_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:
@@ -70,18 +71,18 @@ def pinned_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str |
 
     A start such as "in 10 min" counts from the first time.
     """
-    record, delay_s = _read(fleet), fleet.run.start.delay_s
-    if not record:
+    if not (plan := recorded_plan(fleet)):
         return make_plan(fleet, layout, initial_digest, parent)
+    record, delay_s = read_json(_path(fleet), _Provisioned), fleet.run.start.delay_s
     if delay_s is not None and delay_s == record.delay_s:
-        fleet = replace(fleet, run=fleet.run.model_copy(update={"start": Start(record.plan.start_unix_s, delay_s)}))
+        fleet = replace(fleet, run=fleet.run.model_copy(update={"start": Start(plan.start_unix_s, delay_s)}))
     planned = record.request.layout if layout.is_same_model(record.request.layout) else layout
     is_unchanged = request_of(fleet, planned, initial_digest, parent) == record.request
-    return record.plan if is_unchanged else make_plan(fleet, layout, initial_digest, parent)
+    return plan if is_unchanged else make_plan(fleet, layout, initial_digest, parent)
 
 
-def _read(fleet: Fleet) -> _Provisioned | None:
-    return read_json(_path(fleet), _Provisioned) if _path(fleet).exists() else None
+def _decode_plan(record: bytes) -> Plan:
+    return decode_plan(bytes(msgspec.json.decode(record, type=_Provisioned).text))
 
 
 def _path(fleet: Fleet) -> Path:

@@ -2,13 +2,12 @@
 
 from collections import deque
 
-import torch
-
 from skerry.data import agreement
 from skerry.data.batches import Data, in_order, row_count
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
@@ -16,8 +15,9 @@ from skerry.tasks.model import initial_model
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, checked_headline, score
 from skerry.trainer.initial import planned_model, site_task
+from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.scoring import site_info
-from skerry.trainer.trial_run import time_batch_s
+from skerry.trainer.trial_run import time_batch_s, training_device
 
 
 def check_model(bundle: Bundle) -> str:
@@ -48,12 +48,15 @@ def check_data(bundle: Bundle) -> str:
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     else:
         counts += f"; {_compute(bundle, task, data, objective)}"
-    return "; ".join([counts, *agreement.notes()])
+    return "; ".join([counts, *agreement.notes(), *check_readings(bundle, task, data)])
 
 
 def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> str:
     plan, rows = bundle.plan, row_count(data)
-    model = initial_model(task, plan.seed).to("cuda" if torch.cuda.is_available() else "cpu").train()
+    model = initial_model(task, plan.seed).to(training_device()).train()
+    if plan.training.standardize:
+        with task.blamed("a trial of training"):
+            is_better_unscaled(task, model, objective, sampled(data))
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:
         return f"this machine will train on all of them, {drawn / rows:,.1f} times"

@@ -1,41 +1,197 @@
-"""How aligning spends its bytes, and how much of a budget it should get. See journal/budget-split.md."""
+"""How aligning spends its bytes and its time: turns, passes and hand-overs. See journal/budget-split.md."""
 
+import bisect
+import itertools
 import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property, lru_cache, partial
 
-from skerry.formats.align import AlignPlan, SumSize, preview_parts
+from skerry.budget.meter import Purpose
+from skerry.formats.align import FINAL_EXTRA_BITS, AlignPlan, SumSize
 from skerry.formats.layout import Layout
-from skerry.planning.core import with_core
+from skerry.formats.plan import AlignSchedule, SitePlan
+from skerry.merge.align.course import LEAST_TURN_PASSES
+from skerry.planning.costs import Costs
+from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
+from skerry.planning.request import PlanRequest
+from skerry.tensors.correction import correction_bytes
 
-LEAST_PASSES, USUAL_PASSES, MOST_PASSES = 16, 256, 1024
-USUAL_MODELS = 1.5  # past this payload, passes grow in number as they grow in size
-LEAST_PASS_BYTES = 1024
-LEAST_PREVIEW_BITS, MOST_PREVIEW_BITS, PREVIEW_SHARE = 3, 8, 0.2
-GOSSIP_SHARE = 0.45  # of what gossip and aligning have together, once the commit and the reserves are paid for
-
-
-def plan_align(
-    layout: Layout, payload_bytes: int, most_passes: int, *, moved_values: int | None = None
-) -> AlignPlan | None:
-    """A plan in which a site that sends one addend and one total a round stays within `payload_bytes`, or None.
-
-    `moved_values` is how many weights train before the cutoff, if only a core does. Each sum has one slice: the caller
-    may cut it into more.
-    """
-    exact, rounded = preview_parts(layout)
-    trained = sum(tensor.size for tensor in layout.tensors if tensor.trainable)
-    exact_bytes = 4 * (len(rounded) + sum(tensor.size for tensor in exact))
-    moved = with_core(layout, moved_values).trained
-    bits = max(LEAST_PREVIEW_BITS, min(MOST_PREVIEW_BITS, 4 * PREVIEW_SHARE * payload_bytes / moved))
-    preview_bytes = LEAST_PASS_BYTES + exact_bytes + int(moved * bits / 8)
-    left_bytes = payload_bytes // 2 - preview_bytes
-    wanted = round(USUAL_PASSES * math.sqrt(max(1.0, payload_bytes / (USUAL_MODELS * layout.model_bytes))))
-    passes = min(most_passes, wanted, MOST_PASSES, left_bytes // LEAST_PASS_BYTES)
-    if passes < LEAST_PASSES:
-        return None
-    pass_bytes = min(left_bytes // passes, LEAST_PASS_BYTES + trained)
-    return AlignPlan(SumSize(1, preview_bytes, preview_bytes), SumSize(1, pass_bytes, pass_bytes), passes)
+LEAST_PASSES, MOST_PASSES, LEAST_PASS_BYTES = 16, 1024, 1024  # that one site takes part in
+SIZE_STEP = 1.005  # between the sizes that a pass can have
+SPARE_SHARE, SPARE_PASSES = 0.03, 4  # a site's relaying may pass the mean
+PASS_WORK_S, PASS_WORK_S_A_VALUE = 0.02, 8e-8  # a guess at a processor's time for one gradient and one step
+HANDOVER_WORK_S_A_VALUE = 2e-7  # and for rounding a model and reading it back
+HANDOVER_ROUND_TRIPS, SEAL_ROUND_TRIPS = 6, 16
+SEAL_POLLS = 6  # of its cell and its column, by a site that relays or proposes
+TIME_SLACK, BUSY_SHARE = 3.0, 0.85  # aligning may take up to this many forecasts, and is planned to fill that share
+SHORT_RUN_S = 1800.0  # a short stage is bound by processors, whose speed no plan knows
+SHRINKING = 0.95  # of a stage that would take too long
+MORE_PASSES = 1.5, 1.35, 1.2, 1.1, 1.0, 0.8  # with turns, smaller passes are better as far as time allows
+MOST_LAPS, MOST_CLOSING_SHARE = 6, 0.7
+PASSES_WORTH, WIDTH_WORTH = 1.8, 0.2  # what doubling either gains, against doubling the size of a pass
+SLOW_SHARE = 0.1  # of the sites: passes do not wait for these
 
 
-def commit_bits(sites: int) -> float:
-    """The fewest bits for each value of a contribution that cost no accuracy."""
-    return math.log2(1 + 56 / math.sqrt(sites))
+@dataclass(frozen=True)
+class AlignCosts:
+    layout: Layout
+    costs: Costs
+    correction_bits: float
+
+    @staticmethod
+    def of(layout: Layout, sites: Sequence[SitePlan], costs: Costs, correction_bits: float) -> "AlignCosts":
+        rates = sorted(min(site.up_bytes_s, site.down_bytes_s) for site in sites)
+        costs = replace(costs, rate_bytes_s=rates[int(SLOW_SHARE * len(rates))])
+        return AlignCosts(layout, costs, correction_bits)
+
+    @cached_property
+    def correction_bytes(self) -> int:
+        return correction_bytes(self.layout, self.correction_bits)
+
+    @cached_property
+    def final_bytes(self) -> int:
+        return correction_bytes(self.layout, self.correction_bits + FINAL_EXTRA_BITS)
+
+    def seal_bytes(self, average_bytes: int) -> int:
+        """Enough to pass on one correction for the seal, or else both files to a latecomer."""
+        dialling_bytes = self.costs.neighbours * self.costs.handshake_bytes
+        latecomer_bytes = self.transfer_bytes(average_bytes + self.final_bytes) + dialling_bytes
+        return max(self.transfer_bytes(self.final_bytes) + self.seal_calls_bytes, latecomer_bytes)
+
+    @property
+    def seal_calls_bytes(self) -> int:
+        return SEAL_POLLS * self.costs.neighbours * self.costs.call_bytes
+
+    def transfer_bytes(self, payload_bytes: int) -> int:
+        return self.costs.bulk_bytes(payload_bytes, self.costs.batch_bytes)
+
+    def transfer_s(self, payload_bytes: int, round_trips: int) -> float:
+        waiting_s = round_trips * self.costs.round_trip_s + HANDOVER_WORK_S_A_VALUE * self.layout.size
+        return self.transfer_bytes(payload_bytes) / self.costs.rate_bytes_s + waiting_s
+
+    def by_purpose(self, schedule: AlignSchedule) -> dict[Purpose, int]:
+        """What the mean site sends without faults."""
+        sums = schedule.sums
+        return {
+            Purpose.PASSES: sums.site_passes * schedule.pass_bytes,
+            Purpose.HANDOVER: _handovers(sums.laps) * self.transfer_bytes(sums.handover_bytes),
+            Purpose.SEAL: self.seal_calls_bytes // self.costs.members,
+        }
+
+    def floor_s(self, schedule: AlignSchedule) -> float:
+        """What must follow each other: each turn's bytes on one link, and the hops of each pass.
+
+        Gradients and steps must too, but no plan knows how long they take.
+        """
+        sums, costs = schedule.sums, self.costs
+        turns, pass_s = sums.turns(costs.cells), schedule.pass_bytes / costs.rate_bytes_s
+        turn_s = sums.turn_passes * (pass_s + (1 + (sums.width > 1)) * costs.round_trip_s)
+        closing_s = sums.closing_passes * (pass_s + len(sum_hops(sums.each_pass, costs)) * costs.round_trip_s)
+        return turns * (turn_s + self.transfer_bytes(sums.handover_bytes) / costs.rate_bytes_s) + closing_s
+
+
+def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, most_s: float) -> AlignSchedule | None:
+    """The best turns that fit the time, or else as many passes of all sites as do. None if too few fit."""
+    split = request.split
+    align = AlignCosts.of(request.layout, request.sites, costs, request.correction_bits)
+    plenty = math.sqrt(max(1.0, allowance_bytes / (split.usual_models * request.layout.model_bytes)))
+    planner = _Planner(request, align, allowance_bytes, most_s)
+    most_passes = min(MOST_PASSES, request.most_passes or MOST_PASSES)
+    passes = min(round(split.passes * plenty), most_passes)
+    counts = sorted({min(round(factor * split.passes * plenty), most_passes) for factor in MORE_PASSES})
+    widest, best = costs.cells // split.fewest_turns, None
+    merit = partial(_merit, cells=costs.cells)
+    for width in range(max(split.width, min(widest, math.ceil(split.few_sites / costs.members))), widest + 1):
+        shapes = itertools.product([split.laps] if split.laps else range(1, MOST_LAPS + 1), counts)
+        found = max((planner.schedule(width, *shape) for shape in shapes), key=merit)
+        if best and merit(found) < merit(best):
+            break
+        best = found
+    if best:
+        return best
+    while (schedule := planner.schedule(costs.cells, 0, passes)) and schedule.expected_s > BUSY_SHARE * most_s:
+        passes = int(SHRINKING * schedule.sums.site_passes)
+        if passes * schedule.pass_bytes / align.costs.rate_bytes_s > most_s / 2:  # bytes bind, and not hops
+            planner = replace(planner, allowance_bytes=int(SHRINKING * schedule.allowance_bytes))
+    return schedule
+
+
+@dataclass(frozen=True)
+class _Planner:
+    request: PlanRequest
+    align: AlignCosts
+    allowance_bytes: int
+    most_s: float
+
+    def schedule(self, width: int, laps: int, passes: int) -> AlignSchedule | None:
+        """With up to that many passes for each site, as large as the bytes allow. Turns fit the time."""
+        align, split, costs = self.align, self.request.split, self.align.costs
+        handover_bytes = align.correction_bytes + round(split.state_share * align.correction_bytes) + LEAST_PASS_BYTES
+        usable_bytes, each_bytes = self.allowance_bytes / (1 + SPARE_SHARE), align.transfer_bytes(handover_bytes)
+        passes_bytes = usable_bytes - _handovers(laps) * each_bytes
+        passes = min(passes, int(passes_bytes / _sized(0, costs, 1)[1]) - SPARE_PASSES)
+        if passes < LEAST_PASSES or (laps and passes_bytes < usable_bytes / 3):
+            return None
+        size = self._largest(passes_bytes / (passes + SPARE_PASSES), width)
+        work_s, pass_bytes = PASS_WORK_S + PASS_WORK_S_A_VALUE * align.layout.size, sum_bytes(size, costs)
+        pass_s, closing_pass_s = (sum_s(size, each) + work_s for each in (costs.of_turn(width), costs))
+        handover_s = align.transfer_s(handover_bytes, HANDOVER_ROUND_TRIPS)
+        seal_s, turns, turn_passes = align.transfer_s(0, SEAL_ROUND_TRIPS), laps * (costs.cells // width), 0
+        expected_s = turns * handover_s + passes * closing_pass_s + seal_s
+        if laps:
+            narrowness = max(1.0, split.few_turns * width / costs.cells, split.few_sites / (width * costs.members))
+            turn_passes = int((1 - min(MOST_CLOSING_SHARE, split.closing_share * narrowness)) * passes / laps)
+            each_s = turns * pass_s - laps * closing_pass_s  # that one more pass in every turn adds
+            if expected_s + turn_passes * each_s > BUSY_SHARE * self.most_s:
+                turn_passes = int((BUSY_SHARE * self.most_s - expected_s) / each_s) if each_s > 0 else 0
+            if (turn_passes + 1) * laps < (1 - MOST_CLOSING_SHARE) * passes or turn_passes < LEAST_TURN_PASSES:
+                return None
+            expected_s += turn_passes * each_s
+        handover = align.correction_bits, handover_bytes, each_bytes / pass_bytes
+        sums = AlignPlan(size, laps, turn_passes, passes - laps * turn_passes, width, *handover)
+        duration_s = min(self.most_s, max(TIME_SLACK * expected_s, SHORT_RUN_S))
+        spare_s = BUSY_SHARE * max(0.0, duration_s - expected_s) / sums.passes(costs.cells)
+        planned_bytes = (passes + SPARE_PASSES) * pass_bytes + _handovers(laps) * each_bytes
+        return AlignSchedule(
+            sums=sums,
+            allowance_bytes=min(self.allowance_bytes, round(planned_bytes * (1 + SPARE_SHARE))),
+            pass_bytes=pass_bytes,
+            duration_s=duration_s,
+            expected_s=expected_s,
+            pass_s=pass_s,
+            closing_pass_s=closing_pass_s,
+            handover_s=handover_s,
+            seal_s=seal_s,
+            gradient_s=min(work_s + spare_s, max(1.0, pass_s)),
+        )
+
+    def _largest(self, pass_bytes: float, width: int) -> SumSize:
+        """That costs no more, and is not padded far past the whole gradient."""
+        costs, trained = self.align.costs, sum(t.size for t in self.align.layout.tensors if t.trainable)
+        most_bytes = min(int(pass_bytes / 2), LEAST_PASS_BYTES + trained)
+        rungs = range(1 + int(math.log(max(1.0, most_bytes / LEAST_PASS_BYTES), SIZE_STEP)))
+        count = bisect.bisect_right(rungs, pass_bytes, key=lambda rung: _sized(rung, costs, width)[1])
+        return _sized(max(0, count - 1), costs, width)[0]
+
+
+@lru_cache(4096)
+def _sized(rung: int, costs: Costs, width: int) -> tuple[SumSize, int]:
+    """A pass, and what it costs."""
+    payload_bytes = int(LEAST_PASS_BYTES * SIZE_STEP**rung)
+    size = sliced(SumSize(1, payload_bytes, payload_bytes), costs.of_turn(width))
+    return size, sum_bytes(size, costs)
+
+
+def _handovers(laps: int) -> int:
+    """One before each of a site's turns, and one before the closing."""
+    return laps + bool(laps)
+
+
+def _merit(schedule: AlignSchedule | None, cells: int) -> float:
+    """Fitted to the measurements in journal/turns.md."""
+    if schedule is None:
+        return 0.0
+    sums = schedule.sums
+    worth = math.pow(sums.passes(cells), PASSES_WORTH) * sums.each_pass.total_bytes * math.pow(sums.width, WIDTH_WORTH)
+    return worth * (1 - 0.5 / sums.laps**2)

@@ -12,7 +12,7 @@ from skerry.formats.plan import Plan
 FEWEST_UPDATES, MOST_UPDATES = 2048, 8192
 MOST_UPDATES_A_ROUND = 128
 LEAST_UPDATE_S = 0.01
-PASSES = 16  # over a site's rows, if it has the time
+EPOCHS = 16  # over a site's rows, if it has the time
 ROWS_FOR_AN_UPDATE = 8  # a site makes one update for each so many of its rows
 
 
@@ -29,7 +29,7 @@ def site_updates(plan: Plan, rows: int) -> int | None:
 
 def rows_an_update(plan: Plan, rows: int) -> float:
     """What a site with that many rows would like in each update. It takes one batch at least."""
-    return PASSES * rows / updates if plan.training.updates and (updates := site_updates(plan, rows)) else 0.0
+    return EPOCHS * rows / updates if plan.training.updates and (updates := site_updates(plan, rows)) else 0.0
 
 
 def rows_drawn(plan: Plan, rows: int, batch_s: float) -> int:

@@ -6,7 +6,7 @@ acknowledgements that a site sends are counted against its own payload.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, Cells, majority
@@ -22,7 +22,7 @@ CONTROL_PACKET_BYTES = 150
 TLS_SHARE = 0.005
 CALL_BYTES, CALL_PACKETS = 420, 3  # a small request and its answer
 HANDSHAKE_BYTES, HANDSHAKE_PACKETS = 3000, 8
-CALLS_A_MEMBER = 4  # to announce, decide and learn
+CALLS_A_MEMBER = 3  # to ask after it, decide and learn
 REPAIR_CONTRIBUTIONS, REPAIR_TOTALS = 1.5, 0.25  # what standing in for failed peers can cost one site
 LAST_HOLDER_CONTRIBUTIONS = KEEPERS + 1.5  # its group's four, and what it sends before it knows that it is alone
 WINDOW_OVER_FLOOR = 1.08
@@ -46,6 +46,10 @@ class Costs:
         sizes = [len(cell) for cell in cells]
         return Costs(len(sites), len(cells), max(sizes), min(sizes), rate_bytes_s, round_trip_s, packet_overhead_bytes)
 
+    def of_turn(self, width: int) -> "Costs":
+        """For so many cells working alone."""
+        return replace(self, sites=min(self.sites, width * self.members), cells=width)
+
     @property
     def neighbours(self) -> int:
         return self.members - 1 + self.cells - 1
@@ -67,6 +71,11 @@ class Costs:
     def witness_bytes(self) -> int:
         """What it costs to have one tranche recorded."""
         return min(self.members - 1, majority(self.members) + 2) * self.call_bytes
+
+    @property
+    def batch_bytes(self) -> int:
+        """The most that one pull asks for."""
+        return round(min(max(self.rate_bytes_s * max(1, 2 * self.round_trip_s), 32_000), 1_000_000))
 
     @property
     def packets(self) -> Packets:

@@ -7,14 +7,15 @@ import numpy as np
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, lost_disks_survived, majority
 from skerry.formats.plan import Plan
-from skerry.planning.align_schedule import floor_of, sum_bytes
+from skerry.planning.align import AlignCosts
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes
 from skerry.tensors.sizes import Sizes
 
 SPARE_COPIES = 2  # that a keeper may take on for failed peers
-STATES_ON_DISK = 11  # the initial, corrected and final models, and the two checkpoints that are kept between writes
+STATES_ON_DISK = 11  # the initial, average and final models, and the two checkpoints that are kept between writes
 DATABASE_OVERHEAD = 1.25
+PROGRAM_BYTES, MODELS_IN_MEMORY = 480_000_000, 17.5  # a daemon's and a trainer's peaks, fitted to `benchmarks.memory`
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,7 @@ class Forecast:
     commit_floor_s: float
     commit_window_s: float
     disk_bytes: int
+    memory_bytes: int  # besides the site's data and a batch's activations
     quorum: int  # in the smallest cell, as are the next two
     failures_survived: int
     lost_disks_survived: int
@@ -46,22 +48,25 @@ def forecast(plan: Plan) -> Forecast:
     costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
     sizes = Sizes.of(plan)
     merge = costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=False)
-    aligning, align_s = {}, 0.0
+    aligning, align_s, align_floor_s = {}, 0.0, 0.0
     if plan.align:
-        preview_bytes = sum_bytes(plan.align.sums.preview, costs)
-        aligning = {Purpose.PREVIEW: preview_bytes, Purpose.PASSES: plan.align.sums.passes * plan.align.pass_bytes}
-        align_s = plan.align.expected_s
+        align = AlignCosts.of(plan.layout, plan.sites, costs, plan.align.sums.correction_bits)
+        aligning, align_s, align_floor_s = (
+            align.by_purpose(plan.align),
+            plan.align.expected_s,
+            align.floor_s(plan.align),
+        )
     align_bytes = sum(aligning.values())
     merge_bytes = sum(merge.values()) + align_bytes
     busiest_bytes = sum(costs.merge_bytes(sizes, plan.merge.batch_bytes, busiest=True).values())
     gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
     upkeep_bytes = costs.upkeep_bytes(gossiped_bytes + merge_bytes, plan.budget.tranche_bytes)
-    by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **aligning, **merge}
+    by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **merge, **aligning}
     budget_bytes = min(site.budget_bytes for site in plan.sites)
     reserve_bytes = plan.budget.margin_bytes + plan.budget.last_reserve_bytes + plan.budget.observer_bytes
     floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
     commit_window_s = costs.window_s(floor_s, plan.merge.pieces)
-    held_bytes = plan.budget.merge_bytes + plan.budget.align_bytes
+    held_bytes = plan.budget.merge_bytes + plan.budget.align_bytes + plan.budget.seal_bytes
     return Forecast(
         model_bytes=plan.layout.model_bytes,
         budget_bytes=budget_bytes,
@@ -74,11 +79,12 @@ def forecast(plan: Plan) -> Forecast:
         reserve_bytes=reserve_bytes,
         unspent_bytes=max(0, budget_bytes - reserve_bytes - held_bytes - gossiped_bytes - upkeep_bytes),
         model_time_s=plan.layout.model_bytes / min(site.up_bytes_s for site in plan.sites),
-        floor_s=floor_s + (floor_of(plan.align, costs) if plan.align else 0),
+        floor_s=floor_s + align_floor_s,
         window_s=align_s + commit_window_s,
         commit_floor_s=floor_s,
         commit_window_s=commit_window_s,
         disk_bytes=_disk_bytes(plan, sizes.cell_sum_bytes(costs.members)),
+        memory_bytes=round(PROGRAM_BYTES + MODELS_IN_MEMORY * plan.layout.model_bytes),
         quorum=majority(costs.columns),
         failures_survived=costs.columns - majority(costs.columns),
         lost_disks_survived=lost_disks_survived(costs.columns),

@@ -1,7 +1,8 @@
 """The plan that follows from one precision: the commit is set aside first, and gossip and aligning share the rest.
 
-From the top of the budget down: the margin, the last reserve, the commit with its slack, the observer, upkeep,
-aligning, gossip. All sites follow one plan, so it is made for the smallest budget and the slowest link.
+From the top of the budget down: the margin, the last reserve, the seal, the observer, the commit with its slack,
+upkeep, aligning, gossip. Aligning follows the commit, so it is also planned on the slack that the commit should leave.
+All sites follow one plan, so it is made for the smallest budget and the slowest link.
 """
 
 import math
@@ -15,15 +16,14 @@ from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING
 from skerry.formats.plan import AlignSchedule, BudgetPlan, LinkPlan, MergePlan, Plan, TrainingPlan
-from skerry.planning.align import GOSSIP_SHARE
-from skerry.planning.align_schedule import schedule_align, stage_bytes
+from skerry.planning.align import AlignCosts, schedule_align
 from skerry.planning.core import with_core
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import gossip_bytes, plan_gossip
 from skerry.planning.request import PlanRequest
 from skerry.tensors.sizes import Sizes
 
-PIECES_A_COLUMN = 8
+PIECES_A_COLUMN, ENOUGH_PIECES = 8, 128
 MOST_VALUES_A_PIECE = 65536
 GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes may end early
 MOST_WAITING_SHARE = 0.05  # of the duration: what may be set aside for a site that is slow to store
@@ -31,7 +31,9 @@ RESTARTS = 4  # of a site inside the commit, that its slack pays for
 MOST_RESTARTS_SHARE = 0.06  # of the bytes that would otherwise go to learning
 SNAPSHOT_BITS = 2  # a site's model loses 0.2 points at this precision, and 4 at 1 bit
 SNAPSHOT_ALLOWANCE = 1.8  # times its payload: for headers, for `status`, and the quarter that is kept for the merge
-LEAST_TRAINING_SHARE = 0.2  # of the duration
+LEAST_LEARNING_MODELS = 0.25  # for gossip and aligning: with less, a core learns little (journal/least-budget.md)
+LEAST_TRAINING_SHARE, MERGE_SHARE = 0.2, 0.25  # of the duration
+SHORT_MERGE_S = 600.0  # a shorter merge leaves the wait for failed sites out of its share
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class Option:
     plan: Plan
     spare_bytes: int  # negative if the budget is too small
     least_duration_s: float
+    learning_bytes: int  # what the commit and the reserves leave for gossip and aligning
 
     @property
     def fits(self) -> bool:
@@ -52,18 +55,28 @@ class Options:
         self._costs = costs = Costs.of(
             request.sites, request.cells, request.round_trip_s, request.packet_overhead_bytes
         )
-        fewest = max(PIECES_A_COLUMN * costs.columns, math.ceil(request.layout.size / MOST_VALUES_A_PIECE))
+        fewest = min(PIECES_A_COLUMN * costs.columns, ENOUGH_PIECES)
+        fewest = max(fewest, math.ceil(request.layout.size / MOST_VALUES_A_PIECE))
         self._pieces = Topology(request.cells).piece_count(fewest)
-        self._batch_bytes = round(min(max(costs.rate_bytes_s * max(1, 2 * costs.round_trip_s), 32_000), 1_000_000))
+        self._batch_bytes = costs.batch_bytes
+        self._align = AlignCosts.of(request.layout, request.sites, costs, request.correction_bits)
         # Two losses in a row silence a TCP connection for nine round trips.
         patience_s = 10 * costs.round_trip_s + 3 + 200_000 / costs.rate_bytes_s
         self._link = LinkPlan(request.round_trip_s, request.packet_overhead_bytes, patience_s, request.congestion)
         self._grace_s = request.grace_s or max(2.5 * patience_s, 0.2 * request.layout.model_bytes / costs.rate_bytes_s)
 
     def at(self, bits: float | None) -> Option:
-        """The commit's size depends on the core, and the core on what the commit leaves for gossip."""
-        option = self._with_core(bits, aligning=bool(self._request.align))
-        return self._with_core(bits, aligning=False) if self._request.align and not option.plan.align else option
+        """The commit's size depends on the core, and the core on what the commit leaves for gossip.
+
+        A small core makes the commit cheap, but is no way to fit a budget that leaves next to nothing for learning.
+        """
+        option = self._with_core(bits, aligning=self._request.align)
+        if self._request.align and not option.plan.align:
+            option = self._with_core(bits, aligning=False)
+        lacking_bytes = round(LEAST_LEARNING_MODELS * self._request.layout.model_bytes) - option.learning_bytes
+        if lacking_bytes > 0 and option.spare_bytes >= 0 and self._at(bits, 0, False).spare_bytes < 0:
+            return replace(option, spare_bytes=-lacking_bytes)
+        return option
 
     def _with_core(self, bits: float | None, *, aligning: bool) -> Option:
         """Twice round that circle, from the smallest core, gives one that is only a little smaller than it could be."""
@@ -78,20 +91,24 @@ class Options:
     def _at(self, bits: float | None, core_values: int, aligning: bool) -> Option:
         request, costs = self._request, self._costs
         layout, gossiping = with_core(request.layout, core_values or None), request.gossip_method != "none"
-        sizes = Sizes(layout, bits, self._pieces, gossiping=gossiping, aligning=aligning)
-        budget = self._budget(sizes)
+        sizes = Sizes(layout, bits, self._pieces, gossiping=gossiping)
+        budget = self._budget(sizes, aligning)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
         commit_s = request.duration_s - closing_s
 
         held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
+        held_back_bytes += budget.seal_bytes
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
-        budget, extra_bytes = self._with_extras(budget, layout, left_bytes - (request.gossip_bytes or 0))
+        budget, extra_bytes = self._with_extras(budget, layout, sizes, left_bytes - (request.gossip_bytes or 0))
         left_bytes -= extra_bytes
         commit_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=False).values())
-        gossip, align = self._share(left_bytes, commit_bytes - upkeep_bytes, commit_s, aligning)
-        align_bytes, cutoff_s = (align.allowance_bytes, commit_s - align.duration_s) if align else (0, commit_s)
+        slack_bytes = budget.merge_bytes - sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
+        align_s = self._align_s(closing_s, window_s) if aligning and left_bytes > 0 else 0.0
+        gossip, align = self._share(left_bytes, slack_bytes, commit_bytes - upkeep_bytes, commit_s, align_s)
+        align_bytes = max(0, align.allowance_bytes - slack_bytes) if align else 0
+        cutoff_s = commit_s - (align.duration_s if align else 0)
         spare_bytes = left_bytes - align_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
         watching_bytes = budget.observer_bytes + max(0, min(spare_bytes // 4, self._budget_bytes // 20))
         budget = msgspec.structs.replace(budget, observer_bytes=watching_bytes, align_bytes=align_bytes)
@@ -99,17 +116,19 @@ class Options:
             self._plan(cutoff_s, gossip, align, merge, budget),
             spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
+            learning_bytes=left_bytes,
         )
 
-    def _with_extras(self, budget: BudgetPlan, layout: Layout, free_bytes: int) -> tuple[BudgetPlan, int]:
+    def _with_extras(self, budget: BudgetPlan, layout: Layout, sizes: Sizes, free_bytes: int) -> tuple[BudgetPlan, int]:
         """Set aside what a run can do without, as far as it has bytes free, and return how much that took.
 
-        The cost of restarts does not shrink with the contribution, as that of repairs does, so they get more slack. The
-        observer gets enough for a snapshot.
+        The cost of restarts does not shrink with the contribution, as that of repairs does, so they get more slack. A
+        last holder gets one contribution that it may have wasted. The observer gets enough for a snapshot.
         """
         free_bytes = max(0, free_bytes)
         restart_bytes = self._costs.catch_up_bytes + budget.tranche_bytes // 2
         slack_bytes = min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * free_bytes))
+        slack_bytes += min(self._costs.bulk_bytes(sizes.contribution_bytes, self._batch_bytes), free_bytes // 3)
         snapshot_bytes = round(SNAPSHOT_ALLOWANCE * Sizes(layout, SNAPSHOT_BITS, 1).contribution_bytes)
         lacking_bytes = min(snapshot_bytes, self._budget_bytes // 40) - budget.observer_bytes
         watching_bytes = max(0, min(lacking_bytes, free_bytes // 4))
@@ -128,8 +147,15 @@ class Options:
         closing_s = max(2 * window_s + self._grace_s + self._link.patience_s, ample_s)
         return msgspec.structs.replace(merge, own_fault_deadline_s=closing_s - after_exclusion_s), closing_s
 
+    def _align_s(self, closing_s: float, window_s: float) -> float:
+        """The most time for aligning and the seal."""
+        duration_s, asked_s = self._request.duration_s, self._request.align_s
+        merge_s = MERGE_SHARE * duration_s
+        usual_s = max(merge_s - closing_s, min(merge_s, SHORT_MERGE_S) - window_s)
+        return min(usual_s if asked_s is None else asked_s, (1 - LEAST_TRAINING_SHARE) * duration_s - closing_s)
+
     def _share(
-        self, left_bytes: int, lead_bytes: int, commit_s: float, aligning: bool
+        self, left_bytes: int, slack_bytes: int, lead_bytes: int, commit_s: float, align_s: float
     ) -> tuple[GossipPlan, AlignSchedule | None]:
         """Divide what is left between gossip and aligning. What either has no use for goes to the other.
 
@@ -140,25 +166,24 @@ class Options:
 
         def gossip_within(allowance_bytes: float, align: AlignSchedule | None) -> GossipPlan:
             if align:
-                allowance_bytes = min(
-                    allowance_bytes, GOSSIP_OVER_MERGE * (lead_bytes + stage_bytes(align.sums, costs))
-                )
+                merge_bytes = lead_bytes + sum(self._align.by_purpose(align).values())
+                allowance_bytes = min(allowance_bytes, GOSSIP_OVER_MERGE * merge_bytes)
             cutoff_s = commit_s - (align.duration_s if align else 0)
             return self._gossip(request.gossip_bytes or max(0, int(allowance_bytes)), cutoff_s)
 
         def align_beside(gossip: GossipPlan) -> AlignSchedule | None:
-            allowance_bytes = left_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
-            return schedule_align(request, costs, allowance_bytes, commit_s, gossip.core_values or None)
+            allowance_bytes = left_bytes + slack_bytes - (request.gossip_bytes or self._gossip_bytes(gossip))
+            return schedule_align(request, costs, allowance_bytes, align_s)
 
-        share_bytes = GOSSIP_SHARE * left_bytes
-        align = align_beside(gossip_within(share_bytes, None)) if aligning else None
+        share_bytes = min(left_bytes, request.split.gossip_share * (left_bytes + slack_bytes))
+        align = align_beside(gossip_within(share_bytes, None)) if align_s > 0 else None
         align = align and align_beside(gossip_within(share_bytes, align))
-        return gossip_within(left_bytes - (align.allowance_bytes if align else 0), align), align
+        return gossip_within(left_bytes - max(0, align.allowance_bytes - slack_bytes if align else 0), align), align
 
     def _gossip_bytes(self, gossip: GossipPlan) -> int:
         return gossip_bytes(gossip, self._request.packet_overhead_bytes)
 
-    def _budget(self, sizes: Sizes) -> BudgetPlan:
+    def _budget(self, sizes: Sizes, aligning: bool) -> BudgetPlan:
         costs = self._costs
         fault_free_bytes = sum(costs.merge_bytes(sizes, self._batch_bytes, busiest=True).values())
         redial_bytes = costs.neighbours * costs.handshake_bytes
@@ -169,13 +194,15 @@ class Options:
         # Only control packets go out of the last reserve. But bulk sent just before it may all be sent again.
         margin_bytes = costs.resent_bytes(bulk=False) + 2 * costs.catch_up_bytes
         queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
-        finishing_bytes = 2 * costs.download_bytes(sizes.total_bytes(costs.sites)) + 2 * redial_bytes
+        result_bytes = sizes.total_bytes(costs.sites) + (self._align.final_bytes if aligning else 0)
+        finishing_bytes = 2 * costs.download_bytes(result_bytes) + 2 * redial_bytes
         return BudgetPlan(
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
             merge_bytes=fault_free_bytes + costs.repair_bytes(sizes, self._batch_bytes),
             observer_bytes=max(20_000, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
+            seal_bytes=self._align.seal_bytes(sizes.total_bytes(costs.sites)) if aligning else 0,
         )
 
     def _merge(self, bits: float | None, sizes: Sizes) -> MergePlan:

@@ -1,6 +1,7 @@
 """Makes the plan, or refuses and names the budget or duration that would fit."""
 
 import bisect
+import math
 
 import msgspec
 
@@ -9,7 +10,6 @@ from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
-from skerry.planning.align import commit_bits
 from skerry.planning.billing import sendable_bytes, with_billing
 from skerry.planning.buffers import check_buffers_fit
 from skerry.planning.compute import plan_updates
@@ -37,7 +37,13 @@ def plan_for(request: PlanRequest) -> Plan:
     )
     updates = None if request.steps else plan_updates(plan.gossip, plan.cutoff_s)
     training = msgspec.structs.replace(
-        plan.training, updates=updates, metric=request.metric, least_rows=request.least_rows or LEAST_ROWS
+        plan.training,
+        updates=updates,
+        metric=request.metric,
+        least_rows=request.least_rows or LEAST_ROWS,
+        loss=request.loss,
+        standardize=request.standardize,
+        keep_outliers=request.keep_outliers,
     )
     plan = msgspec.structs.replace(plan, training=training)
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.
@@ -46,6 +52,11 @@ def plan_for(request: PlanRequest) -> Plan:
 
 def _option(request: PlanRequest, budget_bytes: int, bits: float | None) -> Option:
     return Options(request, sendable_bytes(request, budget_bytes)).at(bits)
+
+
+def commit_bits(sites: int) -> float:
+    """For each value of a contribution. Rounding errors cancel among many sites, and passes mend what is left."""
+    return math.log2(1 + 56 / math.sqrt(sites))
 
 
 def _bits(request: PlanRequest) -> float | None:
@@ -76,7 +87,7 @@ def _budget_problem(request: PlanRequest, bits: float | None) -> str:
     is_common = all(site.budget_bytes == poorest.budget_bytes for site in request.sites)
     place = "run.budget" if is_common else f"the budget of {poorest.name}"
     merge = "a lossless merge" if bits is None else f"a merge in {bits:g} bits"
-    gossip = f" and {format_bytes(request.gossip_bytes)} of gossip" if request.gossip_bytes else ""
+    gossip = f" and {format_bytes(request.gossip_bytes)} of gossip" if request.gossip_bytes else " and a useful model"
     return (
         f"{place}: {format_bytes(poorest.budget_bytes)} cannot pay for {merge}{gossip}."
         f" Make it at least {format_bytes(_rounded_up(least_bytes))}"

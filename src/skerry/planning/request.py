@@ -1,5 +1,6 @@
 """What the planner is asked for, in plain numbers. A fleet file gives one, and so can a simulation."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal
@@ -8,8 +9,27 @@ from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Fleet, Precision
 from skerry.formats.gossip import Method
 from skerry.formats.layout import Layout
-from skerry.formats.plan import SitePlan
+from skerry.formats.plan import Kind, SitePlan
 from skerry.formats.score import Metric
+
+USUAL_BUDGET_MODELS = 5
+
+
+@dataclass(frozen=True)
+class Split:
+    """How the bytes for learning are divided. Every run uses these defaults; see journal/budget-split.md."""
+
+    gossip_share: float = 0.4  # of what gossip and aligning have together, once the commit and reserves are paid for
+    passes: int = 256  # that a site takes part in, or up to half as many again with turns
+    usual_models: float = 1.8  # past this allowance, passes grow in number as they grow in size
+    width: int = 1  # the fewest cells in a turn
+    laps: int | None = None  # None leaves them to the planner
+    closing_share: float = 0.15  # of a site's passes. It is more where a turn has few sites, or a lap few turns
+    few_sites: int = 24
+    few_turns: int = 12
+    fewest_turns: int = 3  # in a lap: two would not pay for their hand-overs
+    correction_bits: float = 6.0  # on a usual budget
+    state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,12 +54,16 @@ class PlanRequest:
     metric: Metric | None = None
     least_rows: int | None = None
     standardize: bool = True
+    loss: Kind | None = None
+    keep_outliers: tuple[str, ...] = ()
     checkpoint_every_s: float | None = None
     gossip_method: Method = "sketch"
     gossip_bytes: int | None = None
     gossip_core: bool = True
     precision: Precision | None = None
     align: bool = True
+    align_s: float | None = None
+    split: Split = Split()
     most_passes: int | None = None  # a simulation of faults needs few
     cell_size: int = CELL_SIZE
     grace_s: float | None = None
@@ -48,6 +72,12 @@ class PlanRequest:
     @cached_property
     def cells(self) -> Cells:
         return deal([site.region for site in self.sites], self.cell_size)
+
+    @property
+    def correction_bits(self) -> float:
+        """One more for each doubling of the budget."""
+        models = min(site.budget_bytes for site in self.sites) / self.layout.model_bytes
+        return self.split.correction_bits + round(math.log2(min(max(1.0, models / USUAL_BUDGET_MODELS), 8)), 1)
 
 
 def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> PlanRequest:
@@ -73,6 +103,8 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         batch_size=fleet.training.batch_size,
         least_rows=fleet.training.least_rows,
         standardize=fleet.training.standardize,
+        loss=fleet.training.loss,
+        keep_outliers=fleet.training.keep_outliers,
         metric=fleet.training.headline,
         checkpoint_every_s=fleet.training.checkpoint_every_s,
         gossip_method=fleet.gossip.method,
@@ -80,6 +112,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         gossip_core=fleet.gossip.core,
         precision=fleet.merge.precision,
         align=fleet.merge.align,
+        align_s=fleet.merge.align_time.to_seconds(fleet.run.duration_s) if fleet.merge.align_time else None,
         cell_size=fleet.merge.cell_size,
         grace_s=fleet.merge.grace_s,
         linger_s=fleet.merge.linger_s,

@@ -27,10 +27,13 @@ from skerry.fleet.config import Fleet
 from skerry.formats.score import IN_POINTS, Metric, Scores, numbers
 from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
+from skerry.tasks.conversion import screen_of
 from skerry.tasks.fit import check_fit
-from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
-from skerry.tasks.model import initial_model
+from skerry.tasks.loading import FleetInfo, Task, fleets_site, fleets_task
+from skerry.tasks.model import fleets_model
 from skerry.tasks.scoring import checked_headline, score
+from skerry.trainer.proof import is_better_unscaled, sampled
+from skerry.trainer.trial_run import training_device
 
 LARGEST_BATCH = 256
 LEAST_HEAT_STEPS = 256
@@ -94,28 +97,29 @@ def train_baseline(
     """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
     torch.set_num_threads(1)  # a core for each trainer is quicker than many cores for each operation
     require_same_columns(fleet)
-    task, count, seed = load_task(fleet.run.task), len(fleet.sites), fleet.run.seed
+    task, count, seed = fleets_task(fleet), len(fleet.sites), fleet.run.seed
     if (heldout := task.heldout(FleetInfo(count, seed))) is None:
         raise BadInput(f"{task.name} has no rows to score a baseline on. Give it a function heldout().")
-    model = initial_model(task, seed, fleet.training.init_from)
+    model = fleets_model(fleet, task)
     chosen = fleet.training.headline
     if (metric := checked_headline(score(task, model, heldout), chosen, task.name)) is None:
         raise BadInput(f"{task.name} gives no score to train a baseline for. Give it a function metrics(model, data).")
     judge = _Judge(metric, by_both_accuracies=chosen is None)
-    sites = [
-        task.site_data(SiteInfo(index, count, site.name, site.data, seed)) for index, site in enumerate(fleet.sites)
-    ]
+    sites = [task.site_data(fleets_site(fleet, index)) for index in range(count)]
     objectives = [
         check_fit(task, model, data, f"the data of {site.name}") for site, data in zip(fleet.sites, sites, strict=True)
     ]
-    objective = next((each for each in objectives if each.kind != "flags"), objectives[0])  # an idle site looks so
+    has_flags = sum(each.flags_vote for each in objectives) >= 0
+    objective = next((each for each in objectives if (each.kind == "flags") == has_flags), objectives[0])
 
+    screen_of(model).has_own_loss = task.loss is not None
     pool = Pool(sites, objective)
     rows = len(pool.places)
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
-    model.to("cuda" if torch.cuda.is_available() else "cpu")
+    model.to(training_device())
     with task.blamed("measuring the pooled rows"):
-        pool.measure_scales(model, batch_size)
+        if not (fleet.training.standardize and is_better_unscaled(task, model, objective, sampled(sites[0]))):
+            pool.measure_scales(model, batch_size)
     entrants = [
         _Entrant(PooledTrainer(task, model, pool, setting, batch_size, seed), Attempt(setting))
         for setting in _settings(task, pool)
@@ -152,13 +156,13 @@ class _Race:
     task: Task
     heldout: Data
     judge: _Judge
-    steps_a_pass: int
+    epoch_steps: int
     threads: int
     on_score: Callable[[Attempt, Metric], None]
     _abandoned: threading.Event = field(default_factory=threading.Event)
 
     def run(self, entrants: Sequence[_Entrant]) -> None:
-        heat_steps = max(LEAST_HEAT_STEPS, self.steps_a_pass // 8)
+        heat_steps = max(LEAST_HEAT_STEPS, self.epoch_steps // 8)
         for multiple, survivors in SURVIVORS.items():
             self._each(entrants, partial(self._train_until, steps=multiple * heat_steps))
             ranked = sorted(entrants, key=lambda entrant: -self.judge.merit(entrant.best))
@@ -181,7 +185,7 @@ class _Race:
 
     def _finish(self, entrant: _Entrant) -> None:
         trainer, flat_spans = entrant.trainer, 0
-        while flat_spans < FLAT_SPANS or trainer.steps < self.steps_a_pass:
+        while flat_spans < FLAT_SPANS or trainer.steps < self.epoch_steps:
             before = copy.copy(entrant.best)
             self._train_until(entrant, trainer.steps * 3 // 2)
             flat_spans = 0 if self.judge.has_gained(entrant.best, before) else flat_spans + 1

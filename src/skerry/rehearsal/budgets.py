@@ -14,7 +14,6 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.formats.score import IN_POINTS, Metric, numbers, shown
-from skerry.planning.planner import make_plan
 from skerry.rehearsal.capacity_check import fitting_duration_s
 from skerry.rehearsal.rehearsal import Options, own_folder, rehearse
 from skerry.rehearsal.survey import survey
@@ -64,7 +63,7 @@ def compare_budgets(
         for budget_bytes in sorted({budget.to_bytes(task.layout.model_bytes) for budget in budgets}):
             fleet, folder = with_budget(sample, Budget(budget_bytes)), out / RUNS_FOLDER / str(budget_bytes)
             try:
-                make_plan(fleet, task.layout, task.initial_digest, task.parent)
+                task.plan(fleet)
             except BadInput as refusal:
                 trials.append(Trial(budget_bytes, str(refusal).removeprefix(f"{fleet.path}: ")))
                 continue

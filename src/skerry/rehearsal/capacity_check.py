@@ -10,53 +10,65 @@ from msgspec.structs import replace
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.plan import AlignSchedule, Plan
-from skerry.planning.align_schedule import MOST_TIME_SHARE, SHORT_RUN_SHARE
+from skerry.planning.align import PASS_WORK_S, PASS_WORK_S_A_VALUE
 from skerry.planning.forecast import forecast
-from skerry.planning.planner import make_plan
+from skerry.planning.options import LEAST_TRAINING_SHARE, MERGE_SHARE
 from skerry.rehearsal.survey import Survey, survey
 
 HEADROOM = 1.3
 TIMEOUTS_S = 12.0  # the part of the time after the cutoff that does not shrink when links speed up
 LEAST_DURATION_S = 30.0
-SHORT_REHEARSAL_S = 60.0  # one this short keeps to its deadline, so that its faults strike what they were timed for
 LONG_REHEARSAL_S = 3600.0
 CHECKPOINT_MODELS, DISK_BYTES_S = 2, 50e6
-SITE_BYTES, MODELS_IN_MEMORY = 25_000_000, 8  # what one site's process holds, roughly
+SITE_BYTES, MODELS_IN_MEMORY = 35_000_000, 14  # what one site's process holds at most, roughly
 
 
 def fitting_duration_s(fleet: Fleet) -> float:
     """The shortest duration in which this machine comfortably takes all of the fleet's steps."""
     task = survey(fleet)
-    return _fitting_duration_s(make_plan(fleet, task.layout, task.initial_digest, task.parent), task)
+    return _fitting_duration_s(task.plan(fleet), task)
 
 
 def allow_for_crowding(plan: Plan, fleet: Fleet, task: Survey) -> Plan:
-    """Real sites share no processor and no disk. Here, a peer that waits for its turn at one must not seem dead."""
+    """Real sites share no processor and no disk, so work takes longer here. Patience with a peer follows by itself."""
     crowded_s = max(0.0, task.merge_s - forecast(plan).commit_floor_s)
     all_checkpoints_s = task.sites * CHECKPOINT_MODELS * plan.layout.model_bytes / DISK_BYTES_S
     checkpoint_every_s = fleet.training.checkpoint_every_s or max(plan.training.checkpoint_every_s, all_checkpoints_s)
     return replace(
         plan,
         align=plan.align and _crowded_align(plan.align, plan, task),
-        link=replace(plan.link, patience_s=plan.link.patience_s + crowded_s / 4),
         training=replace(plan.training, checkpoint_every_s=checkpoint_every_s),
         merge=replace(
             plan.merge,
             store_s=plan.merge.store_s + crowded_s / 4,
-            grace_s=plan.merge.grace_s + (0 if fleet.merge.grace_s else crowded_s / 2),
             store_deadline_s=plan.merge.store_deadline_s + 4 * crowded_s,
         ),
     )
 
 
 def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSchedule:
-    """Sites that share processors get the passes that real ones would, even if that nearly doubles a long run."""
-    if task.sites <= task.cores:
-        return align
-    crowded_s = task.pass_s(plan.training.batch_size)
-    align = replace(align, preview_s=align.preview_s + 4 * crowded_s, pass_s=align.pass_s + crowded_s)
-    wanted_s = min(2 * HEADROOM * align.expected_s, plan.duration_s - SHORT_REHEARSAL_S)
-    return replace(align, duration_s=max(align.duration_s, wanted_s))
+    """Sites that share processors get the passes that real ones would, however late that makes them.
+
+    Only the cells whose turn it is compute, so a turn is far less crowded than the closing and the seal.
+    """
+    sums, cells, batch_rows = align.sums, len(plan.cells), plan.training.batch_size
+    members = task.sites * sums.width // cells
+
+    def more_s(seconds: float, sites: int) -> float:
+        return seconds if sites > task.cores else 0.0
+
+    pass_s, closing_s = (more_s(task.pass_s(batch_rows, sites), sites) for sites in (members, task.sites))
+    handover_s, seal_s = (more_s(task.handover_s(sites), sites) for sites in (members, task.sites))
+    late_s = sums.turns(cells) * (sums.turn_passes * pass_s + handover_s) + sums.closing_passes * closing_s + 2 * seal_s
+    return replace(
+        align,
+        duration_s=align.duration_s + 2 * HEADROOM * late_s,
+        expected_s=align.expected_s + late_s,
+        pass_s=align.pass_s + pass_s,
+        closing_pass_s=align.closing_pass_s + closing_s,
+        handover_s=align.handover_s + max(handover_s, seal_s / 2),
+        seal_s=align.seal_s + seal_s,
+    )
 
 
 def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
@@ -92,10 +104,13 @@ def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
 
 
 def _fitting_duration_s(plan: Plan, task: Survey) -> float:
-    align_s = plan.align.duration_s if plan.align else 0.0
-    training_share = min(1.0, (plan.cutoff_s + align_s + TIMEOUTS_S) / plan.duration_s)
-    needed_s = HEADROOM * task.training_s(task.least_steps(plan.training))
-    if plan.align:
-        aligning_s = HEADROOM * plan.align.sums.passes * task.pass_s(plan.training.batch_size)
-        needed_s = max(needed_s / (1 - SHORT_RUN_SHARE), aligning_s / MOST_TIME_SHARE)
-    return max(LEAST_DURATION_S, (needed_s + TIMEOUTS_S) / training_share)
+    """Faster links leave a pass's own work as long as it was, so the plan needs room for that, or it drops passes."""
+    training_share = min(1 - MERGE_SHARE * bool(plan.align), (plan.cutoff_s + TIMEOUTS_S) / plan.duration_s)
+    training_s = HEADROOM * task.training_s(task.least_steps(plan.training))
+    passes = plan.align.sums.passes(len(plan.cells)) if plan.align else 0
+    aligning_s = HEADROOM * passes * (PASS_WORK_S + PASS_WORK_S_A_VALUE * plan.layout.size)
+    return max(
+        LEAST_DURATION_S,
+        (training_s + TIMEOUTS_S) / max(training_share, LEAST_TRAINING_SHARE),
+        aligning_s / MERGE_SHARE,
+    )

@@ -11,14 +11,15 @@ from pydantic import BeforeValidator, Field, model_validator
 
 from skerry.errors import BadInput
 from skerry.fleet import units
-from skerry.fleet.schema import Table, from_text, read_toml, suggest
+from skerry.fleet.schema import Table, from_text, read_toml, site_index, suggest
+from skerry.fleet.units import Span
 from skerry.formats.plan import Plan
 from skerry.planning.forecast import forecast
 
 TIMES = ("start", "cutoff")
 EVENTS = (
-    *("started", "caught_up", "checkpoint", "trained", "aligning", "aligned", "frozen", "holding", "stored"),
-    *("decided", "acknowledged_by", "saved", "excluded", "manifest", "finished"),
+    *("started", "caught_up", "checkpoint", "trained", "frozen", "holding", "stored", "decided", "acknowledged_by"),
+    *("saved", "excluded", "manifest", "averaged", "aligning", "turn", "aligned", "sealing", "sealed", "finished"),
 )
 _OWN_KEYS = {
     "disk": "kill",
@@ -33,20 +34,9 @@ Sides = tuple[frozenset[int], ...]  # of a partition
 
 
 @dataclass(frozen=True)
-class Span:
-    """A length of time, in seconds or in T."""
-
-    seconds: float = 0.0
-    transfers: float = 0.0
-
-    def resolve_s(self, model_time_s: float, speedup: float) -> float:
-        return self.seconds / speedup + self.transfers * model_time_s
-
-
-@dataclass(frozen=True)
 class Moment:
     anchor: str  # one of TIMES or EVENTS
-    delay: Span
+    delay: Span  # like every span here, in seconds or in T
 
 
 def _split_sign(text: str) -> tuple[int, str]:
@@ -63,7 +53,7 @@ def _parse_span(text: str, sign: int = 1) -> Span:
     if text.strip().upper().endswith("T"):
         number, unit = units.split_amount(text, '"2T" or "40 s"')
         if unit.upper() == "T":
-            return Span(transfers=sign * number)
+            return Span(multiple=sign * number)
     return Span(seconds=sign * units.parse_duration(text))
 
 
@@ -169,8 +159,9 @@ class Faults:
         for number, fault in enumerate(self.faults, 1):
             taken = {injection.site for injection in injections if not injection.sides}
             event = fault.at.anchor if fault.at.anchor in EVENTS else None
-            first_s = fault.at.delay.resolve_s(model_s, speedup) + (plan.cutoff_s if fault.at.anchor == "cutoff" else 0)
-            lasts_s = fault.lasts.resolve_s(model_s, speedup) if fault.lasts else None
+            anchor_s = plan.cutoff_s if fault.at.anchor == "cutoff" else 0
+            first_s = anchor_s + fault.at.delay.to_seconds(model_s, speedup)
+            lasts_s = fault.lasts.to_seconds(model_s, speedup) if fault.lasts else None
             place = f"{self.place}: fault.#{number}"
             if fault.kind == "partition":
                 sides = _sides(fault, plan, random, place)
@@ -179,7 +170,7 @@ class Faults:
                 ]
                 continue
             for site in _affected_sites(fault, plan, taken, random, place):
-                delay_s = first_s + random.random() * fault.spread.resolve_s(model_s, speedup)
+                delay_s = first_s + random.random() * fault.spread.to_seconds(model_s, speedup)
                 injections.append(Injection(fault, site, event, delay_s, lasts_s))
         return injections
 
@@ -216,9 +207,7 @@ def _affected_sites(fault: Fault, plan: Plan, taken: set[int], random: Random, p
 def _index_of(site: int | str, plan: Plan, place: str) -> int:
     names = [entry.name for entry in plan.sites]
     if isinstance(site, str):
-        if site not in names:
-            raise BadInput(f'{place}: there is no site "{site}"; {suggest(site, names[:20])}')
-        return names.index(site)
+        return site_index(site, names, place)
     if not 0 <= site < len(names):
         raise BadInput(f"{place}: there is no site {site}; indexes run from 0 to {len(names) - 1}")
     return site

@@ -12,13 +12,15 @@ from typing import Literal
 
 import msgspec
 
+from skerry import linux
 from skerry.errors import BAD_INPUT_STATUS, EXCLUDED_STATUS, BadInput, RunFailed
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.plan import Plan
 from skerry.ops.provision import site_folder
-from skerry.rehearsal.faults import Injection, Sides
+from skerry.rehearsal.faults import EVENTS, Injection, Sides
 from skerry.rehearsal.links import Links
 from skerry.rehearsal.loop import ENDED, Loop
+from skerry.rehearsal.process import end_orphans
 from skerry.rehearsal.progress import Display
 from skerry.rehearsal.site import LOG_FILE, RehearsedSite
 from skerry.verify.record import FAULTS_FILE, Event, FaultEntry
@@ -27,10 +29,14 @@ TICK_S, TICK_A_SITE_S = 0.02, 0.0001
 MEASURING_SHARE = 0.03  # of one core
 STOP_WAIT_S = 30.0
 LEAST_STALL_S = 10.0
+# Handing large blocks straight back to the kernel saves 7 to 10 MB a site, but costs 5% of the time. So it is on only
+# in fleets this large, where memory binds. See journal/rehearsal-launcher.md.
+FRUGAL_SITES, FRUGAL_BYTES = 200, 1_000_000
+LOOK_EVERY_S, LOOK_A_SITE_S = 2.0, 0.01  # at the sites' progress
 TOLERATED_LATENESS = 0.1  # of the sites, by as much of the training time
 LOOP_LINES = 12  # of a failed program's output
 _SCORED = {"scored", "score_failed"}
-_MILESTONES = {"caught_up", "frozen", "holding", "stored", "decided", "saved", "excluded", "manifest", "finished"}
+_MILESTONES = set(EVENTS) - {"started", "checkpoint"}
 
 
 class LateStart(RunFailed):
@@ -72,7 +78,9 @@ class Launcher:
         self._partitioned: list[Injection] = []
         self._partitions: set[Sides] = set()  # that the links have been told of
         self._longest_fault_s = max((injection.lasts_s or 0 for injection in setup.injections), default=0)
-        self._last_progress_unix_s = self._measure_at_s = 0.0
+        self._least_speed = min((i.fault.speed for i in setup.injections if i.fault.kind == "slow"), default=1.0)
+        self._last_progress_unix_s = self._measure_at_s = self._look_at_s = 0.0
+        self._progress: list[tuple[int, int]] = []
         self._peak_memory_bytes = 0
         self._terminated = self._told_of_failure = False
 
@@ -83,6 +91,9 @@ class Launcher:
         Only then does `provision` write their bundles and fix the start.
         """
         signal.signal(signal.SIGTERM, self._note_sigterm)
+        linux.adopt_orphans()
+        if len(self._sites) > FRUGAL_SITES:  # which the sites inherit
+            linux.keep_little_freed_memory(FRUGAL_BYTES)
         (self._setup.folder / FAULTS_FILE).touch()
         try:
             for site in self._sites.values():
@@ -143,7 +154,19 @@ class Launcher:
             began_cpu_s = time.process_time()
             self._measure([next(self._to_measure)])
             self._measure_at_s = time.monotonic() + (time.process_time() - began_cpu_s) / MEASURING_SHARE
-        self._show()
+        if time.monotonic() >= self._look_at_s:
+            self._look_at_s = time.monotonic() + max(LOOK_EVERY_S, LOOK_A_SITE_S * len(self._sites))
+            self._look_for_progress()
+        self._display.show(site.stage for site in self._sites.values())
+
+    def _look_for_progress(self) -> None:
+        progress = [
+            site.progress() if "frozen" in site.seen or "excluded" in site.seen else (0, 0)
+            for site in self._sites.values()
+        ]
+        if progress != self._progress:
+            self._progress, self._last_progress_unix_s = progress, time.time()
+            self._display.passes = max(passes for _, passes in progress)
 
     def _run_agenda(self) -> None:
         self._agenda.run(blocking=False)
@@ -221,11 +244,11 @@ class Launcher:
         return time.time() > max(plan.start_unix_s + plan.duration_s, self._last_progress_unix_s + self._stall_s())
 
     def _stall_s(self) -> float:
-        """The longest that a merge which will finish can go without a milestone."""
+        """The longest that a merge which will finish can go without an event, a piece or a pass."""
         plan, gone = self._plan, {index for index, site in self._sites.items() if site.gone}
-        stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s
-        if plan.align and any(site.stage == "aligning" for site in self._sites.values()):
-            stall_s += plan.align.duration_s
+        stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s / self._least_speed
+        if plan.align and any(site.stage in ("aligning", "sealing") for site in self._sites.values()):
+            stall_s += plan.align.duration_s + 2 * plan.align.handover_s / self._least_speed
         if any(len(set(cell) - gone) < majority(len(cell)) for cell in plan.cells):
             return stall_s  # no timeout mends that
         # Retries slow down while a fault lasts, so the first one after it can come as late again.
@@ -264,11 +287,9 @@ class Launcher:
             site.kill_without_waiting()
         for site in self._sites.values():
             site.close()
+        end_orphans()
         billed_bytes = self._links.billed_bytes()
         for site in self._sites.values():
             site.record(billed_bytes[site.index] if billed_bytes else None)
         for injection in self._pending:
             self._log(injection, "missed")
-
-    def _show(self) -> None:
-        self._display.show(site.stage for site in self._sites.values())

@@ -33,13 +33,14 @@ class Loop:
         while True:
             status = await self._run(daemon.bundle)
             if not (daemon.folder.joined.exists() or daemon.trainer.dismissed):
-                raise BadInput(f"--loop ended with status {status} before it had joined the run")
+                problem = daemon.trainer.status.problem
+                raise BadInput(problem or f"--loop ended with status {status} before it had joined the run")
             if not status or site.finished.is_set() or daemon.trainer.dismissed:
                 break
             await asyncio.sleep(retry_s)
             retry_s = min(2 * retry_s, max(FIRST_RETRY_S, LONGEST_RETRY_SHARE * plan.cutoff_s))
         await site.finished.wait()
-        if failure := await in_thread(run_job, "score", daemon.bundle):
+        if failure := await in_thread(run_job, "score_loop", daemon.bundle):
             daemon.emit("score_failed", problem=failure.problem)
         daemon.snapshot()  # which logs the score
         daemon.emit(ENDED, status=status)

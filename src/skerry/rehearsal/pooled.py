@@ -4,6 +4,7 @@ import copy
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any, Literal, cast
 
 import torch
@@ -13,7 +14,8 @@ from torch.utils.data import ConcatDataset
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
 from skerry.data.skipping import Guarded, GuardedStream
-from skerry.learning.statistics.scales import LEAST_BATCHES, FleetScales
+from skerry.learning.statistics.scales import LEAST_BATCHES
+from skerry.tasks.conversion import measure_scales, screened
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis
 
@@ -53,14 +55,9 @@ class Pool:
 
     def measure_scales(self, model: nn.Module, batch_size: int) -> None:
         """Whoever pools the rows can standardise them, so a baseline on raw units would be too easy to match."""
-        scales, places = FleetScales(model, len(self.places)), shuffled(self.places, batch_size, [0])
-        scales.before_step(0.0)
-        for _ in range(LEAST_BATCHES):
-            if (batch := self.take(*next(places))[0]) is not None:
-                torch.autograd.backward(self.objective.loss(model, for_model(batch, model)))
-            scales.after_step(0.0)
-        scales.stop()
-        model.zero_grad()
+        drawn = islice(shuffled(self.places, batch_size, [0]), LEAST_BATCHES)
+        batches = (for_model(batch, model) for each in drawn if (batch := self.take(*each)[0]) is not None)
+        measure_scales(model, self.objective.loss, batches)
 
 
 def _label_counts(sites: Sequence[Data]) -> Tensor | None:
@@ -107,7 +104,7 @@ class PooledTrainer:
         batch, sites = self._pool.take(*next(self._places))
         if batch is None:
             return
-        torch.autograd.backward(self._loss(for_model(batch, self.model), sites))
+        torch.autograd.backward(self._loss(for_model(screened(self.model, batch), self.model), sites))
         if nn.utils.clip_grad_norm_(self._parameters, CLIP).isfinite():
             self._optimizer.step()
         self._optimizer.zero_grad()

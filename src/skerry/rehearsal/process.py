@@ -84,6 +84,16 @@ class SiteProcess:
         return memory_bytes, sockets
 
 
+def end_orphans() -> None:
+    """Whatever the sites started and left behind, given `linux.adopt_orphans`."""
+    with suppress(ChildProcessError):
+        while True:
+            for pid in list(_family(os.getpid()))[1:]:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            os.wait()
+
+
 def _family(pid: int) -> Iterator[int]:
     yield pid
     for children in Path(f"/proc/{pid}/task").glob("*/children"):

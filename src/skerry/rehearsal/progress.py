@@ -14,7 +14,7 @@ from skerry.fleet.units import format_duration
 from skerry.formats.plan import Plan
 from skerry.verify.record import FaultEntry
 
-STAGES = ("starting", "training", "aligning", "storing", "summing", "finished", "down")
+STAGES = ("starting", "training", "storing", "summing", "aligning", "sealing", "finished", "down")
 _LIVE_EVERY_S, _PLAIN_EVERY_S = 0.2, 10.0
 _MOST_FAULTS_SHOWN = 12
 _VERBS = {
@@ -36,7 +36,7 @@ class Display:
             console=screen, auto_refresh=False, transient=True, redirect_stdout=False, redirect_stderr=False
         )
         self._next_s = 0.0
-        self._faults = 0
+        self._faults = self.passes = 0
 
     @contextmanager
     def following(self, plan: Plan) -> Iterator[None]:
@@ -77,7 +77,8 @@ class Display:
             return "before the start", 0.0
         if elapsed_s < cutoff_s:
             return f"{format_duration(round(cutoff_s - elapsed_s))} to the cutoff", elapsed_s / cutoff_s
-        return "merging", (counts["summing"] / 2 + counts["finished"]) / max(1, counts.total() - counts["down"])
+        done = sum(place * counts[stage] for place, stage in enumerate(STAGES[2:-1])) / (len(STAGES) - 4)
+        return f"merging{f', pass {self.passes:,}' * bool(self.passes)}", done / max(1, counts.total() - counts["down"])
 
     def _elapsed_s(self) -> float:
         return time.time() - self._plan.start_unix_s

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
@@ -19,7 +18,6 @@ from skerry.formats.plan import Plan
 from skerry.formats.score import numbers
 from skerry.linux import try_lock
 from skerry.ops.provision import write_bundles
-from skerry.planning.planner import make_plan
 from skerry.rehearsal.baseline import Baseline, train_baseline
 from skerry.rehearsal.capacity_check import allow_for_crowding, capacity_warnings
 from skerry.rehearsal.faults import Faults
@@ -29,6 +27,7 @@ from skerry.rehearsal.links import KernelLinks, Links
 from skerry.rehearsal.loop import Loop
 from skerry.rehearsal.progress import Display
 from skerry.rehearsal.survey import Survey, score_model, survey
+from skerry.storage.files import remove
 from skerry.tasks.loading import FleetInfo
 from skerry.tensors.files import write_state
 from skerry.verify import record
@@ -46,8 +45,12 @@ _OWN_FILES = (
 class Options:
     faults: Faults = field(default_factory=Faults)
     duration_s: float | None = None  # in place of the fleet's, with link rates and all times scaled to match
+    # The kernel then counts every header and resent packet, which checks the meter, and can drop packets. It is off
+    # since it needs user namespaces and iproute2. Turn it on to judge bytes or loss: journal/rehearsal-launcher.md.
     kernel_links: bool = False
     loss: float = 0.0  # the share of packets that kernel links drop
+    # As in `skerry node`, so a trainer can hang or die alone. It is off since each takes 240 MB, where a fork takes a
+    # tenth of that. Turn it on for a few sites, to try a task as it will be deployed: journal/rehearsal-launcher.md.
     own_trainer_processes: bool = False
     baseline: bool = False
     budget: Budget | None = None  # in place of every site's
@@ -58,7 +61,7 @@ def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summ
     speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
     fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
     task = survey(fleet, own_loop=options.loop is not None)
-    plan = make_plan(fleet, task.layout, task.initial_digest, task.parent)
+    plan = task.plan(fleet)
     return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
 
 
@@ -85,8 +88,12 @@ def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
     """Score the final model of a run that has ended, and write its summary."""
     run = RunRecord(out)
     fleet = FleetInfo(len(run.sites), run.plan.seed)
-    score = score_model(task_ref, fleet, run.finished[0].final_path) if run.finished else {}
-    summary = summarise(run, score, peak_memory_bytes)
+    holder = run.finished[0] if run.finished else run.sites[0]
+    score, average_score = (
+        score_model(task_ref, fleet, path, run.plan.training.loss) if path.is_file() else {}
+        for path in (holder.final_path, holder.average_path)
+    )
+    summary = summarise(run, score, average_score, peak_memory_bytes)
     write_json(out / record.SUMMARY_FILE, summary)
     return summary
 
@@ -122,10 +129,8 @@ def own_folder(out: Path, own_files: tuple[str, ...]) -> Iterator[None]:
         if not try_lock(lock, fcntl.LOCK_EX):
             raise BadInput(f"--out: another rehearsal is running in {out}. Choose another folder.")
         write_json(marker, {"version": record.RECORD_VERSION})
-        for path in (out / name for name in own_files):
-            if path.is_dir():
-                shutil.rmtree(path)
-            path.unlink(missing_ok=True)
+        for name in own_files:
+            remove(out / name)
         yield
 
 
@@ -138,8 +143,8 @@ def _launch(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, scr
             )
         except LateStart:
             screen.print("The sites were not ready in time. Starting again, with longer to get ready.")
-            shutil.rmtree(setup.folder / SITES_DIR)
-            (setup.folder / record.FAULTS_FILE).unlink()
+            remove(setup.folder / SITES_DIR)
+            remove(setup.folder / record.FAULTS_FILE)
             start_in_s *= MORE_TIME
     return in_fork(partial(_run_sites, fleet, setup, start_in_s, options, screen))
 
@@ -158,7 +163,7 @@ def _run_sites(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, 
 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
     info = FleetInfo(len(fleet.sites), fleet.run.seed)
-    if not numbers(score_model(fleet.run.task, info, out / record.INITIAL_FILE)):
+    if not numbers(score_model(fleet.run.task, info, out / record.INITIAL_FILE, fleet.training.loss)):
         raise BadInput(f"{fleet.run.task}: a baseline needs a score. Give the task heldout() rows.")
 
     def train() -> Baseline:

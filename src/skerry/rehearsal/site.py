@@ -15,21 +15,31 @@ import torch._dynamo  # noqa: F401 (optimizers import it, and the forks should s
 
 from skerry.daemon.daemon import run_daemon
 from skerry.daemon.event_log import parse_events
+from skerry.daemon.snapshot import read_snapshot
 from skerry.daemon.supervisor import run_site
-from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
+from skerry.fleet.bundle import AVERAGE_FILE, EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.rehearsal.faults import Fault, Injection
 from skerry.rehearsal.links import Links
 from skerry.rehearsal.loop import ENDED, Loop
 from skerry.rehearsal.process import SiteProcess
+from skerry.storage.files import remove
 from skerry.trainer.jobs import run_job
 from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
 
 LOG_FILE = "output.log"
-_DISK = (STATE_DIR, STATUS_FILE, FINAL_FILE)  # events.jsonl is the record of the experiment, and outlives the disk
+_DISK = (STATE_DIR, STATUS_FILE, AVERAGE_FILE, FINAL_FILE)  # events.jsonl is the record, and outlives the disk
 _POLL_S = 0.5
 _OLD_STATE = "old-state"
 _DISABLING = ("kill", "pause", "cut_off")
+_STAGE_AFTER = {
+    "sealing": "sealing",
+    "averaged": "aligning",
+    "saved": "summing",
+    "excluded": "summing",
+    "frozen": "storing",
+    "caught_up": "training",
+}
 
 
 class RehearsedSite:
@@ -70,11 +80,12 @@ class RehearsedSite:
         ended = self._process is None and self.launch.exit_statuses
         if ended or any(injection.fault.kind in _DISABLING for injection in self._injections):
             return "down"
-        if self.seen & {"frozen", "saved", "excluded"}:
-            return "summing" if self.seen & {"saved", "excluded"} else "storing"
-        if "aligning" in self.seen:
-            return "aligning"
-        return "training" if "caught_up" in self.seen else "starting"
+        return next((stage for event, stage in _STAGE_AFTER.items() if event in self.seen), "starting")
+
+    def progress(self) -> tuple[int, int]:
+        """What goes on between two events: the pieces of the average, and the passes."""
+        site = snapshot.site if (snapshot := read_snapshot(self.folder / STATUS_FILE)) else None
+        return (site.pieces_held, site.align.passes if site.align else 0) if site else (0, 0)
 
     def start(self) -> None:
         """Start an incarnation, unless a fault keeps the site down. It sleeps until its conditions say to wake."""
@@ -198,11 +209,9 @@ class RehearsedSite:
     def _swap_disk(self, disk: str) -> None:
         if disk == "intact":
             return
-        for path in (self.folder / name for name in _DISK):
-            if path.is_dir():
-                shutil.rmtree(path)
-            path.unlink(missing_ok=True)
+        for name in _DISK:
+            remove(self.folder / name)
         if disk == "old" and (self.folder / _OLD_STATE).exists():
             shutil.copytree(self.folder / _OLD_STATE, self.folder / STATE_DIR)
         self._holds_model = False
-        self.seen -= {"frozen", "saved", "excluded", "finished", "scored", ENDED}
+        self.seen -= {*_STAGE_AFTER, "finished", "scored", ENDED} - {"caught_up"}

@@ -10,21 +10,24 @@ from skerry.data.batches import row_count
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
-from skerry.formats.plan import TrainingPlan
+from skerry.formats.plan import Kind, Plan, TrainingPlan
 from skerry.ops.feature_columns import require_same_columns
+from skerry.planning.planner import make_plan
 from skerry.rehearsal.forks import free_cores, in_fork
 from skerry.tasks.fit import check_fit
-from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
-from skerry.tasks.model import describe_run, initial_model, load_state, state_of
+from skerry.tasks.loading import FleetInfo, fleets_site, fleets_task, load_task
+from skerry.tasks.model import describe_run, fleets_model, load_state, state_of
 from skerry.tasks.scoring import checked_headline, score
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State
+from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.trial_run import time_batch_s, training_device
 
 LOOP_START_S, LOOP_STEP_S = 4.0, 0.002  # a user's own program imports torch for itself, and its step is a guess
 PROVISION_S, HANDSHAKES_S = 0.005, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
 PASS_S, PASS_STEPS = 0.012, 3.0  # and for one pass: its messages, and its arithmetic in steps
+HANDOVER_S, HANDOVER_A_BYTE_S = 0.05, 1e-7  # and for a hand-over, or for the seal
 PASS_ROWS = 4096  # about as many as all sites together take in a pass
 ROW_SHARE = 0.4  # of a step's time for each row: what is left in a large batch without the optimizer
 STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
@@ -42,18 +45,25 @@ class Survey:
     cores: float  # that the sites can have together
     rows: int = 0  # of the first site
 
+    def plan(self, fleet: Fleet) -> Plan:
+        return make_plan(fleet, self.layout, self.initial_digest, self.parent)
+
     def least_steps(self, training: TrainingPlan) -> int:
-        """The batches that a site should have time for: its `steps`, or else its updates and one pass."""
+        """The batches that a site should have time for: its `steps`, or else its updates and one epoch."""
         return training.steps or max(training.updates or 0, self.rows // training.batch_size)
 
     def training_s(self, steps: int) -> float:
         """The least time in which this machine takes that many steps at every site."""
         return STEP_OVERHEAD * steps * self.step_s * self.sites / self.cores
 
-    def pass_s(self, batch_rows: int) -> float:
-        """The least time in which this machine does all sites' work in one pass of aligning."""
-        steps = PASS_STEPS * self.sites + ROW_SHARE * PASS_ROWS / batch_rows
-        return (steps * self.step_s + PASS_S * self.sites) / min(self.cores, self.sites / 2)
+    def pass_s(self, batch_rows: int, sites: int) -> float:
+        """The least time in which this machine does that many sites' work in one pass. The others are idle."""
+        steps = PASS_STEPS * sites + ROW_SHARE * PASS_ROWS / batch_rows
+        return (steps * self.step_s + PASS_S * sites) / min(self.cores, sites / 2)
+
+    def handover_s(self, sites: int) -> float:
+        """And in which that many sites round a model, fetch it, read it and score it."""
+        return (HANDOVER_S + HANDOVER_A_BYTE_S * self.layout.model_bytes) * sites / min(self.cores, sites)
 
     @property
     def merge_s(self) -> float:
@@ -77,22 +87,23 @@ def survey(fleet: Fleet, *, own_loop: bool = False) -> Survey:
     return in_fork(lambda: _survey(fleet, cores, own_loop))
 
 
-def score_model(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
-    """On the fleet's held-out rows. Empty if the task has none."""
-    return in_fork(lambda: _score(task_ref, fleet, path))
+def score_model(task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None = None) -> dict[str, Any]:
+    """On the fleet's held-out rows. Empty if the task has none. `kind` is the fleet file's `loss`."""
+    return in_fork(lambda: _score(task_ref, fleet, path, kind))
 
 
 def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
-    seed, site = fleet.run.seed, fleet.sites[0]
     require_same_columns(fleet)
     began_s = time.process_time()
-    task = load_task(fleet.run.task)
-    model = initial_model(task, seed, fleet.training.init_from)
-    initial, info = state_of(model), SiteInfo(0, len(fleet.sites), site.name, site.data, seed)
+    model = fleets_model(fleet, task := fleets_task(fleet))
+    initial, info = state_of(model), fleets_site(fleet, 0)
     load_s, step_s, rows = LOOP_START_S, LOOP_STEP_S, 0
     with suppress(BadInput) if own_loop else nullcontext():  # a loop needs no task that could train by itself
         data = task.site_data(info)
-        objective = check_fit(task, model, data, f"the data of {site.name}")
+        objective = check_fit(task, model, data, f"the data of {info.name}")
+        if fleet.training.standardize and not own_loop:
+            with task.blamed("a trial of training"):
+                is_better_unscaled(task, model, objective, sampled(data))
         load_s, rows = time.process_time() - began_s + own_loop * LOOP_START_S, row_count(data)
         step_s = time_batch_s(task, model.to(training_device()), data, objective, fleet.training.batch_size)
     if fleet.training.headline and (heldout := task.site_heldout(info)) is not None:
@@ -101,8 +112,9 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows)
 
 
-def _score(task_ref: str, fleet: FleetInfo, path: Path) -> dict[str, Any]:
+def _score(task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None) -> dict[str, Any]:
     task = load_task(task_ref)
+    task.kind = kind
     if (data := task.heldout(fleet)) is None:
         return {}
     model = task.build_model()

@@ -10,12 +10,13 @@ from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput
 from skerry.formats.documents import read_json
 from skerry.formats.plan import Plan, SitePlan
-from skerry.formats.score import Metric, headline
+from skerry.formats.score import Metric, headline, pooled_scores
 from skerry.formats.status import as_ordered
 from skerry.verify import record
 from skerry.verify.fetched import FetchedFolder
 from skerry.verify.record import RunRecord, is_rehearsal
-from skerry.verify.summary import Summary, traffic_of
+from skerry.verify.summary import Summary, passes_made
+from skerry.verify.traffic import traffic_of
 from skerry.verify.verdict import Verdict
 from skerry.verify.verify import verify
 
@@ -49,7 +50,7 @@ class RunData:
     verdict: Verdict
     sites: list[SiteData]
     summary: Summary | None = None  # only a rehearsal that ended has one, and only a rehearsal has a baseline
-    baseline: dict[str, Any] = field(default_factory=dict)
+    baseline: dict[str, Any] = field(default_factory=dict)  # its scores
 
     @property
     def window_s(self) -> float | None:
@@ -68,16 +69,14 @@ class RunData:
         so_far = (site.snapshot.trainer.metric for site in self.sites if site.snapshot)
         return headline(next(filter(None, scores), None), self.plan.training.metric) or next(filter(None, so_far), None)
 
-    def baseline_score(self, name: str) -> float | None:
-        return Metric.named(name).of({**self.baseline, **self.baseline.get("score", {})})
-
     def score(self, name: str) -> float | None:
-        """On the fleet's held-out rows in a rehearsal. Otherwise the sites' own scores, weighted by their rows."""
-        if self.summary and self.summary.score.get(name) is not None:
-            return float(self.summary.score[name])
-        scores = [site.score for site in self.sites if site.score.get(name) is not None]
-        rows = sum(score["rows"] for score in scores)
-        return sum(score[name] * score["rows"] for score in scores) / rows if rows else None
+        """On the fleet's held-out rows in a rehearsal. Otherwise on the sites' own, all taken together."""
+        scores = self.summary.score if self.summary else {}
+        return Metric.named(name).of(pooled_scores([site.score for site in self.sites if site.score]) | scores)
+
+    @property
+    def passes(self) -> int:
+        return passes_made(self.verdict.manifest, (site.snapshot.site for site in self.sites if site.snapshot))
 
 
 def read_run(folder: Path) -> RunData:
@@ -99,10 +98,8 @@ def _rehearsal(folder: Path) -> RunData:
             if fault.site == site.name and fault.action == "begin"
         ]
         sites.append(SiteData(planned, site.snapshot, traffic.sent_bytes, dict(traffic.by_purpose), faults))
-    summary_path, baseline_path = folder / record.SUMMARY_FILE, folder / record.BASELINE_FILE
-    summary = read_json(summary_path, Summary) if summary_path.is_file() else None
-    baseline = read_json(baseline_path, dict[str, Any]) if baseline_path.is_file() else {}
-    return RunData(run.plan, verify(folder), sites, summary, baseline)
+    summary = read_json(path, Summary) if (path := folder / record.SUMMARY_FILE).is_file() else None
+    return RunData(run.plan, verify(folder), sites, summary, record.scores_in(run.document(record.BASELINE_FILE)))
 
 
 def _fetched(folder: FetchedFolder) -> RunData:

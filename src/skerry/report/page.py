@@ -5,13 +5,14 @@ from dataclasses import dataclass
 
 import jinja2
 
-from skerry.budget.meter import MERGE_PURPOSES
+from skerry.budget.meter import COMMIT_PURPOSES, MERGE_PURPOSES
+from skerry.daemon.snapshot import withheld_scores
 from skerry.fleet.units import format_bytes, format_duration, format_time
 from skerry.planning.forecast import forecast
-from skerry.report.aligning import describe_losses
 from skerry.report.data import RunData, SiteData
 from skerry.report.plots import draw_plots
 from skerry.verify.summary import merge_floor_s
+from skerry.verify.wording import describe_losses, seal_rows
 
 
 @dataclass(frozen=True)
@@ -36,6 +37,7 @@ def render_page(run: RunData) -> str:
         manifest=manifest,
         contributors={entry.site: entry for entry in manifest.contributors} if manifest else {},
         headlines=_headlines(run),
+        seal_rows=list(seal_rows(withheld_scores(run.plan, manifest, (site.snapshot for site in run.sites)), None)),
         plots=draw_plots(run),
         troubles=[(site.plan.name, trouble) for site in run.sites if (trouble := _trouble(site))],
     )
@@ -54,7 +56,7 @@ def _headlines(run: RunData) -> list[Headline]:
     else:
         headlines.append(Headline("Final model", "none", "no site holds a sound one"))
     if (metric := run.metric) and (value := run.score(metric.name)) is not None:
-        baseline = run.baseline_score(metric.name)
+        baseline = metric.of(run.baseline)
         note = "on held-out rows" if baseline is None else f"centralized: {metric.format(baseline)}"
         headlines.append(Headline(metric.label, metric.format(value), note))
     busiest = max(run.sites, key=lambda site: site.sent_bytes / site.plan.budget_bytes)
@@ -65,14 +67,15 @@ def _headlines(run: RunData) -> list[Headline]:
         share = sum(by_purpose[purpose.name.lower()] for purpose in MERGE_PURPOSES) / sent_bytes
         note = f"of {format_bytes(sent_bytes)} in all"
         if plan.align:
-            preview, passes = (by_purpose[name] / sent_bytes for name in ("preview", "passes"))
-            note += f": preview {preview:.0%}, passes {passes:.0%}, commit {share - preview - passes:.0%}"
+            commit = sum(by_purpose[purpose.name.lower()] for purpose in COMMIT_PURPOSES) / sent_bytes
+            note += f": the average {commit:.0%}, aligning {share - commit:.0%}"
         headlines.append(Headline("Bytes in the merge", f"{share:.0%}", note))
-    if manifest and manifest.corrections:
-        correction = manifest.corrections[0]
-        headlines.append(Headline("Aligning", f"{correction.passes} passes", describe_losses(correction)))
+    if manifest and plan.align:
+        note = describe_losses(manifest.corrections[0]) if manifest.corrections else "no correction was sealed"
+        turns = max((s.snapshot.site.align.turn for s in run.sites if s.snapshot and s.snapshot.site.align), default=0)
+        headlines.append(Headline("Aligning", f"{run.passes:,} passes", f"in {turns} turns; " * (turns > 1) + note))
     if (window_s := run.window_s) is not None:
-        floor_s, model_s = merge_floor_s(plan, manifest), forecast(plan).model_time_s
+        floor_s, model_s = merge_floor_s(plan, run.passes), forecast(plan).model_time_s
         note = f"{window_s / model_s:.2f} T; the floor is {floor_s / model_s:.2f} T"
         headlines.append(Headline("Merge window", format_duration(window_s), note))
     return headlines

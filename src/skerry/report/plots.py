@@ -21,21 +21,23 @@ TIME_BINS = 24
 _INK, _BLUE, _RED = "#33404d", "#2a6fb0", "#c0392b"
 _PURPOSE_COLOURS = {
     "gossip": "#e5a53c",
-    "preview": "#9bd0a5",
-    "passes": "#3f9b5c",
     "store": "#1f4e79",
     "decide": "#8e6bb8",
     "sum": "#4a90c8",
     "spread": "#a9cfea",
+    "passes": "#3f9b5c",
+    "handover": "#9bd0a5",
+    "seal": "#1e5c34",
     "upkeep": "#7d8a96",
 }
 _OTHER_COLOUR = "#cfd5db"
 _STAGES = (  # what a site is doing until each milestone
-    ("aligned", "aligning", "#3f9b5c"),
     ("frozen", "freezing", "#cfd5db"),
     ("saved", "storing", "#1f4e79"),
     ("manifest", "waiting for the manifest", "#4a90c8"),
-    ("finished", "summing and spreading", "#a9cfea"),
+    ("averaged", "summing and spreading", "#a9cfea"),
+    ("sealing", "aligning", "#3f9b5c"),
+    ("finished", "sealing", "#1e5c34"),
 )
 
 
@@ -107,7 +109,7 @@ def _score(axes: Axes, run: RunData) -> bool:
     if (final := run.score(metric.name)) is not None:
         cutoff = run.plan.cutoff_s / _time_unit(run.plan.cutoff_s)[1]
         axes.plot(cutoff, final, "D", color=_RED, label="final model", clip_on=False)
-    if (baseline := run.baseline_score(metric.name)) is not None:
+    if (baseline := metric.of(run.baseline)) is not None:
         axes.axhline(baseline, color=_INK, linestyle="--", linewidth=1, label="centralized")
     if metric.name in IN_POINTS:
         axes.set_ylim(min(0, final or 0), 100)
@@ -153,7 +155,8 @@ def _timeline(axes: Axes, run: RunData) -> bool:
     last_s = max((moment_s for site in sites for moment_s in site.milestones.values()), default=0)
     unit, unit_s = _time_unit(last_s - cutoff_s)
     start = np.zeros(len(sites))
-    for milestone, stage, colour in _STAGES[0 if run.plan.align else 1 :]:
+    is_sealed = any("sealing" in site.milestones for site in sites)
+    for milestone, stage, colour in _STAGES if is_sealed else (*_STAGES[:3], ("finished", *_STAGES[3][1:])):
         end = np.maximum(start, [(site.milestones.get(milestone, 0) - cutoff_s) / unit_s for site in sites])
         _bars(axes, start, end, stage, colour)
         start = end

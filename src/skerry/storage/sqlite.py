@@ -17,11 +17,11 @@ import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, TypeVar
 
 from blake3 import blake3
 
@@ -56,10 +56,8 @@ class SqliteDisk:
         self._corrupt: Future[None] = Future()
         self._corrupt.set_running_or_notify_cancel()
         make_folder(path.parent)
-        try:
+        with _os_errors(path):
             self._connection = self._open_or_replace()
-        except sqlite3.Error as error:
-            raise _os_error(path, error) from error
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._serve, name=path.name, daemon=True)
         self._closed = False
@@ -67,6 +65,10 @@ class SqliteDisk:
 
     async def put(self, entries: Mapping[str, bytes]) -> None:
         await self._submit(partial(_put, entries=dict(entries)), writes=True)
+
+    async def drop(self, keys: Sequence[str]) -> None:
+        rows = [(key,) for key in keys]
+        await self._submit(lambda db: db.executemany("DELETE FROM entries WHERE key = ?", rows).close(), writes=True)
 
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
         return await self._submit(partial(_get, keys=list(keys)), writes=False)
@@ -134,37 +136,11 @@ class SqliteDisk:
         return connection
 
 
-class SqliteReader:
-    """Reads the disk of a site, running or not, without changing what it holds."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        try:
-            self._connection = _open_to_read(path)
-        except sqlite3.Error as error:
-            raise _os_error(path, error) from error
-        self._read(partial(_check_version, path=path))
-
-    def get(self, keys: Sequence[str]) -> list[bytes | None]:
-        return self._read(partial(_get, keys=keys))
-
-    def keys(self, prefix: str = "") -> list[str]:
-        return self._read(partial(_keys, prefix=prefix))
-
-    def close(self) -> None:
-        self._connection.close()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.close()
-
-    def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        try:
-            return work(self._connection)
-        except sqlite3.Error as error:
-            raise _os_error(self.path, error) from error
+def read_values(path: Path, keys: Sequence[str]) -> list[bytes | None]:
+    """From the disk of a site, running or not, without changing what it holds."""
+    with _os_errors(path), closing(_open_to_read(path)) as connection:
+        _check_version(connection, path)
+        return _get(connection, keys)
 
 
 def _open(path: Path) -> sqlite3.Connection:
@@ -259,6 +235,14 @@ def _code(error: Exception) -> int:
 def _is_corruption(error: Exception) -> bool:
     """Python fails to decode a message of SQLite's that quotes damaged text."""
     return _code(error) in _UNREADABLE or _code(error) & 0xFF in _CORRUPT or isinstance(error, UnicodeDecodeError)
+
+
+@contextmanager
+def _os_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.Error as error:
+        raise _os_error(path, error) from error
 
 
 def _os_error(path: Path, error: sqlite3.Error) -> OSError:

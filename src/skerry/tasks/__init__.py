@@ -1,1 +1,9 @@
-"""Loading a user's task, `tracing` and `scaling` its model, `scoring` it, and the built-in workloads."""
+"""Loading a user's task, `tracing` and `scaling` its model, and `scoring` it.
+
+The built-in tasks are in `skerry.workloads`. Fleet files and bundles name them under this package, so imports look
+there too.
+"""
+
+from pathlib import Path
+
+__path__.append(str(Path(__file__).parents[1] / "workloads"))

@@ -1,6 +1,6 @@
 """The conversion of BatchNorm layers that every loop gets, a user's own included.
 
-It covers the one case that plain PyTorch refuses, and that a site with a handful of rows meets on every pass: a batch
+It covers the one case that plain PyTorch refuses, and that a site with a handful of rows meets in every epoch: a batch
 with one value for each channel. A task's sites also train on the fleet's statistics (`learning/statistics`).
 """
 

@@ -1,15 +1,24 @@
 """What skerry adds to a user's model while it trains, and how all of that is taken off again."""
 
+from collections.abc import Iterable
 from functools import partial
+from typing import Any
 
-from torch import nn
+import torch
+from torch import Tensor, nn
 
+from skerry.data import agreement
 from skerry.formats.layout import Layout
-from skerry.tasks.batchnorm import BatchNorm, accept_single_rows
+from skerry.tasks.batchnorm import accept_single_rows
+from skerry.tasks.objective import Loss, split
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
+from skerry.tasks.scaling.screen import Screen
+from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.scaling.targets import Nesting
+from skerry.tensors.scales import is_identity
 
-_LAYOUT, _SCALERS = "_skerry_layout", "_skerry_scalers"  # attributes of the model, so that a deep copy has them too
+# Attributes of the model, so that a deep copy has them too.
+_LAYOUT, _SCALERS, _SCREEN = "_skerry_layout", "_skerry_scalers", "_skerry_screen"
 _HOOKS = ("_forward_pre_hooks", "_forward_hooks", "_load_state_dict_post_hooks")
 
 
@@ -18,7 +27,7 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     vars(model)[_LAYOUT] = layout
     accept_single_rows(model)
     nesting, scalers = Nesting(), [(OutputScaler if each.outputs else InputScaler)(each) for each in layout.scalings]
-    vars(model)[_SCALERS] = scalers
+    vars(model).update({_SCALERS: scalers, _SCREEN: Screen()})
     for scaler in scalers:
         for path in scaler.scaling.modules:
             scaler.attach(model.get_submodule(path), nesting)
@@ -36,12 +45,58 @@ def scalers_of(model: nn.Module) -> list[InputScaler | OutputScaler]:
     return list(vars(model).get(_SCALERS, ()))
 
 
+def is_scaled(model: nn.Module) -> bool:
+    return not all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
+
+
+def screen_of(model: nn.Module) -> Screen:
+    return vars(model).get(_SCREEN) or Screen()
+
+
+def screened(model: nn.Module, batch: Any) -> Any:
+    """The batch without its wild readings."""
+    return screen_of(model)(batch)
+
+
+def column_name(model: nn.Module, part: str, column: int) -> str:
+    """`part` is the name of a scaling, or the place of a tensor in a batch."""
+    for scaling in (scaler.scaling for scaler in scalers_of(model) if scaler.scaling.name == part):
+        return f"{'target' if scaling.outputs else 'input'} {column} of the layer {scaling.modules[0] or 'itself'}"
+    return screen_of(model).name(int(part), column, [read.columns for read in agreement.reads.values()])
+
+
+def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adopt: bool = True) -> None:
+    """Outside any fleet. No weight moves."""
+    for scaler in scalers_of(model):
+        scaler.measuring, scaler.follows_own = True, adopt
+    for batch in batches:
+        torch.autograd.backward(loss(model, screened(model, batch)))
+    for scaler in scalers_of(model):
+        scaler.measuring = False
+    model.zero_grad()
+
+
+def within_standardized(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
+    """A task's loss may call any part of its model, so it gets the one inside the wrapper, and rows to match."""
+    if not isinstance(model, Standardized) or (parts := split(batch)) is None:
+        return loss(model, batch)
+    (features, *others), targets = parts[0], batch if isinstance(batch, Tensor) else batch[-1]
+    if model.targets is not None:
+        targets = (targets - model.targets.bias.view(model.targets.shape)) / model.targets.weight.view(
+            model.targets.shape
+        )
+        for scaler in scalers_of(model):
+            targets = scaler.standardised(model.targets, targets) if isinstance(scaler, OutputScaler) else targets
+    rows = [model.features(features), *others, targets]
+    return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows[: len(batch)])
+
+
 def release(model: nn.Module) -> None:
     """Afterwards the model can be scripted, exported, or pickled and loaded without skerry."""
-    vars(model).pop(_LAYOUT, None)
-    vars(model).pop(_SCALERS, None)
+    for name in (_LAYOUT, _SCALERS, _SCREEN):
+        vars(model).pop(name, None)
     for module in model.modules():
-        if isinstance(module, BatchNorm) and _is_ours(vars(module).get("forward")):
+        if _is_ours(vars(module).get("forward")):
             del module.forward
         for hooks in (getattr(module, name) for name in _HOOKS):
             for key in [key for key, hook in hooks.items() if _is_ours(hook)]:

@@ -2,20 +2,21 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import replace
-from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, labels_of, shuffled
+from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
-from skerry.tasks.loading import FleetInfo, SiteInfo, Task
-from skerry.tasks.objective import Objective, class_axis, has_flags, split
+from skerry.tasks.loading import Task
+from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
-TRIED_ROWS, TRIED_BATCHES = 2, 64
+TRIED_ROWS, TRIED_BATCHES, COMPARED_ROWS = 2, 64, 32
+ROUNDING = 1e-8  # of a change in a loss, in float64
 SHAPED_ROWS, MOST_RAGGED = 512, 2
 
 
@@ -23,44 +24,56 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
     """Raises BadInput unless the model can learn from these rows. `place` names them, as in "the data of north-1"."""
     with task.blamed(f"running the model on {place}"), _on_trial(model):
         _check_shapes(data, f"{task.name}: {place}")
-        objective, batches = Objective.of(task.loss, model, data), shuffled(data, TRIED_ROWS, [0])
+        objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:
                 _check_labels(model, batch, data, f"{task.name}: {place}")
+                if task.kind not in (None, objective.kind):
+                    found = f"but the model's outputs and the labels of {place} are those of {objective.kind}"
+                    raise BadInput(f'training.loss is "{task.kind}", {found}. Change one of them.')
+            elif not tried and _broadcasts(objective, model, next(shuffled(data, COMPARED_ROWS, [0]))):
+                raise BadInput(
+                    f"{task.name}: loss() compares each output with the labels of all rows, since one is a column and "
+                    "the other is not. Give them one shape, as with outputs.view_as(labels)."
+                )
             loss = objective.loss(model, batch)
             if not isinstance(loss, Tensor) or loss.numel() != 1:
                 raise BadInput(f"{task.name}: loss() must return a tensor with one value. Take the batch's mean.")
-            if loss.isfinite():
+            if loss.isfinite() or objective.loss(model, with_leaves(batch, map(_squashed, leaves(batch)))).isfinite():
                 return objective
     raise BadInput(f"{task.name}: the rows of {place} give NaN or infinity. Drop or fill such values.")
 
 
-def fleets_objective(task: Task, site: SiteInfo, own: Objective) -> Objective:
-    """An idle turbine's power is all 0, and looks like flags. The held-out rows tell what other sites' labels are."""
-    if own.kind == "flags" and own.own_loss is None and not own.gives_chances:
-        for read in (partial(task.site_heldout, site), partial(task.heldout, FleetInfo(site.count, site.seed))):
-            with suppress(BadInput):
-                if (heldout := read()) is not None and not has_flags(heldout):
-                    return replace(own, kind="quantities")
-    return own
+def _squashed(values: Any) -> Any:
+    """Raw readings may overflow a loss that standardised ones will not."""
+    return values / (1 + values.abs()) if isinstance(values, Tensor) and values.is_floating_point() else values
 
 
 @contextmanager
 def _on_trial(model: nn.Module) -> Iterator[None]:
     """As in training, since a loss may take gradients, or exist only then. The model is left as it was."""
-    modes = [(module, module.training) for module in model.modules()]
-    buffers = {name: buffer.clone() for name, buffer in model.named_buffers()}
-    try:
-        with torch.random.fork_rng(devices=[]), torch.enable_grad():
-            model.train()
-            yield
-    finally:
-        for module, training in modes:
-            module.training = training
-        for name, buffer in model.named_buffers():
-            if name in buffers:
-                buffer.data = buffers[name]
+    with modes_kept(model), buffers_kept(model), torch.random.fork_rng(devices=[]), torch.enable_grad():
+        model.train()
+        yield
+
+
+def _broadcasts(objective: Objective, model: nn.Module, batch: Any) -> bool:
+    """Such a loss follows outputs and labels, but not which row has which. The best model for it is a constant."""
+
+    def loss_for(outputs: Tensor, labels: Tensor) -> Tensor:
+        with model.register_forward_hook(lambda *_: outputs), random_state_kept():
+            return objective.loss(model, [*batch[:-1], labels])
+
+    with suppress(Exception):
+        batch = for_model(batch, model)
+        outputs, labels = model(*batch[:-1]), batch[-1]
+        if outputs.shape != labels.shape and outputs.numel() == labels.numel() and labels.min() < labels.max():
+            ranks = labels.flatten().argsort().argsort().double().add(0.5).div(labels.numel()).view_as(outputs)
+            best, worst, halved = (loss_for(each, labels) for each in (ranks, 1 - ranks, ranks / 2))
+            reads_labels = best.dtype == torch.float64 and best != loss_for(ranks, labels.max().expand_as(labels))
+            return bool(reads_labels and (best - worst).abs() < ROUNDING * (best - halved).abs())
+    return False
 
 
 def _check_shapes(data: Data, place: str) -> None:

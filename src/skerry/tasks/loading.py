@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -17,8 +18,11 @@ from torch import nn
 from torch.optim import Optimizer
 
 from skerry.data import agreement
-from skerry.data.batches import Data, as_data, for_model
+from skerry.data.batches import Data, Rows, as_data, for_model
 from skerry.errors import BadInput
+from skerry.fleet.config import Fleet
+from skerry.formats.plan import Kind
+from skerry.tasks.conversion import within_standardized
 from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
@@ -55,7 +59,9 @@ class Task:
             refuse_near_misses(module, name)
         self._folder = Path(module.__file__ or name).parent
         self.build_optimizer: Callable[[Iterable[nn.Parameter]], Optimizer] | None = self._hook("build_optimizer")
-        self.loss: Loss | None = None if (loss := self._hook("loss")) is None else as_loss(loss, name)
+        loss = self._hook("loss")
+        self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name))
+        self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
 
     def build_model(self) -> nn.Module:
@@ -64,6 +70,9 @@ class Task:
         if not isinstance(model, nn.Module):
             raise BadInput(f"{self.name}: build_model() returned {type(model).__name__}. Return a torch.nn.Module.")
         return model
+
+    def objective(self, model: nn.Module, data: Data) -> Objective:
+        return Objective.of(self.loss, model, data, self.kind)
 
     def site_data(self, site: SiteInfo) -> Data:
         agreement.reads.clear()
@@ -97,7 +106,10 @@ class Task:
 
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
         with self.blamed(doing):
-            return as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
+            data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
+        if self.kind == "classes" and isinstance(data, Rows) and data.labels.equal(data.labels.round()):
+            return as_data((data.features, data.labels.long()), doing)
+        return data
 
     def _takes_gaps(self, batch: Any) -> bool:
         """Whether a batch with NaN or infinity in it gives a finite gradient. It is tried on a model of its own."""
@@ -112,6 +124,16 @@ class Task:
         return bool(loss.isfinite()) and all(gradient.isfinite().all() for gradient in gradients)
 
 
+def fleets_task(fleet: Fleet) -> Task:
+    task = load_task(fleet.run.task)
+    task.kind = fleet.training.loss
+    return task
+
+
+def fleets_site(fleet: Fleet, index: int) -> SiteInfo:
+    return SiteInfo(index, len(fleet.sites), fleet.sites[index].name, fleet.sites[index].data, fleet.run.seed)
+
+
 def load_task(ref: str | Path, *, check_names: bool = True) -> Task:
     """Imports a task from a .py file, which may import the files beside it, or from a module's name."""
     if isinstance(ref, Path) or ref.endswith(".py"):
@@ -123,13 +145,14 @@ def load_task(ref: str | Path, *, check_names: bool = True) -> Task:
 def _import_file(path: Path) -> ModuleType:
     name = f"skerry_task_{blake3(bytes(path)).hexdigest(8)}"
     spec = importlib.util.spec_from_file_location(name, path)
-    if not path.is_file() or spec is None or spec.loader is None:
+    if not path.is_file() or spec is None:
         raise BadInput(f"{path}: no such Python file. Check `task` under [run] in the fleet file.")
     if str(path.parent) not in sys.path:
         sys.path.insert(0, str(path.parent))
     module = sys.modules[name] = importlib.util.module_from_spec(spec)
     with blamed(f"importing {path.name}", path.parent):
-        spec.loader.exec_module(module)
+        # Cached bytecode would hide an edit that kept the file's size and the second of its time.
+        exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(module))
     return module
 
 

@@ -1,105 +1,125 @@
 """The model that every site starts from, and its state as the torch-free parts see it."""
 
+import copy
+import logging
 import random
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 import ml_dtypes
 import numpy as np
 import torch
+from msgspec.structs import replace
 from numpy.typing import NDArray
-from safetensors import SafetensorError
-from safetensors.torch import load_file
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 
-from skerry.data.batches import Data, shuffled
+from skerry.data.batches import Data, for_model, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.tasks.conversion import convert, converted_for, release, scalers_of
-from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
+from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, release, scalers_of
+from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
+from skerry.tasks.parent import Parent
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.layout import traced
 from skerry.tasks.tracing.passes import ROWS
-from skerry.tensors.files import read_manifest
-from skerry.tensors.scales import Scales, fold, is_identity, unfold
+from skerry.tasks.tracing.probe import difference
+from skerry.tensors.scales import Scales, fold, unfold
 from skerry.tensors.state import State, state_digest
 
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8, torch.bool)
+MEASURED_BATCHES = 32
 
+log = logging.getLogger(__name__)
 _seeding = threading.Lock()  # the generators that `build_model` may draw on belong to the whole process
 
 
 def initial_model(
-    task: Task, seed: int, init_from: str | Path | None = None, site: SiteInfo | None = None
+    task: Task, seed: int, init_from: str | Path | None = None, site: SiteInfo | None = None, standardize: bool = True
 ) -> nn.Module:
     """The same weights at every site, traced and ready to train in a fleet. Tracing may look at the rows of `site`."""
-    model = unconverted_model(task, seed, init_from)
-    site = site or SiteInfo(0, 1, "site-0", "", seed)
-    sources = partial(task.heldout, FleetInfo(1, seed)), partial(task.site_data, site)
-    readers = [partial(_first_batch, source) for source in sources]
-    layout = traced(
-        layout_of(model), model, task.loss, readers, None if init_from is None else parent_scales(init_from)
-    )
-    layout = layout if init_from else layout.without_scales(_loaded_weights(task, seed, model))
-    state = initial_state(model, layout, init_from)
+    model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
+    sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
+    twin, parent = _build_seeded(task, seed + 1), parent_of(model, init_from)
+    loaded = _loaded_weights(model, twin)
+    if parent:
+        load_state(model, parent.state(layout_of(model)))
+    layout = traced(layout_of(model), model, task.loss, [partial(_first_batch, source) for source in sources])
+    _check_state_suffices(task, model, twin, layout)
+    layout = layout if standardize else layout.unscaled
+    given = parent.scales_for(layout) if parent else {}
+    if given and parent and not parent.scales:  # it was saved again, or trained elsewhere
+        loaded, measured = {each.weights[0][0] for each in layout.scalings}, _measured(task, model, layout, sources)
+        given = {name: measured[name] for name in given.keys() & measured.keys()}
+    scalings = (replace(each, given=given.get(each.name, ())) for each in layout.scalings)
+    layout = layout.with_scalings(each for each in scalings if each.given or each.weights[0][0] not in loaded)
+    state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
     return model
 
 
+def parent_of(unconverted: nn.Module, init_from: str | Path | None) -> Parent | None:
+    return None if init_from is None else Parent(Path(init_from), layout_of(unconverted), state_of(unconverted))
+
+
 def initial_state(unconverted: nn.Module, layout: Layout, init_from: str | Path | None) -> State:
-    """A parent run's weights go back to the units that they trained in."""
-    return unfold(layout, state_of(unconverted), {} if init_from is None else parent_scales(init_from))
+    if (parent := parent_of(unconverted, init_from)) is None:
+        return unfold(layout, state_of(unconverted), {})
+    scalings = (replace(each, given=parent.scales[each.name]) if each.fixed else each for each in layout.scalings)
+    return parent.state(layout.with_scalings(scalings))
 
 
 def restore(model: nn.Module) -> None:
     """Makes a converted model a plain one that computes the same."""
-    is_scaled = not all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
-    raw = fold(layout_of(model), state_of(model))[0] if is_scaled else None
+    raw = fold(layout_of(model), state_of(model))[0] if is_scaled(model) else None
     release(model)
     if raw is not None:
         load_state(model, raw)
 
 
-def parent_scales(path: str | Path) -> Scales:
-    return {} if (manifest := read_manifest(Path(path))) is None else manifest.scales
-
-
-def unconverted_model(task: Task, seed: int, init_from: str | Path | None = None) -> nn.Module:
-    """The user's own model, with the run's initial weights."""
+def unconverted_model(task: Task, seed: int) -> nn.Module:
+    """The user's own model, with the weights that the seed gives."""
     # Only the state comes from the portable build, so that tensors kept outside it are what plain PyTorch gives.
     model = _build_seeded(task, seed)
     layout_of(model)
-    if init_from is None:
-        with PortableArithmetic(seed):
-            state = _build_seeded(task, seed).state_dict()
-    else:
-        state = _read_parent(Path(init_from), model)
+    with PortableArithmetic(seed):
+        state = _build_seeded(task, seed).state_dict()
     model.load_state_dict(state)
     return model
 
 
+def fleets_model(fleet: Fleet, task: Task) -> nn.Module:
+    training = fleet.training
+    return initial_model(task, fleet.run.seed, training.init_from, fleets_site(fleet, 0), training.standardize)
+
+
 def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
-    seed, first = fleet.run.seed, fleet.sites[0]
-    site = SiteInfo(0, len(fleet.sites), first.name, first.data, seed)
-    return describe(fleet.run.task, seed, fleet.training.init_from, site)
+    return _described(task := fleets_task(fleet), fleets_model(fleet, task), fleet.training.init_from)
 
 
 def describe(
     task_ref: str | Path, seed: int, init_from: str | Path | None = None, site: SiteInfo | None = None
 ) -> tuple[Layout, str, str | None]:
     """What a plan needs to know of the model: its layout, its initial digest, and the run that it came from."""
-    model = initial_model(load_task(task_ref), seed, init_from, site)
+    return _described(task := load_task(task_ref), initial_model(task, seed, init_from, site), init_from)
+
+
+def _described(task: Task, model: nn.Module, init_from: str | Path | None) -> tuple[Layout, str, str | None]:
     layout, state = layout_of(model), state_of(model)
     for name, values in state.items():
         if np.isnan(values).any():
-            raise BadInput(f"{init_from or task_ref}: the initial {name} holds NaN. Start from finite weights.")
-    return layout, state_digest(layout, state), None if init_from is None else _parent_name(Path(init_from))
+            raise BadInput(f"{init_from or task.name}: the initial {name} holds NaN. Start from finite weights.")
+    if (parent := parent_of(task.build_model(), init_from) if init_from else None) and parent.changes:
+        log.warning("%s", parent.changes)
+    return layout, state_digest(layout, state), parent.name if parent else None
 
 
 def layout_of(model: nn.Module) -> Layout:
@@ -149,7 +169,15 @@ def load_tensors(model: nn.Module, tensors: Mapping[str, Tensor]) -> None:
     for scaler in scalers_of(model):
         scaler.values.copy_(tensors[scaler.scaling.name])
     specs = layout_of(model).own_tensors
-    model.load_state_dict({name: tensors[spec.name] for spec in specs for name in (spec.name, *spec.aliases)})
+    with _ThroughData():
+        model.load_state_dict({name: tensors[spec.name] for spec in specs for name in (spec.name, *spec.aliases)})
+
+
+class _ThroughData(TorchFunctionMode):
+    """A user's loop may hold a forward pass open, whose backward pass would raise if autograd saw the copies."""
+
+    def __torch_function__(self, func: Any, types: object, args: tuple[Any, ...] = (), kwargs: Any = None) -> Any:
+        return func(*((args[0].data, *args[1:]) if func is Tensor.copy_ else args), **(kwargs or {}))
 
 
 def to_numpy(tensor: Tensor) -> NDArray[Any]:
@@ -164,10 +192,36 @@ def to_torch(values: NDArray[Any]) -> Tensor:
     return torch.from_numpy(values)
 
 
-def _loaded_weights(task: Task, seed: int, model: nn.Module) -> set[str]:
+def _check_state_suffices(task: Task, model: nn.Module, twin: nn.Module, layout: Layout) -> None:
+    """A user will build the model anew, with any seed, and load the final file into it."""
+    if probe := layout.probe:
+        twin.load_state_dict(model.state_dict())
+        in_use = replace(probe, results={way: each for way, each in probe.results.items() if "evaluating" in way})
+        if difference(twin, task.loss, in_use) and not difference(model, task.loss, in_use):
+            raise BadInput(
+                f"{task.name}: build_model() draws random values that are not in the model's state dict, so the "
+                "final model could not be loaded. Keep them with register_buffer, or draw them with a fixed seed."
+            )
+
+
+def _loaded_weights(model: nn.Module, twin: nn.Module) -> set[str]:
     """Those that `build_model` does not draw at random. It has loaded them, so they expect the units that they know."""
-    ours, others = model.state_dict(), _build_seeded(task, seed + 1).state_dict()
+    ours, others = dict(model.named_parameters()), twin.state_dict()
     return {name for name, values in ours.items() if values.equal(others[name]) and values.any()}
+
+
+def _measured(task: Task, model: nn.Module, layout: Layout, sources: Iterable[Callable[[], Data | None]]) -> Scales:
+    """On the first of these rows that can be read here. Empty if none can."""
+    for read in sources:
+        with suppress(BadInput), task.blamed("measuring the scales"), torch.random.fork_rng(devices=[]):
+            if (data := read()) is not None:
+                trial = convert(copy.deepcopy(model), layout).train()
+                batches = (for_model(batch, model) for batch in islice(shuffled(data, 32, [0]), MEASURED_BATCHES))
+                measure_scales(trial, task.objective(model, data).loss, batches, adopt=False)
+                for scaler in scalers_of(trial):
+                    scaler.adopt(scaler.moments)
+                return {each.scaling.name: tuple(map(tuple, each.values.tolist())) for each in scalers_of(trial)}
+    return {}
 
 
 def _first_batch(read: Callable[[], Data | None]) -> object:
@@ -180,27 +234,3 @@ def _build_seeded(task: Task, seed: int) -> nn.Module:
         np.random.seed(seed % 2**32)
         torch.manual_seed(seed)
         return start_observers(task.build_model())
-
-
-def _read_parent(path: Path, model: nn.Module) -> dict[str, Tensor]:
-    try:
-        state = load_file(path)
-    except (OSError, SafetensorError) as error:
-        raise BadInput(f"init_from: cannot read {path} as a safetensors file ({error}). Check the path.") from error
-    for spec in layout_of(model).tensors:
-        names = (spec.name, *spec.aliases)
-        found = next((state[name] for name in names if name in state), None)
-        if found is None or found.shape != spec.shape:
-            has = "no such tensor" if found is None else list(found.shape)
-            raise BadInput(
-                f"init_from: the model's {spec.name} is {list(spec.shape)}, but {path} has {has}. Use a matching file."
-            )
-        state.update(dict.fromkeys(names, found))
-    if extra := sorted(state.keys() - model.state_dict().keys()):
-        raise BadInput(f"init_from: {path} holds {extra[0]}, which the model lacks. Use a file of this model.")
-    return state
-
-
-def _parent_name(path: Path) -> str:
-    manifest = read_manifest(path)
-    return path.name if manifest is None else manifest.run

@@ -10,67 +10,70 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal
+from itertools import islice
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
 from skerry.data.batches import Data, Rows, for_model, labels_of, row_count, shuffled
+from skerry.formats.plan import Kind
+from skerry.tasks.undo import modes_kept
 
 Loss = Callable[[nn.Module, Any], Tensor]
-Kind = Literal["classes", "flags", "quantities"]
+Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes, given the labels
 
 SAMPLED_ROWS, SAMPLED_BATCHES = 128, 32  # to tell flags from quantities
 _RESHAPINGS = ("View", "Reshape", "Squeeze", "Unsqueeze", "Transpose", "Permute", "Select", "ToCopy")
 
 
-@dataclass(frozen=True)
+@dataclass
 class Objective:
     """`kind` is None where only the task's own loss knows what the model's outputs mean."""
 
     kind: Kind | None
     own_loss: Loss | None = None
     gives_chances: bool = False  # of flags: the model ends in a sigmoid, and does not return logits
+    flags_vote: int = 0  # what these rows say: 1 for flags, -1 for quantities, and 0 if their labels never vary
 
     @classmethod
-    def of(cls, own_loss: Loss | None, model: nn.Module, data: Data) -> "Objective":
-        """Runs the model on a few rows, in eval mode."""
-        modes = [(module, module.training) for module in model.modules()]
+    def of(cls, own_loss: Loss | None, model: nn.Module, data: Data, kind: Kind | None = None) -> "Objective":
+        """Runs the model on a few rows, in eval mode. Unless it is told their `kind`, it goes by these rows."""
         try:
             if (parts := split(for_model(next(shuffled(data, 2, [0])), model))) is None:
                 return cls(None, own_loss)
-            with torch.enable_grad():
+            with modes_kept(model), torch.enable_grad():
                 outputs = model.eval()(*parts[0])
         except Exception:
             if own_loss is None:
                 raise
             return cls(None, own_loss)
-        finally:
-            for module, training in modes:
-                module.training = training
         if class_axis(outputs, parts[1]) is not None:
             return cls("classes", own_loss)
         if not isinstance(outputs, Tensor) or outputs.numel() != parts[1].numel():
             return cls(None, own_loss)
-        return cls("flags", own_loss, _ends_in_sigmoid(outputs)) if has_flags(data) else cls("quantities", own_loss)
+        vote = _flags_vote(data)
+        kind = kind if kind in ("flags", "quantities") else "quantities" if vote < 0 else "flags"
+        return cls(kind, own_loss, _ends_in_sigmoid(outputs), vote)
 
     @property
     def recipe_loss(self) -> Loss | None:
         """None leaves classes to the recipe, which adjusts cross-entropy for a site's own mix of them."""
         return None if self.kind == "classes" and self.own_loss is None else self.loss
 
-    def loss(self, model: nn.Module, batch: Any) -> Tensor:
+    def loss(self, model: nn.Module, batch: Any, adjust: Adjust | None = None) -> Tensor:
         if self.own_loss is not None:
             return self.own_loss(model, batch)
         parts = split(batch)
         assert parts is not None
-        return self.of_outputs(model(*parts[0]), parts[1])
+        return self.of_outputs(model(*parts[0]), parts[1], adjust)
 
-    def of_outputs(self, outputs: Tensor, targets: Tensor) -> Tensor:
+    def of_outputs(self, outputs: Tensor, targets: Tensor, adjust: Adjust | None = None) -> Tensor:
         outputs = outputs.float()
         if (axis := class_axis(outputs, targets)) is not None:
-            return functional.cross_entropy(outputs.movedim(axis, -1).flatten(0, -2), targets.flatten().long())
+            outputs, labels = outputs.movedim(axis, -1).flatten(0, -2), targets.flatten().long()
+            return functional.cross_entropy(adjust(outputs, labels) if adjust else outputs, labels)
         targets = targets.float().reshape(outputs.shape)
         if self.kind != "flags":
             return functional.mse_loss(outputs, targets)
@@ -97,15 +100,11 @@ def class_axis(output: object, labels: Tensor) -> int | None:
     return next((axis for axis in fits if output.shape[axis] > 1), None)
 
 
-def has_flags(data: Data) -> bool:
-    if isinstance(data, Rows):
-        return _are_flags(data.labels)
-    batches = shuffled(data, min(SAMPLED_ROWS, row_count(data)), [0])
-    return all((parts := split(next(batches))) and _are_flags(parts[1]) for _ in range(SAMPLED_BATCHES))
-
-
-def _are_flags(labels: Tensor) -> bool:
-    return bool(((labels == 0) | (labels == 1) | labels.isnan()).all())
+def _flags_vote(data: Data) -> int:
+    batches = islice(shuffled(data, min(SAMPLED_ROWS, row_count(data)), [0]), SAMPLED_BATCHES)
+    parts = [data.labels] if isinstance(data, Rows) else [part[1] for part in map(split, batches) if part]
+    labels = torch.cat([part.flatten() for part in parts]).float().nan_to_num()
+    return int(labels.min() < labels.max()) if ((labels == 0) | (labels == 1)).all() else -1
 
 
 def _ends_in_sigmoid(outputs: Tensor) -> bool:

@@ -50,19 +50,17 @@ class Band(ABC):
             start += tensor.size
 
     def changes(self, state: State, initial: State, dtype: np.dtype[Any]) -> NDArray[Any]:
-        """Unchanged values give exactly zero, even the infinities of an attention mask."""
         flat = self.blank(dtype)
         for tensor, view in self.views(flat):
             for change, now, before in chunks(view, state[tensor.name], initial[tensor.name]):
-                changed = (now != before) & ~(np.isnan(now) & np.isnan(before))
-                change[:] = np.subtract(now, before, out=np.zeros(len(now)), where=changed, dtype=np.float64)
+                change[:] = difference(now, before)
         return flat
 
     def moved(self, initial: State, changes: NDArray[np.float64]) -> Arrays:
         """The initial tensors plus these changes, by the rule for each one's dtype."""
         state = {tensor.name: np.empty(tensor.shape, tensor.dtype) for tensor in self.tensors}
         for tensor, view in self.views(changes):
-            move = _move_floats if tensor.is_float else _move_integers
+            move = move_floats if tensor.is_float else _move_integers
             for after, before, change in chunks(state[tensor.name], initial[tensor.name], view):
                 after[:] = move(before, change)
         return state
@@ -83,7 +81,14 @@ def chunks(*arrays: NDArray[Any]) -> Iterator[list[NDArray[Any]]]:
         yield [flat[start : start + _CHUNK] for flat in flats]
 
 
-def _move_floats(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
+def difference(now: NDArray[Any], before: NDArray[Any], dtype: type = np.float64) -> NDArray[Any]:
+    """Unchanged values give exactly zero, even the infinities of an attention mask."""
+    changed = (now != before) & ~(np.isnan(now) & np.isnan(before))
+    changes: NDArray[Any] = np.subtract(now, before, out=np.zeros(len(now), dtype), where=changed, dtype=dtype)
+    return changes
+
+
+def move_floats(before: NDArray[Any], change: NDArray[np.float64]) -> NDArray[Any]:
     largest = float(ml_dtypes.finfo(before.dtype).max)  # type: ignore[no-untyped-call]
     return np.where(change == 0, before, np.clip(change + before, -largest, largest).astype(before.dtype))
 

@@ -1,6 +1,6 @@
 """Model files: plain safetensors, with the manifest as the one metadata key."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import safetensors
 import safetensors.numpy
+from numpy.typing import NDArray
 
 from skerry.errors import BadInput
 from skerry.formats.canonical import canonical_json
@@ -27,7 +28,11 @@ def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | N
         for tensor in (layout.tensors if manifest is None else layout.own_tensors)
         for name in (tensor.name, *tensor.aliases)
     }
-    metadata = None if manifest is None else {METADATA_KEY: canonical_json(manifest).decode()}
+    write_tensors(path, arrays, None if manifest is None else {METADATA_KEY: canonical_json(manifest).decode()})
+
+
+def write_tensors(path: Path, arrays: dict[str, NDArray[Any]], metadata: dict[str, str] | None) -> None:
+    """Raises `OSError` on a full disk."""
     with replacing(path) as draft:
         try:
             safetensors.numpy.save_file(arrays, draft, metadata)
@@ -39,6 +44,28 @@ def read_state(path: Path) -> State:
     with _opened(path) as file:
         names = file.keys()
         return {name: file.get_tensor(name) for name in names}
+
+
+class StoredState(Mapping[str, NDArray[Any]]):
+    """Holds nothing in memory: each use of a tensor reads it from the file."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        with _opened(path) as file:
+            self._names: list[str] = file.keys()
+
+    def __getitem__(self, name: str) -> NDArray[Any]:
+        if name not in self._names:
+            raise KeyError(name)
+        with _opened(self._path) as file:
+            values: NDArray[Any] = file.get_tensor(name)
+        return values
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
 
 
 def read_manifest(path: Path) -> Manifest | None:

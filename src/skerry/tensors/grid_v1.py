@@ -10,8 +10,8 @@ sixteenths: value i of a piece has the spacing 2 ** ((level + i % 16) // 16). A 
 
 import bisect
 import math
-from collections.abc import Callable, Iterable, Sequence
-from functools import lru_cache, partial
+from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -35,34 +35,31 @@ class GridBandV1(Band):
         self._phases = np.arange(self.count) % LEVELS_PER_BIT
         self._spacings = lru_cache(_USUAL_LEVELS)(self._compute_spacings)
         self._largest = max((tensor.size for tensor in tensors if tensor.trainable), default=1)
-        self._trainable = sum(tensor.size for tensor in tensors if tensor.trainable)  # these values come first
 
     def encode(
         self, state: State, initial: State, weight: int, grid_weight: float, room_bytes: int, seed: int
     ) -> list[Segment]:
-        """Round onto the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`.
-
-        The room is for the trainable values. Large buffers that have changed come on top, or they could take it all.
-        """
+        """Round onto the grid that would about fill `room_bytes` for a site of `grid_weight`."""
         flat = self.changes(state, initial, np.dtype(np.float32))
         for tensor, view in self.views(flat):
             view *= self._magnification(tensor)
         peak = weight * float(max(flat.max(), -flat.min()))
         if not math.isfinite(peak):
             raise ValueError("a contribution must be finite")
-        random = np.random.default_rng(seed)
-
-        def rounded(piece: int, level: int, values: NDArray[Any] = flat) -> Segment:
-            scaled = values.take(self.places(piece)) * (weight / self._spacings(level))
-            return _pack(np.floor(scaled + random.random(self.count)).astype(np.int64), level)
-
         finest = (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT
-        lightness = round(LEVELS_PER_BIT * math.log2(grid_weight / weight))
-        if not flat[self._trainable :].any():
-            return self._fit(rounded, self._estimate_level(rounded, finest, room_bytes) + lightness, room_bytes)
-        trainable = np.pad(flat[: self._trainable], (0, len(flat) - self._trainable))
-        level = self._estimate_level(partial(rounded, values=trainable), finest, room_bytes) + lightness
-        return [rounded(piece, level) for piece in range(self.pieces)]
+
+        def rounded(level: int, step: int = 1) -> Iterator[Segment]:
+            random = np.random.default_rng(seed)
+            for piece in range(0, self.pieces, step):
+                scaled = flat.take(self.places(piece)) * (weight / self._spacings(level))
+                yield _pack(np.floor(scaled + random.random(self.count)).astype(np.int64), level)
+
+        def fits(level: int) -> bool:
+            sizes = [len(segment.body) for segment in rounded(level, -(-self.pieces // _SAMPLED_PIECES))]
+            return sum(sizes) * self.pieces <= room_bytes * len(sizes)
+
+        level = finest + bisect.bisect_left(range(finest, finest + (_MOST_BITS + 1) * LEVELS_PER_BIT), True, key=fits)
+        return list(rounded(level + round(LEVELS_PER_BIT * math.log2(grid_weight / weight))))
 
     def add_parts(self, piece: int, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
         return _pack(*self._add(parts))
@@ -88,40 +85,6 @@ class GridBandV1(Band):
 
     def _compute_spacings(self, level: int) -> NDArray[np.float64]:
         return np.ldexp(1.0, _exponents(level)).take(self._phases)
-
-    def _estimate_level(self, rounded: Callable[[int, int], Segment], finest: int, room_bytes: int) -> int:
-        """A level that is just too fine for the room, judging by a few pieces."""
-        sample = range(0, self.pieces, -(-self.pieces // _SAMPLED_PIECES))
-
-        def fits(level: int) -> bool:
-            return sum(len(rounded(piece, level).body) for piece in sample) * self.pieces <= room_bytes * len(sample)
-
-        levels = range(finest, finest + (_MOST_BITS + 1) * LEVELS_PER_BIT)
-        return levels[max(0, bisect.bisect_left(levels, True, key=fits) - 1)]
-
-    def _fit(self, rounded: Callable[[int, int], Segment], level: int, room_bytes: int) -> list[Segment]:
-        """Encode every piece, then coarsen one after another until the whole fits.
-
-        To spare most of that second pass, a piece starts one level coarser if the whole is on course not to fit.
-        """
-        segments: list[Segment] = []
-        levels: list[int] = []
-        level_bytes, excess_bytes, fine_bytes = self.count / 8 / LEVELS_PER_BIT, -room_bytes, 0.0
-        for piece in range(self.pieces):
-            is_over = excess_bytes + (self.pieces - piece) * fine_bytes / max(1, piece) > 0
-            levels.append(level + is_over)
-            segments.append(rounded(piece, levels[piece]))
-            excess_bytes += len(segments[piece].body)
-            fine_bytes += len(segments[piece].body) + is_over * level_bytes
-        while excess_bytes > 0:
-            level += math.ceil(LEVELS_PER_BIT * min(1, 8 * excess_bytes / (self.count * self.pieces)))
-            for piece in (piece for piece in range(self.pieces) if levels[piece] < level):
-                coarser = rounded(piece, level)
-                excess_bytes += len(coarser.body) - len(segments[piece].body)
-                segments[piece] = coarser
-                if excess_bytes <= 0:
-                    break
-        return segments
 
     def _add(self, segments: Sequence[Segment]) -> tuple[NDArray[Any], int]:
         """The exact sum, and the level of the grid that it counts in."""

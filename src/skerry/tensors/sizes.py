@@ -12,8 +12,7 @@ from skerry.formats.plan import Plan
 LARGEST_EXACT_BUFFER = 16384  # values; a larger float buffer is most likely frozen, and is rounded if it is not
 SEGMENT_OVERHEAD_BYTES = 10  # at most
 
-# Measured by experiments/merge/commit_codes.py on trained sites of uneven weight.
-_OUTSIDE_CORE_SHARE = 0.6  # of a trained weight's bits, for one that only aligning moves
+# Measured on trained sites of uneven weight: see journal/commit-codec.md.
 _LIGHT_SITES_SAVE_SHARE, _LIGHT_SITES_SAVE_BITS = 0.17, 0.5  # whichever is less
 _SUM_SPREAD = 1.15
 _UNKNOWN_WEIGHT_SPREAD = 5.0  # if no site knows the typical weight, the lightest sets the grid
@@ -47,18 +46,14 @@ def split(layout: Layout, bits: float | None) -> Bands:
 class Sizes:
     """Encoded sizes, over all pieces. Only `contribution_bytes` is a limit; the others are what to expect.
 
-    `bits` is for each value that training moves. Aligning also moves the weights outside the core, but less.
+    `bits` is for each value that training moves.
     """
 
-    def __init__(
-        self, layout: Layout, bits: float | None, pieces: int, *, gossiping: bool = True, aligning: bool = False
-    ) -> None:
+    def __init__(self, layout: Layout, bits: float | None, pieces: int, *, gossiping: bool = True) -> None:
         bands = split(layout, bits)
-        self._sum_spread = _SUM_SPREAD * (1 if gossiping or aligning else _UNKNOWN_WEIGHT_SPREAD)
-        moving = sum(tensor.moving for tensor in bands.grid)
-        outside = aligning * sum(tensor.size - tensor.moving for tensor in bands.grid if tensor.trainable)
-        self._rounded = moving + outside
-        self._bits = (bits or 0.0) * (moving + _OUTSIDE_CORE_SHARE * outside) / max(1, self._rounded)
+        self._sum_spread = _SUM_SPREAD * (1 if gossiping else _UNKNOWN_WEIGHT_SPREAD)
+        self._rounded = sum(tensor.moving for tensor in bands.grid)
+        self._bits = (bits or 0.0) if self._rounded else 0.0
         self._values = {dtype: sum(tensor.size for tensor in tensors) for dtype, tensors in bands.values.items()}
         self._changes = sum(t.size for t in bands.changes if t.size <= LARGEST_EXACT_BUFFER or t.changes)
         segments = bool(bands.grid) + len(bands.values) + bool(bands.changes)
@@ -71,8 +66,7 @@ class Sizes:
 
     @staticmethod
     def of(plan: Plan) -> "Sizes":
-        merge, aligning = plan.merge, plan.align is not None
-        return Sizes(plan.layout, merge.bits, merge.pieces, gossiping=plan.gossip.rounds > 0, aligning=aligning)
+        return Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
 
     def largest_contribution_bytes(self) -> int:
         """A rounded contribution fills its limit. A lossless one compresses to less."""

@@ -31,9 +31,12 @@ class DaemonGone(RunFailed):
 
 
 class DaemonLink:
-    def __init__(self, bundle: Bundle) -> None:
+    def __init__(self, bundle: Bundle, *, starts: bool = True) -> None:
+        """A trainer that `starts` no daemon takes a missing one for the word to stop."""
         self._bundle, self._folder = bundle, StateFolder(bundle.state_dir)
-        self._socket = _connect(self._folder) or _start_daemon(bundle, self._folder)
+        if (connection := _connect(self._folder)) is None and not starts:
+            raise Stopped
+        self._socket = connection or _start_daemon(bundle, self._folder)
         self._readable = select.poll()
         self._readable.register(self._socket, select.POLLIN)
         self._sending = threading.Lock()  # the thread that writes a checkpoint reports it

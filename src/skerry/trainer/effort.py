@@ -2,8 +2,7 @@
 
 from typing import Any
 
-from torch.utils._pytree import tree_leaves
-
+from skerry.data.nested import rows_in
 from skerry.formats.plan import Plan
 from skerry.planning.compute import rows_an_update, site_updates
 
@@ -28,7 +27,3 @@ class Effort:
             return False
         self._rows = 0
         return True
-
-
-def rows_in(batch: Any) -> int:
-    return next((len(leaf) for leaf in tree_leaves(batch) if getattr(leaf, "ndim", 0)), 1)

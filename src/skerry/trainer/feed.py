@@ -1,17 +1,15 @@
-"""Batches without end from a user's loader, and the random state, both of which a checkpoint can return to."""
+"""Batches without end from a user's loader, to any of which a checkpoint can return."""
 
-import copy
+import inspect
 import itertools
-import random
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
-from typing import Any, TypeVar
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, TypeGuard, TypeVar
 
-import numpy as np
 import torch
 from torch.utils.data import DataLoader, IterableDataset
 
 from skerry.errors import BadInput
+from skerry.tasks.undo import random_state, random_state_kept, set_random_state
 
 MOST_FAILURES_IN_A_ROW = 16  # of batches; past this, the data itself has gone
 
@@ -19,42 +17,10 @@ Batch = TypeVar("Batch")
 Loader = Iterable[Batch] | Callable[[int], Iterable[Batch]]
 
 
-def random_state() -> dict[str, Any]:
-    return {
-        "python": random.getstate(),
-        "numpy": np.random.get_state(),
-        "torch": torch.get_rng_state(),
-        "cuda": torch.cuda.get_rng_state_all() if torch.cuda.is_initialized() else [],  # type: ignore[no-untyped-call]
-    }
-
-
-def set_random_state(state: dict[str, Any]) -> None:
-    random.setstate(state["python"])
-    np.random.set_state(state["numpy"])
-    torch.set_rng_state(state["torch"])
-    torch.cuda.set_rng_state_all(state["cuda"][: torch.cuda.device_count()])
-
-
-@contextmanager
-def random_state_kept() -> Iterator[None]:
-    state = random_state()
-    try:
-        yield
-    finally:
-        set_random_state(state)
-
-
-def seed_random_state(seed: Sequence[int]) -> None:
-    number = int(np.random.SeedSequence(seed).generate_state(1)[0])
-    random.seed(number)
-    np.random.seed(number)
-    torch.manual_seed(number)
-
-
 class Feed:
-    """Returns to the middle of a pass by starting it from the same random state, and discarding what was used.
+    """Returns to the middle of an epoch by starting it from the same random state, and discarding what was used.
 
-    With `exact`, that also holds for a loader's workers, whose own random state would otherwise outlast a pass.
+    With `exact`, that also holds for a loader's workers, whose own random state would otherwise outlast an epoch.
     """
 
     def __init__(self, *, exact: bool = True) -> None:
@@ -62,12 +28,12 @@ class Feed:
         self.updates = 0  # of the plan's that are over, likewise
         self.skipped = 0  # batches
         self._exact = exact
-        self._drawn_in_pass = 0
-        self._pass_start: dict[str, Any] | None = None
+        self._drawn_in_epoch = 0
+        self._epoch_start: dict[str, Any] | None = None
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch | Exception]:
         """An exception stands for a batch that could not be read. It is raised if no others follow."""
-        source = self._passes(self._repeatable(loader)) if isinstance(loader, Iterable) else self._calls(loader)
+        source = self._epochs(self._repeatable(loader)) if isinstance(loader, Iterable) else self._calls(loader)
         failures = 0
         for batch in source:
             failures = failures + 1 if isinstance(batch, Exception) else 0
@@ -78,16 +44,16 @@ class Feed:
 
     def state_dict(self) -> dict[str, Any]:
         counts = {"drawn": self.drawn, "updates": self.updates, "skipped": self.skipped}
-        return {**counts, "drawn_in_pass": self._drawn_in_pass, "pass_start": self._pass_start}
+        return {**counts, "drawn_in_pass": self._drawn_in_epoch, "pass_start": self._epoch_start}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.drawn, self._drawn_in_pass, self._pass_start = state["drawn"], state["drawn_in_pass"], state["pass_start"]
+        self.drawn = state["drawn"]
+        self._drawn_in_epoch, self._epoch_start = state["drawn_in_pass"], state["pass_start"]
         self.updates, self.skipped = state.get("updates", self.drawn), state.get("skipped", 0)
 
     def _repeatable(self, loader: Iterable[Batch]) -> Iterable[Batch]:
-        if self._exact and isinstance(loader, DataLoader) and loader.persistent_workers:
-            loader = copy.copy(loader)
-            vars(loader).update(persistent_workers=False, _iterator=None)
+        if self._exact and is_plain(loader) and loader.persistent_workers:
+            return rebuilt(loader, persistent_workers=False)
         return loader
 
     def _calls(self, loader: Callable[[int], Iterable[Batch]]) -> Iterator[Batch | Exception]:
@@ -98,19 +64,19 @@ class Feed:
             except Exception as error:
                 yield error
 
-    def _passes(self, loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
-        if self._pass_start is not None:
-            yield from self._counted(self._replay(loader, self._pass_start))
+    def _epochs(self, loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
+        if self._epoch_start is not None:
+            yield from self._counted(self._replay(loader, self._epoch_start))
         while True:
-            self._pass_start = {**random_state(), "loader": [g.get_state() for g in _generators(loader)]}
-            self._drawn_in_pass = 0
-            yield from self._counted(_one_pass(loader))
-            if self._drawn_in_pass == 0:
+            self._epoch_start = {**random_state(), "loader": [g.get_state() for g in _generators(loader)]}
+            self._drawn_in_epoch = 0
+            yield from self._counted(one_epoch(loader))
+            if self._drawn_in_epoch == 0:
                 raise BadInput("The loader gave no batches. Pass one that has rows and can be iterated more than once.")
 
     def _counted(self, batches: Iterable[Batch | Exception]) -> Iterator[Batch | Exception]:
         for batch in batches:
-            self._drawn_in_pass += 1
+            self._drawn_in_epoch += 1
             yield batch
 
     def _replay(self, loader: Iterable[Batch], start: dict[str, Any]) -> Iterator[Batch | Exception]:
@@ -118,13 +84,13 @@ class Feed:
             set_random_state(start)
             for generator, state in zip(_generators(loader), start["loader"], strict=False):
                 generator.set_state(state)
-            batches = _one_pass(loader)
-            for _ in itertools.islice(batches, self._drawn_in_pass):
+            batches = one_epoch(loader)
+            for _ in itertools.islice(batches, self._drawn_in_epoch):
                 pass
         yield from batches
 
 
-def _one_pass(loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
+def one_epoch(loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
     """A DataLoader goes on after a row that it cannot read. A stream cannot, and would lose all rows that follow."""
     goes_on = isinstance(loader, DataLoader) and not isinstance(loader.dataset, IterableDataset)
     batches = iter(loader)
@@ -137,6 +103,21 @@ def _one_pass(loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
             if not goes_on:
                 raise
             yield error
+
+
+def is_plain(loader: object) -> TypeGuard[DataLoader[Any]]:
+    return isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
+
+
+def rebuilt(loader: DataLoader[Any], **changes: Any) -> DataLoader[Any]:
+    """A loader that differs from this one only by the changes."""
+    names = inspect.signature(DataLoader).parameters.keys() - {"shuffle", "batch_size", "drop_last", "sampler"}
+    arguments = {name: getattr(loader, name) for name in names}
+    if isinstance(loader.dataset, IterableDataset):
+        arguments |= {"batch_sampler": None, "batch_size": loader.batch_size, "drop_last": loader.drop_last}
+    elif loader.batch_sampler is None:
+        arguments |= {"sampler": loader.sampler, "batch_size": None}
+    return DataLoader(**arguments | changes)
 
 
 def _generators(loader: object) -> list[torch.Generator]:

@@ -41,5 +41,5 @@ class GradientMean:
 
 def _are_finite(gradients: Iterable[Tensor]) -> bool:
     """A sum is finite only if all of its terms are, and is the quickest way to read them."""
-    sums = [(each._values() if each.is_sparse else each).sum(dtype=torch.float32) for each in gradients]
+    sums = [(each.coalesce().values() if each.is_sparse else each).sum(dtype=torch.float32) for each in gradients]
     return not sums or bool(torch.stack([each.to(sums[0].device) for each in sums]).isfinite().all())

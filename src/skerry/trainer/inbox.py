@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from skerry.daemon import trainer_messages as messages
-from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
+from skerry.merge.align.trainer_port import Offer, Order
 from skerry.trainer.daemon_link import DaemonLink
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.pace import Pace
@@ -28,19 +28,20 @@ class Inbox:
         self._exchanges, self._take_turn = exchanges, take_turn
         self._start_monotonic_s = math.inf
         self._held_turns: list[messages.Turn | messages.Drop] = []  # until the weights may change
-        self._answer: Totals | Replay | Aligned | None = None  # to the last offer
+        self._answer: Order | None = None  # to the last offer
 
     def elapsed_s(self) -> float:
         """Minus infinity until the daemon has the run's clock from its cell, and infinity once it has the result."""
         return math.inf if self.finished else time.monotonic() - self._start_monotonic_s
 
-    def offer(self, offer: Offer) -> Totals | Replay | Aligned:
-        """Send the daemon a round's addends, and wait for its answer."""
-        self._answer = None
+    def offer(self, offer: Offer) -> Order | None:
+        """Tell the daemon where the trainer stands in aligning, and wait for its order. None once there are no more."""
         self._link.send(offer)
+        offer.addends = offer.handover = None  # it may be hours until the next
         while self._answer is None and not self.finished:
             self.listen(math.inf)
-        return self._answer or Aligned()
+        answer, self._answer = self._answer, None
+        return answer
 
     def listen(self, timeout_s: float, *, hold_turns: bool = False) -> None:
         """Wait that long at most for the daemon to say something, and deal with all that it has said."""
@@ -56,7 +57,7 @@ class Inbox:
                     self._link.send(messages.Said(message.exchange, self._take_turn(message)))
                 case messages.Drop(exchange):
                     self._exchanges.drop(exchange)
-                case Totals() | Replay() | Aligned():
+                case _ if isinstance(message, Order):
                     self._answer = message
                 case messages.Finished():
                     self.finished = True

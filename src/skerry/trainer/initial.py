@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from itertools import zip_longest
+from typing import cast
 
 from torch import nn
 
@@ -9,21 +10,25 @@ from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.plan import Kind
 from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_state, layout_of, load_state, state_of, unconverted_model
 from skerry.tasks.observers import start_observers
 from skerry.tasks.tracing.probe import difference
+from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State, state_digest
-from skerry.trainer.feed import random_state_kept
 
 _ADVICE = "Use the model that the run was planned with, or provision the run again."
 
 
 def site_task(bundle: Bundle) -> Task:
-    """A run that an earlier release planned goes on, whatever its functions are called."""
-    return load_task(bundle.task, check_names=bundle.plan.version > 1)
+    """Its `kind` is what the fleet file says, or else what the fleet has decided so far."""
+    task = load_task(bundle.task, check_names=False)
+    decided = StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets
+    task.kind = bundle.plan.training.loss or (cast(Kind, decided.read_text()) if decided.exists() else None)
+    return task
 
 
 def build_model(bundle: Bundle, task: Task) -> nn.Module:
@@ -42,7 +47,7 @@ def build_model(bundle: Bundle, task: Task) -> nn.Module:
 def planned_model(bundle: Bundle, task: Task) -> nn.Module:
     """The task's model with the run's initial weights, checked against the plan."""
     plan = bundle.plan
-    model = unconverted_model(task, plan.seed, bundle.init_from)
+    model = unconverted_model(task, plan.seed)
 
     def initial() -> State:
         state = initial_state(model, plan.layout, bundle.init_from)

@@ -16,13 +16,15 @@ from skerry.formats.score import headline
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
-from skerry.tasks.fit import check_fit, fleets_objective
+from skerry.tasks.fit import check_fit
+from skerry.tasks.undo import seed_random_state
 from skerry.trainer.daemon_link import Stopped
-from skerry.trainer.feed import seed_random_state
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
+from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info
 from skerry.trainer.stepper import Stepper
+from skerry.trainer.trial_run import training_device
 
 
 class UnreadableData(QuotingError):
@@ -32,9 +34,9 @@ class UnreadableData(QuotingError):
 def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | None:
     try:
         if job == "train":
-            train(bundle, "cuda" if use_gpu and torch.cuda.is_available() else "cpu")
+            train(bundle, training_device() if use_gpu else "cpu")
         else:
-            score_final_model(bundle)
+            score_final_model(bundle, judges=job == "score" and not bundle.plan.align)
     except Stopped:
         pass
     except (Exception, SystemExit) as error:
@@ -53,28 +55,29 @@ def train(bundle: Bundle, device: str) -> None:
     with _reading_data():
         data = task.site_data(site_info(bundle))
         next(in_order(data, 1))
-    objective = fleets_objective(task, site_info(bundle), check_fit(task, model, data, f"the data of {bundle.name}"))
+    objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
+        unscaled = plan.training.standardize and is_better_unscaled(
+            task, model, objective, sampled(data), trial_s(plan)
+        )
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
-    rows, gradients = row_count(data), None
-    if plan.align:
-        gradients = TaskGradients(task, model, data, site_info(bundle), max(plan.training.batch_size, 64))
-        data, gradients.objective = gradients.training_rows, objective
+    gradients = TaskGradients(task, model, data, site_info(bundle), max(plan.training.batch_size, 64))
+    rows, data, gradients.objective = row_count(data), gradients.training_rows, objective
     stepper = Stepper(model, recipe, data)
     with join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
-        run.gradients = gradients
+        run.take_task(gradients)
+        run.intake.take_task(objective, unscaled=unscaled)
         for indexes, batch in run.batches(partial(shuffled_with_indexes, data, plan.training.batch_size, seed)):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
                 if metric := headline(scores, plan.training.metric):
                     run.record_score(metric.of(scores), metric)
             run.record_problem(spotcheck.problem)
-            if gradients:
-                gradients.see(batch, plan.training.batch_size)
+            gradients.see(batch, plan.training.batch_size)
             loss = stepper.add(indexes, batch)
             run.record_skipped_rows(stepper.skipped)
             if loss is None:

@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from functools import partial
@@ -14,18 +15,22 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
+from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.parent import lacks_parent
 from skerry.data import agreement
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import restore
+from skerry.tasks.objective import Loss
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights
 from skerry.trainer.run import Run
 from skerry.trainer.trainee import Stateful, Trainee
 
+LOOK_EVERY_S = 2.0
 REHEARSED_BUNDLE = "SKERRY_REHEARSED_BUNDLE"  # set by `skerry local --loop`, so that a program runs there unchanged
 
 
@@ -37,21 +42,32 @@ def join(
     *,
     rows: int,
     extra: Mapping[str, Stateful] | None = None,
+    loss: Loss | None = None,
 ) -> Iterator[Run]:
     """Take part in the bundle's run with this model, from the run's initial weights or from the last checkpoint.
 
     `rows` is the site's weight in the final average. Checkpoints hold the model, the optimizer and its rate schedulers,
     and whatever else with a `state_dict` is named in `extra`. The site's daemon is started if need be, and outlives
     this program. SIGTERM writes a checkpoint and exits with status 0.
+
+    With `loss(model, batch)`, the run aligns the model by itself. Without it, the loop gets more batches for that.
     """
+    is_supervised = isinstance(bundle, Bundle) or REHEARSED_BUNDLE in os.environ  # so its daemon came first
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
     model = _named_as_planned(model, bundle.plan.layout)
-    _check_arguments(model, optimizer, rows)
+    _check_arguments(model, optimizer, rows, loss)
     agreement.check_reads(bundle.name, bundle.settings.columns)
+    while lacks_parent(bundle):  # the daemon gets it from the site's neighbours, and says in its status if it cannot
+        DaemonLink(bundle, starts=not is_supervised).close()
+        time.sleep(LOOK_EVERY_S)
     adopt(bundle, model)
-    with closing(DaemonLink(bundle)) as link, link.attached(), _on_sigterm(link.interrupt):
-        trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, partial(initial_weights, bundle))
-        run = Run(bundle, trainee, link)
+    with closing(DaemonLink(bundle, starts=not is_supervised)) as link, link.attached(), _on_sigterm(link.interrupt):
+        initial = partial(initial_weights, bundle)
+        trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, initial, bundle.index)
+        stuck = bundle.salvaged_state_dir
+        if stuck and (last := Checkpoints(StateFolder(stuck).checkpoints, link.emit).last(weights_only=True)):
+            trainee.resume(last)  # a site that was refused then must not align now
+        run = Run(bundle, trainee, link, loss)
         StateFolder(bundle.state_dir).joined.touch()
         try:
             with run.watching():
@@ -77,7 +93,9 @@ def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:
     return cast(nn.Module, torch.compile(plain, backend="eager")) if model is plain else model
 
 
-def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object) -> None:
+def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object, loss: object) -> None:
+    if loss is not None and (not callable(loss) or isinstance(loss, nn.Module)):
+        raise BadInput("skerry.join's loss must be a function of the model and a batch, such as a task's loss.")
     if not isinstance(rows, Integral) or int(rows) < 1:
         raise BadInput(f"skerry.join got rows={rows!r}. Give the site's number of training rows, such as len(dataset).")
     optimized = {parameter for group in optimizer.param_groups for parameter in group["params"]}

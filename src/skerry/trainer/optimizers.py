@@ -1,16 +1,28 @@
-"""Follows every optimizer that steps the model in a user's own loop, whether or not `join` was told of it."""
+"""Follows every optimizer that steps the model in a user's own loop, whether or not `join` was told of it.
 
-from collections.abc import Callable, Iterable, Iterator
+An optimizer skips a parameter that has no gradient, so hiding the gradients makes a step do nothing. That serves twice:
+where one update has several batches, `step()` only adds to a mean until the last, and in the passes it always does.
+
+An optimizer that wraps another is left alone. It may well need the gradients, and the inner one does the stepping.
+"""
+
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
+import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
+from torch.optim import LBFGS, Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from skerry.data.nested import leaves
 from skerry.trainer.gradients import GradientMean
-from skerry.trainer.rivalry import Rivalry
+from skerry.trainer.habits import Constraints, Rivalry
+
+MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then is not waited for
+
+Call = tuple[tuple[Any, ...], dict[str, Any]]
 
 
 @dataclass
@@ -21,64 +33,99 @@ class _Watched:
 
 
 class OptimizerWatch:
-    """Where the run makes one update from several batches, a loop's `step()` only adds to a mean until the last.
-
-    An optimizer skips a parameter that has no gradient, so hiding the gradients makes a step do nothing.
-    """
-
     def __init__(self, model: nn.Module, named: Iterable[Optimizer] = ()) -> None:
         """A `named` optimizer keeps the same pace even if it trains something else, such as a critic."""
-        self._named, self.rivalry = set(named), Rivalry()
+        self.rivalry, self.constraints = Rivalry(), Constraints(model)
         self.screens = False  # whether even a lone batch's gradient is checked, which makes a GPU wait
         self.skipped = False  # a gradient of the current batch was not finite, and was left out
-        self._weights = set(model.parameters())
+        self.unstepped = 0  # batches since an optimizer last stepped
+        self._named, self._weights = set(named), set(model.parameters())
         self._watched: dict[Optimizer, _Watched] = {}
-        self._updates_due: int | None = None  # None between batches, when steps are left alone
-        self._ends_update = True
+        self._stepping: list[Optimizer] = []  # more than one while a `step` calls its superclass's
+        self._updates_before: int | None = None  # None in the passes
+        self._in_batch = self._ends_update = False
 
     @property
     def optimizers(self) -> list[Optimizer]:
         return list(self._watched)
 
-    def begin_batch(self, updates_before: int, ends_update: bool) -> None:
-        self._updates_due, self._ends_update, self.skipped = updates_before + ends_update, ends_update, False
+    @property
+    def is_accumulating(self) -> bool:
+        return 0 < self.unstepped < MOST_ACCUMULATED
+
+    def begin_batch(self, updates_before: int | None = None, ends_update: bool = False) -> None:
+        """By default it is a batch of the passes, whose gradients are left for `release_gradients`."""
+        self._updates_before, self._ends_update, self._in_batch = updates_before, ends_update, True
+        self.skipped, self.unstepped, self._stepping = False, self.unstepped + 1, []
+        self.constraints.begin_batch()
 
     def end_batch(self) -> None:
-        self._updates_due = None
+        self._in_batch = False
+        self.constraints.compare()
+
+    def release_gradients(self) -> None:
+        for watched in self._watched.values():
+            watched.mean.release()
 
     def forget_gradients(self) -> None:
         for watched in self._watched.values():
             watched.mean.clear()
 
     @contextmanager
-    def watching(self, after_step: Callable[[Optimizer], None]) -> Iterator[None]:
-        def after(optimizer: Optimizer, *_: object) -> None:
-            if self._updates_due is not None and (watched := self._watched.get(optimizer)):
-                for parameter, gradient in watched.hidden.items():
-                    parameter.grad = gradient
-                watched.hidden = {}
-                after_step(optimizer)
-
-        with register_optimizer_step_pre_hook(self._before), register_optimizer_step_post_hook(after):
+    def watching(self) -> Iterator[None]:
+        with register_optimizer_step_pre_hook(self._before), register_optimizer_step_post_hook(self._after):
             try:
                 yield
             finally:
                 self.rivalry.stop()
 
-    def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+    def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call | None:
         parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        if optimizer not in self._named and self._weights.isdisjoint(parameters):
-            return
+        is_ours = optimizer in self._named or not self._weights.isdisjoint(parameters)
+        if not (self._in_batch and is_ours) or (optimizer not in self._watched and wrapped_by(optimizer)):
+            return None
+        self._stepping.append(optimizer)
+        if len(self._stepping) > 1:
+            return None
+        watched = self._watched.setdefault(optimizer, _Watched(GradientMean(()), self._updates_before or 0))
+        closure, is_pass = kwargs.get("closure", args[1] if len(args) > 1 else None), self._updates_before is None
+        if callable(closure) and (is_pass or _evaluates_once(optimizer)):
+            with torch.enable_grad():
+                loss, closure = closure(), None
+            args, kwargs = args[:1], kwargs | {"closure": lambda: loss}
+        self.unstepped = 0
+        self.constraints.compare()
         self.rivalry.note_step(optimizer, parameters)
-        if self._updates_due is None:
+        updates = (self._updates_before or 0) + self._ends_update
+        is_due = self._ends_update or updates > watched.updates_made  # a loop may not step with every batch
+        watched.updates_made, watched.mean.parameters = updates, parameters
+        if not (callable(closure) or (is_due and not watched.mean.count and not self.screens)):
+            watched.hidden = {parameter: parameter.grad for parameter in parameters}
+            if is_pass and (scale := getattr(optimizer, "grad_scale", None)) is not None:
+                for parameter in parameters:  # a fused optimizer undoes a GradScaler's factor itself
+                    parameter.grad = None if parameter.grad is None else parameter.grad / scale
+            self.skipped |= not watched.mean.add(copy=True)
+            if is_due:
+                watched.mean.release()
+        return args, kwargs
+
+    def _after(self, optimizer: Optimizer, *_: object) -> None:
+        if self._stepping[-1:] != [optimizer]:
             return
-        watched = self._watched.setdefault(optimizer, _Watched(GradientMean(()), self._updates_due - self._ends_update))
-        is_due = self._ends_update or self._updates_due > watched.updates_made  # a loop may not step with every batch
-        watched.updates_made, watched.mean.parameters = self._updates_due, parameters
-        has_closure = any(map(callable, (*args[1:], *kwargs.values())))  # which makes gradients of its own
-        if has_closure or (is_due and not watched.mean.count and not self.screens):
-            return
-        watched.hidden = {parameter: parameter.grad for parameter in parameters}
-        self.skipped |= not watched.mean.add(copy=True)
-        if is_due:
-            watched.mean.release()
+        self._stepping.pop()
+        if not self._stepping:
+            hidden = self._watched[optimizer].hidden
+            while hidden:
+                parameter, gradient = hidden.popitem()
+                parameter.grad = gradient
+            self.constraints.measure()
+
+
+def wrapped_by(optimizer: Optimizer) -> list[Optimizer]:
+    held = leaves([value for name, value in vars(optimizer).items() if name not in ("state", "param_groups")])
+    return [each for each in held if isinstance(each, Optimizer) and each is not optimizer]
+
+
+def _evaluates_once(optimizer: Optimizer) -> bool:
+    """Whether it calls a closure just once, before all else."""
+    return type(optimizer).step.__module__.startswith("torch.optim.") and not isinstance(optimizer, LBFGS)

@@ -33,15 +33,17 @@ class Reporter:
         self.metric: Metric | None = None
         self.step_s = 0.0
         self.rollbacks = 0
-        self._skipped_rows = 0
+        self._skipped_rows = self._pass_errors = 0
+        self._pass_error = ""
         self._skip_cause: str | None = None
         self.every_s = min(REPORT_EVERY_S, plan.cutoff_s / FEWEST_REPORTS)
         self._trainee, self._checkpointer, self._link = trainee, checkpointer, link
-        self._warned = False
+        self._warns, self._warned = not plan.align, False  # of drift, which aligning mends
         self._due_at_s = 0.0
 
     def enter(self, state: TrainerState) -> None:
         self.state = state
+        self.every_s = REPORT_EVERY_S if state == "aligning" else self.every_s
         self._report()
 
     def note_skip(self, what: str, cause: Exception | str, rows: int = 0) -> None:
@@ -53,6 +55,14 @@ class Reporter:
             with suppress(OSError):
                 print(f"skerry: skipping {what}: {cause!r}", file=sys.stderr)
 
+    def note_pass_error(self, cause: Exception | str) -> None:
+        self._pass_errors += 1
+        if not self._pass_error:
+            self._pass_error = describe_error(cause) if isinstance(cause, Exception) else cause
+            self._link.emit("pass_failed", problem=self._pass_error)
+            with suppress(OSError):
+                print(f"skerry: a batch failed in aligning: {cause!r}", file=sys.stderr)
+
     def report_if_due(self) -> None:
         if time.monotonic() >= self._due_at_s:
             self._report()
@@ -60,14 +70,17 @@ class Reporter:
     def _report(self) -> None:
         self._due_at_s = time.monotonic() + self.every_s
         gossip = self._trainee.mixer.report()
-        if gossip.warning and not self._warned:
-            self._link.emit("drift_warning", drift=gossip.drift, warning=gossip.warning)
-        self._warned = gossip.warning is not None
+        warning = gossip.warning if self._warns else None
+        if warning and not self._warned:
+            self._link.emit("drift_warning", drift=gossip.drift, warning=warning)
+        self._warned = warning is not None
         losses = [loss for loss in map(float, self.losses) if math.isfinite(loss)]
+        failures = f"{self._pass_errors:,} batch(es) failed in aligning, such as: {self._pass_error}"
+        problems = self.problem or self._checkpointer.problem, failures if self._pass_errors else None
         status = TrainerStatus(
             state=self.state,
-            problem=self.problem or self._checkpointer.problem,
-            warning=gossip.warning,
+            problem=self._trainee.refusal or "; ".join(filter(None, problems)) or None,
+            warning=warning,
             steps=self._trainee.steps,
             checkpoint_steps=self._checkpointer.durable_steps,
             step_s=self.step_s,
@@ -81,6 +94,6 @@ class Reporter:
             skipped_batches=self._trainee.feed.skipped,
             skipped_rows=self._skipped_rows,
             skip_cause=self._skip_cause,
-            data_notes=tuple(agreement.notes()),
+            data_notes=(*agreement.notes(), *self._trainee.notes()),
         )
         self._link.send(Report(status))

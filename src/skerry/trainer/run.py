@@ -3,20 +3,19 @@
 Everything here happens on the user's thread, between two of its steps, so nothing races with a step and a checkpoint is
 always consistent. While it waits for a step to fall due, the run takes gossip turns and reports to the daemon.
 
-The weights never change between a forward pass and its backward pass. A loop that keeps one open over several batches
-gets them without a wait, and does its waiting once the backward pass is done.
+A loop that adds up several batches gets them without a wait, so that the weights stay as they are until it steps. One
+that always has a forward pass open is not waited for: weights are written through `.data`, so its backward pass works.
 """
 
 import math
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
 from torch import nn
-from torch.optim import Optimizer
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.checkpoints import Checkpoints
@@ -25,30 +24,28 @@ from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
-from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
+from skerry.tasks.objective import Loss
 from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.aligning.follower import Follower
-from skerry.trainer.aligning.loop_gradients import LoopGradients
-from skerry.trainer.aligning.loop_rows import split_loader
+from skerry.trainer.aligning.source import GradientSource
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink
-from skerry.trainer.effort import Effort, rows_in
+from skerry.trainer.effort import Effort
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
-from skerry.trainer.graphs import GraphWatch
 from skerry.trainer.inbox import Inbox
-from skerry.trainer.initial import initial_weights, site_task
+from skerry.trainer.initial import initial_weights
+from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
-from skerry.trainer.schedules import hold_schedules
-from skerry.trainer.scoring import score_final_model, site_info
+from skerry.trainer.schedules import Schedules
+from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
@@ -57,21 +54,22 @@ CHECK_SHARE = 0.005  # the most of the training time that routine checks of the 
 class Run(Recording):
     """Made by `skerry.join`. `manifest` is set by `final_model`."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink) -> None:
+    def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink, loss: Loss | None = None) -> None:
         self.manifest: Manifest | None = None
-        self.gradients: TaskGradients | None = None  # for aligning, in place of the loop's
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
-        self._bundle, self._link = bundle, link
+        self._bundle, self._link, self.intake = bundle, link, Intake(bundle, trainee, loss)
         checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
-        self._effort, self._sample = Effort(bundle.plan, trainee.rows), BatchSample(trainee.rows)
+        self._effort = Effort(bundle.plan, trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
-        self._optimizers, self._graphs = OptimizerWatch(trainee.model, trainee.optimizers), GraphWatch(trainee.model)
+        self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
+        self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loss)
+        self._passes: Generator[Any, None, None] | None = None
+        self._pass_batches = 0
         self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
         self._elapsed_s = self._inbox.elapsed_s
-        self._waits_after_optimizer = False  # since the loop opens its next forward pass before it asks for a batch
-        self._optimizer_stepped = self._owes_mixer = False
+        self._owes_mixer = False
         self._step_began_s: float | None = None  # set while the user's loop holds a batch
         self._check_at_s = 0.0
         self._stepped = False  # since this program started
@@ -84,13 +82,16 @@ class Run(Recording):
         if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass
             self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
             link.emit("too_few_rows", problem=self._reporter.problem)
-        self._follower = Follower(bundle, trainee, self._inbox.offer, link.emit)
+        self._follower = Follower(bundle, trainee, self._inbox.offer)
         self._reporter.enter(self._frozen_state() if self._frozen else "waiting")
 
     @property
     def steps(self) -> int:
-        """How many steps are in the model, over all restarts. One batch is one step."""
-        return self._trainee.steps
+        """How many steps are in the model, over all restarts. One batch is one step.
+
+        While the loop gets batches for aligning, this counts on, so that its periodic work keeps its pace.
+        """
+        return self._trainee.steps + self._pass_batches
 
     @property
     def progress(self) -> float:
@@ -100,18 +101,14 @@ class Run(Recording):
     def batches(self, loader: Loader[Batch]) -> Iterator[Batch]:
         """Batches from pass after pass over the loader, each when its step is due, until the cutoff.
 
-        More batches follow while the fleet aligns. The loop treats them like the others, and they count as no steps.
+        More batches may follow while the fleet aligns. The loop treats them like the others.
 
         In place of a loader, a function may take the number of batches used so far and return all that follow.
         That resumes at once, where a loader has to read its way back to the middle of a pass.
         """
         self._begin()
-        withheld: Iterable[Batch] | None = ()
-        if self._plan.align and not self.gradients:
-            loader, withheld = split_loader(loader, sites=len(self._plan.sites), seed=self._plan.seed)
-        batches = self._trainee.feed.batches(loader)
-        self._graphs.note_idle(self._trainee.model.parameters())
-        schedules = hold_schedules(self._trainee.schedulers(()) if self._plan.training.updates else ())
+        batches = self._source.batches(loader)
+        schedules = Schedules(self._trainee.schedulers(()) if self._plan.training.updates else ())
         while self._await_batch():
             began_s = time.monotonic()
             try:
@@ -122,39 +119,42 @@ class Run(Recording):
             updates, last_s = self._trainee.feed.updates, self._reporter.step_s
             self.ends_update = self._effort.ends_update(batch, updates, self._elapsed_s(), last_s)
             self._optimizers.begin_batch(updates, self.ends_update)
+            schedules.before_batch()
             if isinstance(batch, Exception):
                 self.skip(batch)
             else:
-                if withheld is None:
-                    self._sample.see(batch, rows_in(batch))
-                yield batch
+                with self._source.watching(batch):
+                    yield batch
             self._end_step()
-            for schedule in schedules:
-                schedule.after_batch(self.ends_update, self.progress)
-        self._graphs.abandon()
+            schedules.after_batch(self.ends_update, self.progress)
         self._freeze()
-        if self._follower.is_due and not self.gradients:
-            schedulers = self._trainee.schedulers(self._optimizers.optimizers)
-            shift = ClassShift(lambda: site_task(self._bundle), self._trainee.model, site_info(self._bundle))
-            withheld = self._sample if withheld is None else withheld
-            gradients = LoopGradients(
-                self._trainee.model, batches, schedulers, self._graphs, shift, withheld, self._optimizers.rivalry
-            )
-            yield from self._align(gradients)
-        yield from self._align(self.gradients)
+        self._passes = self._align(loop_is_running=True)
+        try:
+            for batch in self._passes:
+                yield batch
+                self._pass_batches += 1
+        finally:
+            self._leave_passes()
+
+    def take_task(self, gradients: TaskGradients | None) -> None:
+        """For `skerry node`, whose loop needs no watching."""
+        self._source.take_task(gradients)
+        self._optimizers.constraints.weights = []
 
     @contextmanager
     def watching(self) -> Iterator[None]:
         """Entered by `join`."""
-        with self._optimizers.watching(self._after_optimizer):
-            yield
+        with self._optimizers.watching():
+            try:
+                yield
+            finally:
+                self._leave_passes()
 
     def final_model(self) -> nn.Module:
         """Wait for the merge, load its result into the model that was given to `join`, and return that model."""
         self._begin()
         self._freeze()
-        initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
-        deque(self._align(self.gradients), maxlen=0)  # a loop that was left early still gets the correction
+        deque(self._align(loop_is_running=False), maxlen=0)  # a loop that was left early still gets the correction
         while not self._inbox.finished:
             self._inbox.listen(math.inf)
         release(self._trainee.model)
@@ -180,6 +180,7 @@ class Run(Recording):
 
     def _begin(self) -> None:
         self._end_step()  # of a loop that was left with `break`
+        self._leave_passes()
         if self._reporter.state == "waiting":
             self._trainee.enter_loop()
             while self._elapsed_s() < 0:
@@ -189,22 +190,14 @@ class Run(Recording):
 
     def _await_batch(self) -> bool:
         """False once there are no more steps to take."""
-        is_pending = self._graphs.is_pending()
-        self._waits_after_optimizer = is_pending and (self._waits_after_optimizer or self._optimizer_stepped)
-        self._optimizer_stepped = False
-        if self._frozen or not is_pending:
+        if self._frozen or not self._is_mid_step:
             return self._await_step()
         self._inbox.listen(0, hold_turns=True)
         return not self._pace.is_over(self._trainee.feed.updates, self._elapsed_s())
 
-    def _after_optimizer(self, optimizer: Optimizer) -> None:
-        self._optimizer_stepped = True
-        self._graphs.note_idle(weight for group in optimizer.param_groups for weight in group["params"])
-        if self._waits_after_optimizer and self._step_began_s is not None and not self._graphs.is_pending():
-            began_s, self._checked = time.monotonic(), False
-            self._settle()
-            self._await_step()
-            self._step_began_s += time.monotonic() - began_s
+    @property
+    def _is_mid_step(self) -> bool:
+        return bool(self._source.loop) and self._optimizers.is_accumulating and not self._trainee.mixer.behind
 
     def _await_step(self) -> bool:
         feed = self._trainee.feed
@@ -239,7 +232,7 @@ class Run(Recording):
             self._trainee.feed.updates += 1
             self._owes_mixer = True
             self._pace.note_step(self._elapsed_s())
-        if not self._graphs.is_pending():
+        if not self._is_mid_step:
             self._settle()
 
     def _settle(self) -> None:
@@ -273,12 +266,20 @@ class Run(Recording):
     def _frozen_state(self) -> TrainerState:
         return "aligning" if self._follower.is_due else "done"
 
-    def _align(self, gradients: TaskGradients | LoopGradients | None) -> Iterator[Any]:
+    def _align(self, *, loop_is_running: bool) -> Generator[Any, None, None]:
+        initial_weights(self._bundle)  # derives them again for the daemon, if its copy has gone bad
         if self._follower.is_due:
-            yield from () if self._inbox.finished else self._follower.follow(gradients)
+            if not self._inbox.finished:
+                yield from self._follower.follow(self._source.gradients(loop_is_running=loop_is_running))
             self._reporter.enter("freezing")
             self._follower.finish()
             self._reporter.enter("done")
+
+    def _leave_passes(self) -> None:
+        """A loop may keep the iterator that it has left."""
+        passes, self._passes, self._pass_batches = self._passes, None, 0
+        if passes is not None:
+            passes.close()
 
     def _checkpoint(self, *, weights_only: bool = False) -> None:
         if self._ensure_sound():

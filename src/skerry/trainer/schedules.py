@@ -1,53 +1,120 @@
 """Keeps a loop's rate schedulers in step with the run, where the number of batches depends on the site and its machine.
 
 Left alone, a schedule that is stepped with each batch would end sooner on a faster machine. So the steps that the loop
-takes are undone. After each update, a schedule that states its length is moved to the run's progress, and any other is
-stepped once if the loop stepped it at all.
+takes are undone, those of all its schedulers together. After each update, a schedule that has an end is moved to the
+run's progress, and any other is stepped once if the loop stepped it at all.
 """
 
 import copy
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import lru_cache
 from typing import Any
 
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim import lr_scheduler
+from torch.optim.lr_scheduler import LRScheduler
+
+from skerry.data.nested import leaves
+
+LENGTHS = "total_steps", "T_max", "total_iters"
+LONGEST_FUNCTION = 1 << 18  # steps, within which a LambdaLR's end is looked for
 
 
-class HeldSchedule:
-    def __init__(self, scheduler: LRScheduler) -> None:
-        self._scheduler, self._length = scheduler, _length(scheduler)
-        self._was_stepped = False
-        self._hold()
+class Schedules:
+    def __init__(self, schedulers: Iterable[LRScheduler]) -> None:
+        """One that follows a metric has no pace to keep."""
+        found = dict.fromkeys(each for scheduler in schedulers for each in (scheduler, *children(scheduler)))
+        self._all = [each for each in found if not isinstance(each, lr_scheduler.ReduceLROnPlateau)]
+        nested = {child for each in self._all for child in children(each)}
+        self._lengths = {each: _length(each) for each in self._all if each not in nested}
+        optimizers = dict.fromkeys(each.optimizer for each in self._all)
+        self._groups = [group for optimizer in optimizers for group in optimizer.param_groups]
+        self._owed: set[LRScheduler] = set()
+        self.before_batch()
 
-    def after_batch(self, ends_update: bool, progress: float) -> None:
-        scheduler = self._scheduler
-        if scheduler.last_epoch != self._position:
-            self._was_stepped = True
-            scheduler.load_state_dict(copy.deepcopy(self._state))
-            for group, settings in zip(scheduler.optimizer.param_groups, self._settings, strict=True):
-                group.update(settings)
-        if ends_update and self._was_stepped:
-            due = self._position + 1 if self._length is None else min(self._length - 1, int(progress * self._length))
-            for _ in range(due - self._position):
-                scheduler.step()
-            self._was_stepped = False
-            self._hold()
-
-    def _hold(self) -> None:
-        self._position, self._state = self._scheduler.last_epoch, copy.deepcopy(self._scheduler.state_dict())
+    def before_batch(self) -> None:
+        self._positions = {each: _position(each) for each in self._lengths}
+        self._states = [dict(vars(each)) for each in self._all]
         self._settings: list[dict[str, Any]] = [
-            {key: copy.copy(group[key]) for key in ("lr", "momentum", "betas") if key in group}
-            for group in self._scheduler.optimizer.param_groups
+            {key: copy.deepcopy(group[key]) for key in ("lr", "momentum", "betas") if key in group}
+            for group in self._groups
         ]
 
+    def after_batch(self, ends_update: bool, progress: float) -> None:
+        """A loop that says where a scheduler is to be, or steps it several times a batch, has its way."""
+        steps = {each: step for each, before in self._positions.items() if (step := _position(each) - before)}
+        if set(steps.values()) == {1}:
+            self._owed.update(steps)
+            self._undo_only(steps)
+        for scheduler, length in self._lengths.items() if ends_update else ():
+            if scheduler in self._owed:
+                self._owed.remove(scheduler)
+                due = 1 if length is None else min(length - 1, int(progress * length)) - _position(scheduler)
+                for _ in range(int(due)):
+                    scheduler.step()
 
-def hold_schedules(schedulers: Iterable[LRScheduler]) -> list[HeldSchedule]:
-    """One that follows a metric has no pace to keep."""
-    counted = (each for each in schedulers if hasattr(each, "last_epoch") and not isinstance(each, ReduceLROnPlateau))
-    return list(map(HeldSchedule, counted))
+    @contextmanager
+    def still(self) -> Iterator[None]:
+        """Whatever the loop does to its rates meanwhile is undone."""
+        self.before_batch()
+        for scheduler in self._all:
+            if isinstance(scheduler, lr_scheduler.OneCycleLR):
+                scheduler.last_epoch = 0  # it raises past its end
+        try:
+            yield
+        finally:
+            self._undo()
+
+    def _undo_only(self, stepped: Iterable[LRScheduler]) -> None:
+        """Keeps what else has changed the rates, which shows when the same steps are taken again."""
+        rates = [float(group["lr"]) for group in self._groups]
+        self._undo()
+        for scheduler in stepped:
+            scheduler.step()
+        for group, settings, rate in zip(self._groups, self._settings, rates, strict=True):
+            if group["lr"] and abs(rate / group["lr"] - 1) > 1e-9:
+                settings["lr"] = settings["lr"] * (rate / group["lr"])
+        self._undo()
+
+    def _undo(self) -> None:
+        for scheduler, state in zip(self._all, self._states, strict=True):
+            vars(scheduler).update(state)
+        for group, settings in zip(self._groups, self._settings, strict=True):
+            group.update(copy.deepcopy(settings))
 
 
+def children(scheduler: LRScheduler) -> list[LRScheduler]:
+    return [each for each in leaves(vars(scheduler)) if isinstance(each, LRScheduler)]
+
+
+def _position(scheduler: LRScheduler) -> float:
+    return getattr(scheduler, "last_epoch", None) or max(map(_position, children(scheduler)), default=0)
+
+
+@lru_cache(64)
 def _length(scheduler: Any) -> int | None:
-    if milestones := getattr(scheduler, "_milestones", None):  # a warm-up and then the rest, in a SequentialLR
-        last = _length(scheduler._schedulers[-1])
-        return last and milestones[-1] + last
-    return getattr(scheduler, "total_steps", None) or getattr(scheduler, "T_max", None)
+    """The step at which it ends, unless that is only the end of a warm-up."""
+    match scheduler:
+        case lr_scheduler.SequentialLR():
+            last = _length(children(scheduler)[-1])
+            return last and scheduler.state_dict()["_milestones"][-1] + last
+        case lr_scheduler.ChainedScheduler():
+            return max(filter(None, map(_length, children(scheduler))), default=None)
+        case lr_scheduler.LambdaLR():
+            return _first_zero(scheduler.lr_lambdas[0])
+        case lr_scheduler.LinearLR() if scheduler.end_factor >= scheduler.start_factor:
+            return None
+        case lr_scheduler.ConstantLR():
+            return None
+    return next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
+
+
+def _first_zero(factor: Callable[[int], float]) -> int | None:
+    """Not of a factor that only dwindles until it underflows."""
+    last = 0.0
+    with suppress(ArithmeticError, LookupError, TypeError, ValueError):  # the loop may never get that far
+        for step in range(LONGEST_FUNCTION):
+            if (now := factor(step)) <= 0 < last:
+                return step if last > 1e-15 else None
+            last = now
+    return None

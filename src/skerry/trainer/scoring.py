@@ -1,6 +1,8 @@
 """A site's scores on its own held-out rows, which its daemon reports."""
 
 import time
+from contextlib import suppress
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -13,15 +15,21 @@ from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import Metric
+from skerry.formats.withheld import Withheld
+from skerry.learning.align.judging import Judging
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.storage.files import write_atomically
+from skerry.tasks.conversion import convert, screen_of, screened
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import load_state
 from skerry.tasks.scoring import Scores, checked_headline, score
-from skerry.tensors.files import read_state
-from skerry.trainer.feed import random_state_kept
-from skerry.trainer.initial import site_task
+from skerry.tasks.undo import random_state_kept
+from skerry.tensors.files import read_manifest, read_state
+from skerry.tensors.scales import fold
+from skerry.trainer.initial import initial_weights, site_task
 
+SCREENED_BATCHES = 8  # from which a new screen learns which readings are wild
 SPOTCHECK_ROWS = 256
 SPOTCHECKS = 16
 SPOTCHECK_SHARE = 0.05  # the most of the training time that they may take
@@ -31,17 +39,36 @@ def site_info(bundle: Bundle) -> SiteInfo:
     return SiteInfo(bundle.index, len(bundle.plan.sites), bundle.name, bundle.data, bundle.plan.seed)
 
 
-def score_final_model(bundle: Bundle) -> None:
-    """Does nothing if it was done before. The score is None if the task has no held-out rows."""
-    path = StateFolder(bundle.state_dir).score
-    if path.exists():
+def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
+    """Does nothing if it was done before. The score is None if the task has no held-out rows.
+
+    A site that `judges` also scores it on its withheld rows, as a seal would have, unless it was excluded.
+    """
+    folder = StateFolder(bundle.state_dir)
+    if folder.score.exists():
         return
     task, scores = site_task(bundle), None
+    manifest = read_manifest(bundle.final_path) if judges else None
+    if manifest and bundle.name in {each.site for each in manifest.contributors}:
+        with suppress(BadInput):  # a site that cannot read its rows abstains
+            write_atomically(folder.withheld, msgspec.msgpack.encode(_judged(bundle, task)))
     if (rows := task.site_heldout(site_info(bundle))) is not None:
         model = task.build_model()
         load_state(model, read_state(bundle.final_path))
         scores = score(task, model, rows)
-    write_atomically(path, msgspec.json.encode(scores, enc_hook=str))
+    write_atomically(folder.score, msgspec.json.encode(scores, enc_hook=str))
+
+
+def _judged(bundle: Bundle, task: Task) -> Withheld:
+    plan, site, model = bundle.plan, site_info(bundle), convert(task.build_model(), bundle.plan.layout.plain)
+    states = {"average": read_state(bundle.final_path)}
+    states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if plan.parent is not None else {}
+    gradients = TaskGradients(task, model, data := task.site_data(site), site)
+    screen_of(model).has_own_loss = task.loss is not None
+    with task.blamed("reading training rows"):
+        for batch in islice(gradients.batches, SCREENED_BATCHES):
+            screened(model, batch)
+    return Judging(site, row_count(data), plan.training, model, states).by_task(gradients)
 
 
 class Spotcheck:

@@ -13,8 +13,8 @@ from contextlib import contextmanager
 import torch
 from torch import Tensor, nn
 
-from skerry.errors import BadInput
 from skerry.formats.layout import Layout
+from skerry.tasks.tracing.buffers import infinite_start
 
 SLACK = 3.0
 EARLY_STEPS = 8  # the initial weights say little about the scale that a model needs
@@ -46,10 +46,7 @@ class Soundness:
             return False
         for name, infinities in self._masks.items():
             if not _infinities(tensors[name]).equal(infinities):
-                raise BadInput(
-                    f"The model's {name} starts with infinities and training changes it, so it cannot be averaged. "
-                    "Start it from finite values, or register it with persistent=False."
-                )
+                raise infinite_start(name)
         if steps >= EARLY_STEPS:
             self.scale = min(self.scale, self._size / _parabola(steps))
         return True

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Protocol
 
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -13,9 +14,14 @@ from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
 from skerry.formats.plan import Plan
 from skerry.learning.gossip.mixer import Mixer
+from skerry.learning.statistics.panel import Profile
+from skerry.tasks.conversion import column_name, screen_of
 from skerry.tasks.model import load_state, state_of
+from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
-from skerry.trainer.feed import Feed, random_state, set_random_state
+from skerry.trainer.feed import Feed
+from skerry.trainer.optimizers import wrapped_by
+from skerry.trainer.schedules import children
 from skerry.trainer.soundness import Soundness
 from skerry.trainer.tree import flatten, unflatten
 from skerry.trainer.unplanned import check_buffers
@@ -40,8 +46,10 @@ class Trainee:
         rows: int,
         extra: Mapping[str, Stateful],
         initial: Callable[[], State],
+        site: int = 0,
     ) -> None:
         self.model, self.rows = model, rows
+        self._profile = Profile(site, 0, {}, kept=plan.sites[site].name in plan.training.keep_outliers)
         self.feed = Feed(exact=plan.training.steps is not None and not plan.gossip.rounds)
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
@@ -49,6 +57,22 @@ class Trainee:
         self._loop_state: dict[str, Any] | None = None
         self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
         self._reset()
+
+    @property
+    def refusal(self) -> str | None:
+        """Why the site must train no shared weight, if its readings are far from the fleet's."""
+        return self.mixer.scales.refusal
+
+    def notes(self) -> list[str]:
+        if (first := (screen := screen_of(self.model)).first_wild) is None:
+            return []
+        name = column_name(self.model, str(first[0]), first[1])
+        return [f"wild readings were kept out of training {screen.wild_rows:,} times, first in {name}"]
+
+    def vote(self, *, flags: int = 0, unscaled: bool = False) -> None:
+        """On the fleet's loss and scales. Call it before the first batch."""
+        self._profile = replace(self._profile, flags=flags, unscaled=unscaled)
+        self.mixer.scales.vote(self._profile)
 
     def capture(self, clock_progress: float, *, weights_only: bool = False) -> Checkpoint:
         """A copy. Call it between steps. Raises `BadInput` rather than copy what the merge could not afford.
@@ -62,6 +86,7 @@ class Trainee:
         label = Label(
             steps=self.steps, weight=self.rows, typical_weight=typical_weight, behind=not mixer.may_contribute
         )
+        label = replace(label, refused=self.refusal)
         if weights_only:
             return Checkpoint(label, state_of(self.model), {})
         rest = {
@@ -93,7 +118,7 @@ class Trainee:
         if (saved := self._loop_state) is not None:
             self._loop_state = None
             for name in self._extra.keys() & saved["extra"].keys():
-                self._extra[name].load_state_dict(saved["extra"][name])
+                _restore(self._extra[name], saved["extra"][name])
             _apply(saved["settings"], self._optimizer)
             set_random_state(saved["random"])
 
@@ -123,7 +148,7 @@ class Trainee:
             extra |= rest["loop"]["extra"]
         for name, item in self._extra.items():
             if name in extra and not isinstance(item, LRScheduler):
-                item.load_state_dict(extra[name])
+                _restore(item, extra[name])
         for optimizer, values in settings.items():
             _apply(values, optimizer)
 
@@ -133,15 +158,19 @@ class Trainee:
         self.soundness = Soundness(self.model, self._plan.layout)
         plan, others = self._plan, self._extra.values()
         self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self.rows, others, plan.learning)
+        self.mixer.scales.vote(self._profile)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         load_state(self.model, checkpoint.weights)
-        self.steps = checkpoint.label.steps
+        self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:
             return {}
         rest: dict[str, Any] = unflatten(checkpoint.rest)
+        if self._plan.version == 1:  # it guessed its core, so the optimizer's state and gossip's may fit no other
+            self.mixer.load_state_dict({"tally": rest["mixer"]["tally"]})
+            return rest
         try:
-            self._optimizer.load_state_dict(rest["optimizer"])
+            _restore(self._optimizer, rest["optimizer"])
         except (ValueError, KeyError) as error:
             raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
         self.mixer.load_state_dict(rest["mixer"])
@@ -154,6 +183,16 @@ class Trainee:
 
 def _devices(model: nn.Module) -> list[torch.device]:
     return [parameter.device for parameter in model.parameters()]
+
+
+def _restore(item: Stateful, state: Any) -> None:
+    """An optimizer keeps its groups, which it may share with one that it wraps."""
+    groups = list(getattr(item, "param_groups", ()))
+    item.load_state_dict(state)
+    if isinstance(item, Optimizer):
+        for group, loaded in zip(groups, item.param_groups, strict=True):
+            group.update(loaded)
+        item.param_groups[:] = groups
 
 
 def _settings(optimizer: Optimizer) -> list[dict[str, Any]]:
@@ -170,10 +209,11 @@ def _find_schedulers(optimizer: Optimizer) -> list[LRScheduler]:
 
     Listing all objects would also take hold of tuples that other threads are still building, which makes those fail.
     """
-    holders = gc.get_referrers(optimizer)
+    optimizers = optimizer, *wrapped_by(optimizer)
+    holders = gc.get_referrers(*optimizers)
     holders += gc.get_referrers(*(holder for holder in holders if type(holder) is dict))
     found = [holder for holder in holders if issubclass(type(holder), LRScheduler)]
-    return [scheduler for scheduler in found if getattr(scheduler, "optimizer", None) is optimizer]
+    return [scheduler for scheduler in found if getattr(scheduler, "optimizer", None) in optimizers]
 
 
 def _schedulers_of(optimizer: Optimizer, named: Iterable[object]) -> dict[str, Stateful]:
@@ -182,6 +222,6 @@ def _schedulers_of(optimizer: Optimizer, named: Iterable[object]) -> dict[str, S
     They are known by their class, so two of one class must be `named` by the user. Those are left out here.
     """
     ours = _find_schedulers(optimizer)
-    nested = [child for scheduler in ours for child in getattr(scheduler, "_schedulers", ())]
+    nested = [child for scheduler in ours for child in children(scheduler)]
     covered = set(map(id, (*nested, *named)))
     return {type(scheduler).__name__: scheduler for scheduler in ours if id(scheduler) not in covered}

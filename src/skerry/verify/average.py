@@ -76,7 +76,7 @@ class Average:
                 if band.grid and (fades := table[:, count + index]).any():
                     weighted += fades[rows[start + here]] * fade_unit(initial[tensor.name]) * before.astype(np.float64)
                 mean = weighted / float(weight * _magnification(band, tensor))
-                expected = mean.astype(before.dtype) if band.kind == "values" else _moved(before, mean)
+                expected = mean.astype(before.dtype) if band.kind == "values" else moved(before, mean)
                 names = (tensor.name, *tensor.aliases)
                 if slack and tensor.name in slack:
                     gaps = np.abs(final[tensor.name].reshape(-1)[here] - expected)
@@ -171,7 +171,7 @@ def _magnification(band: Band, tensor: TensorSpec) -> int:
     return 1 << min(8, ((largest // tensor.size).bit_length() - 1) // 2)
 
 
-def _moved(before: Table, change: Table) -> Table:
+def moved(before: Table, change: Table) -> Table:
     after: Table
     if "float" in before.dtype.name:
         limit = float(ml_dtypes.finfo(before.dtype).max)  # type: ignore[no-untyped-call]

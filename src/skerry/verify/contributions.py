@@ -13,7 +13,7 @@ from skerry.fleet.state_owner import STATE_DIR
 from skerry.formats.manifest import Contributor, Manifest, contribution_digest
 from skerry.formats.plan import Plan
 from skerry.formats.series import copy_series, piece_key
-from skerry.storage.sqlite import SqliteReader
+from skerry.storage.sqlite import read_values
 from skerry.verify.average import Amount, Average
 from skerry.verify.fetched import FetchedFolder
 
@@ -90,9 +90,6 @@ class _Cell:
     def _whole_copies(self, series: str) -> Iterator[tuple[str, list[bytes]]]:
         keys = [piece_key(series, piece) for piece in range(self.plan.merge.pieces)]
         for name in (self.plan.sites[member].name for member in self.members):
-            with (
-                suppress(OSError),
-                SqliteReader(StateFolder(self.sites_folder / name / STATE_DIR).piece_db) as database,
-            ):
-                if len(database.keys(piece_key(series, 0)[:-1])) == len(keys) and all(copy := database.get(keys)):
+            with suppress(OSError):
+                if all(copy := read_values(StateFolder(self.sites_folder / name / STATE_DIR).piece_db, keys)):
                     yield name, [piece for piece in copy if piece]

@@ -5,8 +5,9 @@ from pathlib import Path
 import msgspec
 
 from skerry.daemon.snapshot import Snapshot
-from skerry.fleet.bundle import FINAL_FILE, PLAN_FILE
-from skerry.formats.documents import read_json
+from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, PLAN_FILE
+from skerry.formats.documents import read_file, read_json
+from skerry.formats.migration import read_plan
 from skerry.formats.plan import Plan
 from skerry.storage.files import write_atomically
 from skerry.verify.record import INITIAL_FILE
@@ -21,6 +22,8 @@ class FetchedFolder:
         self.path = path
         self.plan_path = path / PLAN_FILE
         self.initial_path = path / INITIAL_FILE
+        self.average_path = path / AVERAGE_FILE
+        self.correction_path = path / "correction.msgpack"
         self.final_path = path / FINAL_FILE
         self.summaries_path = path / "summaries.json"
         self.download_path = path / "partial" / "pieces.db"
@@ -29,14 +32,19 @@ class FetchedFolder:
 
     def contents(self) -> list[Path]:
         """All that `fetch` writes, replaces or deletes once it has put the plan here."""
-        models = [self.final_path, self.initial_path]
+        models = [self.final_path, self.average_path, self.correction_path, self.initial_path]
         return [*models, self.summaries_path, self.download_path.parent, self._audit_path, self._pieces_dir]
 
     def plan(self) -> Plan:
-        return read_json(self.plan_path, Plan)
+        return read_plan(self.plan_path)
 
     def summaries(self) -> dict[str, Snapshot]:
         return read_json(self.summaries_path, dict[str, Snapshot]) if self.summaries_path.exists() else {}
+
+    def correction(self) -> list[bytes] | None:
+        """Its chunks."""
+        path = self.correction_path
+        return read_file(path, msgspec.msgpack.Decoder(list[bytes]).decode) if path.exists() else None
 
     def audit(self) -> list[int]:
         """The pieces that were chosen to be brought of every contribution."""

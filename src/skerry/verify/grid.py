@@ -32,7 +32,7 @@ class Grid:
         exponents = np.full(numbers.shape, min((level for level, width, _ in segments if width), default=0))
         for row, ((level, width, body), counts) in enumerate(zip(segments, self._counts, strict=True)):
             if width:
-                (tensors,), bits = counts.nonzero(), _Bits(body)
+                (tensors,), bits = counts.nonzero(), Bits(body)
                 offsets, fades, multiples = (bits.integers(n) for n in (len(tensors), len(tensors), int(counts.sum())))
                 numbers = numbers.astype(np.result_type(numbers, fades, multiples), copy=False)
                 numbers[row, : len(multiples)], numbers[row, self.width + tensors] = multiples, fades
@@ -46,7 +46,7 @@ def fade_unit(initial: Table) -> float:
     return 2.0 ** (-10 - math.frexp(largest)[1]) if math.isfinite(largest) and largest else 0.0
 
 
-class _Bits:
+class Bits:
     def __init__(self, body: bytes) -> None:
         self._bits, self._next = np.unpackbits(np.frombuffer(body, np.uint8)), 0
         self._ones = np.flatnonzero(self._bits)

@@ -3,19 +3,17 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
 
 from skerry.errors import EXCLUDED_STATUS
 from skerry.fleet.cells import KEEPERS
 from skerry.fleet.units import format_bytes
-from skerry.formats.documents import read_json
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.score import IN_POINTS, shown
 from skerry.formats.status import SiteStatus
 from skerry.verify import record
 from skerry.verify.record import RunRecord, SiteRecord
-from skerry.verify.summary import spending
+from skerry.verify.traffic import spending
 from skerry.verify.verdict import Check, except_for, judged, listed, unchecked
 
 MOST_GAP = 2.0  # in points; or in percent of the baseline's headline, for a task that has no score in points
@@ -26,13 +24,15 @@ def manifest_matches_events(run: RunRecord, manifest: Manifest) -> Check:
     outcomes = {entry.site: entry.digest for entry in manifest.contributors}
     outcomes |= {entry.site: entry.reason for entry in manifest.excluded}
     contributors = {entry.site: entry for entry in manifest.contributors}
-    problems = []
+    problems, average_digest = [], manifest.average_digest or manifest.model_digest
     for site in run.sites:
         for event in site.named("decided"):
             if outcomes[event["of"]] != event.get("digest", event.get("reason")):
                 problems.append(f"{site.name} logged another decision about {event['of']}")
         if any(event["model_digest"] != manifest.model_digest for event in site.named("finished")):
             problems.append(f"{site.name} finished with another model")
+        if any(event["model_digest"] != average_digest for event in site.named("averaged")):
+            problems.append(f"{site.name} logged another average")
         frozen = [(event["digest"], event["weight"], event["steps"]) for event in site.named("frozen")]
         entry = contributors.get(site.name)
         if entry and not site.log_is_gone and (entry.digest, entry.weight, entry.steps) not in frozen:
@@ -122,15 +122,14 @@ def within_budget(run: RunRecord) -> Check:
 
 
 def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
-    paths = [run.folder / record.SUMMARY_FILE, run.folder / record.BASELINE_FILE]
-    if not all(path.is_file() for path in paths):
+    summary, baseline = run.document(record.SUMMARY_FILE), run.document(record.BASELINE_FILE)
+    if not (summary and baseline):
         return unchecked(5, "accuracy", "there is no baseline; use `skerry local --baseline`")
-    summary, baseline = (read_json(path, dict[str, Any]) for path in paths)
     if summary.get("model_digest") != manifest.model_digest:
         return judged(5, "accuracy", [f"{record.SUMMARY_FILE} scores another model"], "")
     if any(baseline.get(key, summary[key]) != summary[key] for key in ("sites", "seed")):
         return unchecked(5, "accuracy", f"{record.BASELINE_FILE} is for another number of sites, or another seed")
-    ours, best = _scores_in(summary), _scores_in(baseline)
+    ours, best = record.scores_in(summary), record.scores_in(baseline)
     metrics = [metric for metric in shown(best, run.plan.training.metric) if metric.name in ours]
     if not metrics:
         return unchecked(5, "accuracy", "the task has no held-out rows, or no score")
@@ -139,7 +138,7 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
         value, target = metric.of(ours), float(best[metric.name])
         digits = ".1f" if metric.name in IN_POINTS else ".4g"
         value = math.nan if value is None else value
-        lines.append(f"{metric.name.replace('_', ' ')} {value:{digits}} against {target:{digits}}")
+        lines.append(f"{metric.words} {value:{digits}} against {target:{digits}}")
         most_gap = MOST_GAP if metric.name in IN_POINTS else MOST_GAP / 100 * abs(target)
         is_judged = metric.name in IN_POINTS or len(metrics) == 1
         if is_judged and not (gap := metric.merit(target) - metric.merit(value)) <= most_gap:
@@ -147,25 +146,22 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
     return judged(5, "accuracy", problems, "; ".join(lines))
 
 
-def _scores_in(document: dict[str, Any]) -> dict[str, Any]:
-    """A baseline of format version 1 has only the two accuracies."""
-    accuracies = {name: document[name] for name in IN_POINTS if document.get(name) is not None}
-    return {**document.get("score", {}), **accuracies}
-
-
 def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) -> Iterator[Check]:
     """All that can be told from the statuses that the observer fetched."""
     if not reports:
         return
     finished = [report for report in reports if report.model_digest]
+    digests = {r.site: r.average_digest if manifest.stage == "average" else r.model_digest for r in reports}
     counted = {entry.site for entry in manifest.contributors}
     saved = [report.site for report in reports if report.saved]
     heard = {report.site for report in reports}
     silent = [site.name for site in plan.sites if site.name not in heard]
     others = [
-        f"{report.site} holds another model" for report in finished if report.model_digest != manifest.model_digest
+        f"{site} holds another model" for site, each in digests.items() if each not in (None, manifest.model_digest)
     ]
-    detail = f"{len(finished):,} of {len(reports):,} sites report this model"
+    if average := manifest.average_digest:
+        others += [f"{r.site} holds another average" for r in reports if r.average_digest not in (None, average)]
+    detail = f"{sum(map(bool, digests.values())):,} of {len(reports):,} sites report this model"
     yield except_for(silent, judged(1, "identical", others, detail))
     dropped = [f"the saved contribution of {site} is not in the model" for site in saved if site not in counted]
     detail = f"the {len(saved):,} sites that report being saved are in the model"

@@ -10,10 +10,11 @@ from msgspec import Struct
 
 from skerry.daemon.event_log import read_events
 from skerry.daemon.snapshot import Snapshot, read_snapshot
-from skerry.fleet.bundle import EVENTS_FILE, FINAL_FILE, PLAN_FILE, SITES_DIR, STATUS_FILE
+from skerry.fleet.bundle import AVERAGE_FILE, EVENTS_FILE, FINAL_FILE, PLAN_FILE, SITES_DIR, STATUS_FILE
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.formats.documents import read_json
-from skerry.formats.plan import Plan
+from skerry.formats.migration import read_plan
+from skerry.formats.score import IN_POINTS
 
 RECORD_VERSION = 1
 MARKER_FILE = "rehearsal.json"
@@ -61,6 +62,10 @@ class SiteRecord:
     folder: Path
 
     @property
+    def average_path(self) -> Path:
+        return self.folder / AVERAGE_FILE
+
+    @property
     def final_path(self) -> Path:
         return self.folder / FINAL_FILE
 
@@ -94,6 +99,12 @@ class SiteRecord:
         return [event for event in self.events if event["event"] in names]
 
 
+def scores_in(document: dict[str, Any]) -> dict[str, Any]:
+    """A baseline of format version 1 has only the two accuracies."""
+    accuracies = {name: document[name] for name in IN_POINTS if document.get(name) is not None}
+    return {**document.get("score", {}), **accuracies}
+
+
 def is_rehearsal(folder: Path) -> bool:
     return (folder / SITES_DIR).is_dir() and (folder / PLAN_FILE).is_file()
 
@@ -101,7 +112,7 @@ def is_rehearsal(folder: Path) -> bool:
 class RunRecord:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.plan = read_json(folder / PLAN_FILE, Plan)
+        self.plan = read_plan(folder / PLAN_FILE)
         self.sites = [
             SiteRecord(index, site.name, folder / SITES_DIR / site.name) for index, site in enumerate(self.plan.sites)
         ]
@@ -113,6 +124,10 @@ class RunRecord:
     @cached_property
     def unlogged(self) -> list[str]:
         return [site.name for site in self.sites if not site.events]
+
+    def document(self, name: str) -> dict[str, Any]:
+        """The summary or the baseline, in any version. Empty if the folder has none."""
+        return read_json(self.folder / name, dict[str, Any]) if (self.folder / name).is_file() else {}
 
     @cached_property
     def faults(self) -> list[FaultEntry]:

@@ -2,22 +2,23 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable
 from typing import Any
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from skerry.budget.meter import MERGE_PURPOSES
+from skerry.daemon.snapshot import withheld_scores
 from skerry.fleet.bundle import file_digest
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.score import Metric, headline
-from skerry.formats.status import Waiting
+from skerry.formats.status import SiteStatus, Waiting
+from skerry.formats.withheld import WithheldScores
 from skerry.planning.forecast import forecast
 from skerry.tensors.files import read_manifest
 from skerry.verify.record import RECORD_VERSION, RunRecord, SiteRecord
+from skerry.verify.traffic import kernel_bytes_both_ways, spending, traffic_of
 
 
 class Range(Struct, frozen=True):
@@ -39,6 +40,8 @@ class Summary(Struct, frozen=True, kw_only=True):
     contributors: int
     saved: int | None = None  # contributors that three peers acknowledged
     excluded: int
+    exclusions: dict[str, str] = {}  # why each was
+    data_notes: dict[str, list[str]] = {}  # what sites remarked on in their rows
     distinct_final_models: int
     model_digest: str | None
     bits: float | None
@@ -55,10 +58,15 @@ class Summary(Struct, frozen=True, kw_only=True):
     merge_window_s: float | None
     merge_window_T: float | None
     merge_floor_T: float  # for the passes that were made
-    commit_window_T: float | None = None  # from the first frozen contribution
+    commit_window_T: float | None = None  # from the first frozen contribution until every survivor held the average
     commit_floor_T: float | None = None
-    passes_planned: int = 0
-    correction: Correction | None = None  # what aligning added at most sites
+    passes_planned: int = 0  # of all turns together
+    passes: int = 0
+    correction: Correction | None = None  # the sealed one
+    cut_short: str | None = None  # what ended aligning early
+    is_falling: bool = False  # the loss still fell when aligning ended
+    withheld: WithheldScores | None = None
+    average_score: dict[str, Any] = {}  # as `score` is the final model's, on the fleet's held-out rows
     overtime_s: float  # how long after the deadline the last site finished
     steps_planned: int | None
     steps: Range
@@ -81,53 +89,12 @@ class Summary(Struct, frozen=True, kw_only=True):
         return self.distinct_final_models == 1 and not self.unfinished and not self.over_budget
 
 
-@dataclass(frozen=True)
-class Traffic:
-    """One site's bytes over all of its incarnations."""
-
-    metered_bytes: int
-    kernel_bytes: int | None
-    by_purpose: Counter[str]
-
-    @property
-    def sent_bytes(self) -> int:
-        return max(self.metered_bytes, self.kernel_bytes or 0)
-
-
-def traffic_of(site: SiteRecord) -> Traffic:
-    """A node that was killed never gave its last figure, so it counts as having sent all that it was allowed to."""
-    incarnations: list[dict[str, Any]] = []
-    for event in site.named("started", "bytes"):
-        if event["event"] == "started":
-            incarnations.append({"spent": 0, "by_purpose": {}, "ceiling": 0})
-        else:
-            incarnations[-1] = event
-    by_purpose = sum((Counter(last["by_purpose"]) for last in incarnations), Counter[str]())
-    by_purpose["unreported"] = sum(
-        max(0, last["ceiling"] - last["spent"]) for last in incarnations if not last.get("final")
-    )
-    return Traffic(by_purpose.total(), site.launch.kernel_bytes, by_purpose)
-
-
-def spending(run: RunRecord) -> Iterator[tuple[str, int, int]]:
-    """Each site's name with its bytes and their limit. Only the kernel counts what is received."""
-    for planned, site in zip(run.plan.sites, run.sites, strict=True):
-        yield site.name, traffic_of(site).sent_bytes, planned.budget_bytes
-        if run.plan.link.billing == "both" and (both_ways_bytes := _both_ways_bytes(site)):
-            yield site.name, both_ways_bytes, planned.billed_budget_bytes
-
-
-def _both_ways_bytes(site: SiteRecord) -> int | None:
-    received_bytes = site.launch.kernel_received_bytes
-    return None if received_bytes is None else received_bytes + (site.launch.kernel_bytes or 0)
-
-
 def merge_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
     """From the fleet's last training step until the last of these sites held the model.
 
     Steps that run past the cutoff do not shorten it. Of a site that finished twice, the first counts.
     """
-    if (end_unix_s := _last_finish_unix_s(sites)) is None:
+    if (end_unix_s := _last_unix_s(sites, "finished")) is None:
         return None
     cutoff_unix_s = run.plan.start_unix_s + run.plan.cutoff_s
     last_steps = [event["time"] for site in run.sites for event in site.named("trained")]
@@ -136,26 +103,31 @@ def merge_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
 
 
 def commit_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
-    """From the fleet's first frozen contribution until the last of these sites held the model."""
+    """From the fleet's first frozen contribution until the last of these sites held the average."""
     freezes: list[float] = [event["time"] for site in run.sites for event in site.named("frozen")]
-    end_unix_s = _last_finish_unix_s(sites)
+    end_unix_s = _last_unix_s(sites, "averaged", "finished")
     return end_unix_s - min(freezes) if end_unix_s and freezes else None
 
 
-def merge_floor_s(plan: Plan, manifest: Manifest | None) -> float:
-    """Aligning may stop before its planned passes, and the floor then falls with it."""
-    if plan.align and manifest:
-        passes = manifest.corrections[0].passes if manifest.corrections else 0
-        plan = replace(plan, align=replace(plan.align, sums=replace(plan.align.sums, passes=passes)))
-    return forecast(plan).floor_s
+def merge_floor_s(plan: Plan, passes: int) -> float:
+    """What links and round trips allow. Aligning may stop before its planned passes, and the floor falls with it."""
+    expected = forecast(plan)
+    share = min(1, passes / plan.align.sums.passes(len(plan.cells))) if plan.align else 0
+    return expected.commit_floor_s + share * (expected.floor_s - expected.commit_floor_s)
 
 
-def _last_finish_unix_s(sites: list[SiteRecord]) -> float | None:
-    return max((site.named("finished")[0]["time"] for site in sites if site.named("finished")), default=None)
+def passes_made(manifest: Manifest | None, statuses: Iterable[SiteStatus]) -> int:
+    """Whether or not their correction was sealed."""
+    sealed = (each.passes for each in manifest.corrections) if manifest else ()
+    return max((*sealed, *(status.align.passes for status in statuses if status.align)), default=0)
 
 
-def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> Summary:
-    """`score` is that of the final model on the fleet's held-out rows."""
+def _last_unix_s(sites: list[SiteRecord], *events: str) -> float | None:
+    return max((site.named(*events)[0]["time"] for site in sites if site.named(*events)), default=None)
+
+
+def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, Any], peak_memory_bytes: int) -> Summary:
+    """The scores are those of the final model and of the average on the fleet's held-out rows."""
     plan, expected = run.plan, forecast(run.plan)
     manifest = read_manifest(run.finished[0].final_path) if run.finished else None
     survivors = [site for site in run.sites if not site.launch.lost]
@@ -168,6 +140,7 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
     saved_digests = {event["digest"] for site in run.sites for event in site.named("saved")}
     trainers = [site.snapshot.trainer for site in run.sites if site.snapshot]
     last_unix_s = max((event["time"] for site in survivors for event in site.named("finished")), default=0)
+    passes = passes_made(manifest, (site.snapshot.site for site in run.sites if site.snapshot))
     return Summary(
         run=plan.name,
         seed=plan.seed,
@@ -180,6 +153,12 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
         contributors=len(manifest.contributors) if manifest else 0,
         saved=sum(entry.digest in saved_digests for entry in manifest.contributors) if manifest else 0,
         excluded=len(manifest.excluded) if manifest else 0,
+        exclusions={entry.site: entry.reason for entry in manifest.excluded} if manifest else {},
+        data_notes={
+            s.name: list(s.snapshot.trainer.data_notes)
+            for s in run.sites
+            if s.snapshot and s.snapshot.trainer.data_notes
+        },
         distinct_final_models=len({file_digest(site.final_path) for site in run.finished}),
         model_digest=manifest.model_digest if manifest else None,
         bits=plan.merge.bits,
@@ -189,16 +168,21 @@ def summarise(run: RunRecord, score: dict[str, Any], peak_memory_bytes: int) -> 
         max_bytes_sent=max(entry.sent_bytes for entry in traffic),
         max_metered_bytes=max(entry.metered_bytes for entry in traffic),
         max_kernel_bytes=max((entry.kernel_bytes for entry in traffic if entry.kernel_bytes), default=None),
-        max_kernel_bytes_both_ways=max(filter(None, map(_both_ways_bytes, run.sites)), default=None),
+        max_kernel_bytes_both_ways=max(filter(None, map(kernel_bytes_both_ways, run.sites)), default=None),
         bytes_by_purpose=dict(by_purpose),
         merge_share_of_bytes=merge_bytes / max(1, sum(entry.sent_bytes for entry in traffic)),
         T_s=expected.model_time_s,
         merge_window_s=window_s,
         merge_window_T=None if window_s is None else window_s / expected.model_time_s,
-        merge_floor_T=merge_floor_s(plan, manifest) / expected.model_time_s,
+        merge_floor_T=merge_floor_s(plan, passes) / expected.model_time_s,
         commit_window_T=None if commit_s is None else commit_s / expected.model_time_s,
         commit_floor_T=expected.commit_floor_s / expected.model_time_s,
-        passes_planned=plan.align.sums.passes if plan.align else 0,
+        passes_planned=plan.align.sums.passes(len(plan.cells)) if plan.align else 0,
+        passes=passes,
+        cut_short=manifest.cut_short if manifest else None,
+        is_falling=bool(manifest and manifest.is_falling),
+        withheld=withheld_scores(plan, manifest, (site.snapshot for site in run.sites)),
+        average_score=average_score,
         correction=manifest.corrections[0] if manifest and manifest.corrections else None,
         overtime_s=max(0.0, last_unix_s - plan.start_unix_s - plan.duration_s),
         steps_planned=plan.training.steps,

@@ -4,11 +4,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import Manifest
 
 Status = Literal["passed", "failed", "not checked"]
+Kind = Literal["model", "rehearsal", "fetched"]
+Gaps = Mapping[str, str]
 
 PROMISES = (
     "Every site holds one model: the weighted average of the listed contributions",
@@ -19,10 +22,12 @@ PROMISES = (
 )
 _NEEDED = {1: {"file", "average"}, 2: {"counted"}, 3: {"resumed"}, 4: {"told"}, 5: {"budget", "accuracy"}}
 _MOST_LISTED = 5
+USE = 0  # in place of a promise's number
+EXCUSED_SHARE = 1 / 3  # of the fleet: up to this many excluded sites may be missing from a check that passes
 
 
 class Check(Struct, frozen=True):
-    promise: int  # from 1
+    promise: int  # from 1, or USE
     name: str
     status: Status
     detail: str
@@ -38,10 +43,13 @@ class Promise(Struct, frozen=True):
 
 class Verdict(Struct, frozen=True):
     ok: bool  # nothing failed; some promises may not have been checked
-    kind: Literal["model", "rehearsal", "fetched"]
+    kind: Kind
     promises: list[Promise]
     manifest: Manifest | None
     unseen: dict[str, str]  # what is missing, for each site that some check could not be made for
+    promises_ok: bool  # no promise failed, whether or not the model is of use
+    use: list[Check]
+    notes: list[str]
 
     @property
     def gaps(self) -> list[str]:
@@ -53,13 +61,14 @@ class Verdict(Struct, frozen=True):
 
 
 def verdict_of(
-    kind: Literal["model", "rehearsal", "fetched"],
+    kind: Kind,
     checks: list[Check],
     manifest: Manifest | None,
-    gaps: Mapping[str, str] | None = None,
+    gaps: Gaps | None = None,
+    notes: Iterable[str] = (),
 ) -> Verdict:
     """`gaps` says what is missing of each site that a check may name as unseen."""
-    promises = []
+    promises, checks = [], [_allowing_for_gaps(check, manifest) for check in checks]
     for number, text in enumerate(PROMISES, 1):
         own = [check for check in checks if check.promise == number]
         found = {check.status for check in own}
@@ -70,7 +79,24 @@ def verdict_of(
         promises.append(Promise(number, text, status, own))
     needed = {site for check in checks for site in check.unseen}
     unseen = {site: gap for site, gap in (gaps or {}).items() if site in needed}
-    return Verdict(all(check.status != "failed" for check in checks), kind, promises, manifest, unseen)
+    failed = {check.promise for check in checks if check.status == "failed"}
+    use = [check for check in checks if check.promise == USE]
+    return Verdict(not failed, kind, promises, manifest, unseen, failed <= {USE}, use, list(notes))
+
+
+def _allowing_for_gaps(check: Check, manifest: Manifest | None) -> Check:
+    """A check that lacks some sites' records can fail on the others', but it cannot pass.
+
+    Some sites of a large fleet are always away, though, and those that were excluded have no part in the model.
+    """
+    if not check.unseen or check.status == "failed":
+        return check
+    excluded = {entry.site for entry in manifest.excluded} if manifest else set()
+    sites = len(excluded) + len(manifest.contributors) if manifest else 0
+    if excluded.issuperset(check.unseen) and len(check.unseen) <= EXCUSED_SHARE * sites:
+        return replace(check, detail=f"{check.detail}; no record of the excluded {listed(check.unseen)}")
+    detail = f"no record of {listed(check.unseen)}. For the other sites: {check.detail}"
+    return replace(check, status="not checked", detail=detail)
 
 
 def judged(promise: int, name: str, problems: Sequence[str], otherwise: str) -> Check:
@@ -86,12 +112,7 @@ def unchecked(promise: int, name: str, why: str) -> Check:
 
 
 def except_for(sites: Iterable[str], check: Check) -> Check:
-    """A check that lacked these sites' records can still fail on the others', but it cannot pass."""
-    unseen = tuple(dict.fromkeys(sites))
-    if unseen and check.status != "failed":
-        detail = f"no record of {listed(unseen)}. For the other sites: {check.detail}"
-        return Check(check.promise, check.name, "not checked", detail, unseen)
-    return Check(check.promise, check.name, check.status, check.detail, unseen)
+    return replace(check, unseen=tuple(dict.fromkeys(sites)))
 
 
 def listed(items: Sequence[str], separator: str = ", ") -> str:

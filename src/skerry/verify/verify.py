@@ -1,32 +1,29 @@
-"""Checks a final model, a rehearsal's folder or a fetched folder, as far as the evidence in it goes."""
+"""Checks a model file, a rehearsal's folder or a fetched folder, as far as the evidence in it goes."""
 
-import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
+from skerry.daemon.folder import StateFolder
+from skerry.daemon.snapshot import Snapshot, withheld_scores
 from skerry.errors import BadInput
-from skerry.fleet.bundle import FINAL_FILE, SITES_DIR, file_digest
-from skerry.formats.manifest import Manifest
+from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SITES_DIR, file_digest
+from skerry.fleet.state_owner import STATE_DIR
 from skerry.formats.plan import Plan
-from skerry.tensors.files import read_manifest, read_state
-from skerry.tensors.state import State, tensors_digest
+from skerry.formats.score import Scores, pooled_scores
+from skerry.tensors.files import read_state
+from skerry.tensors.state import tensors_digest
 from skerry.verify import promises, record
 from skerry.verify.average import Average
 from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_stored
+from skerry.verify.correction import stored_chunks
 from skerry.verify.fetched import FetchedFolder
+from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
 from skerry.verify.units import as_averaged
-from skerry.verify.verdict import Check, Verdict, except_for, judged, listed, unchecked, verdict_of
-
-
-@dataclass(frozen=True)
-class _Final:
-    """A final model whose file is sound."""
-
-    manifest: Manifest
-    state: State
+from skerry.verify.use import notes, use_checks
+from skerry.verify.verdict import Check, Gaps, Kind, Verdict, except_for, judged, listed, unchecked, verdict_of
 
 
 def verify(path: Path) -> Verdict:
@@ -36,42 +33,80 @@ def verify(path: Path) -> Verdict:
         return _verify_rehearsal(RunRecord(path))
     if (fetched := FetchedFolder(path)).summaries_path.is_file():
         return _verify_fetched(fetched)
-    if path.is_dir() and not (path := path / FINAL_FILE).is_file():
-        raise BadInput(f"{path.parent} holds no final model. Give a model file, or the folder of `local` or `fetch`.")
-    check, final = _open_final(path, None)
+    check, model = open_model(_newest_model(path, "Give a model file, or the folder of `local` or `fetch`"), None)
     average = unchecked(1, "average", "the contributions are not in a model file; verify the run's folder")
-    return verdict_of("model", [check, average], final.manifest if final else None)
+    return _verdict("model", [check, average], model)
+
+
+def _newest_model(path: Path, advice: str) -> Path:
+    for each in (path, path / FINAL_FILE, path / AVERAGE_FILE):
+        if each.is_file():
+            return each
+    raise BadInput(f"{path} holds no final model, and no average. {advice}.")
+
+
+def _verdict(
+    kind: Kind,
+    checks: list[Check],
+    model: Model | None,
+    gaps: Gaps | None = None,
+    heldout: Scores | None = None,
+    plan: Plan | None = None,
+    snapshots: Iterable[Snapshot | None] = (),
+) -> Verdict:
+    if model is None:
+        return verdict_of(kind, checks, None, gaps)
+    withheld = withheld_scores(plan, model.manifest, snapshots) if plan else model.manifest.withheld
+    use = use_checks(
+        model.manifest, withheld, heldout, plan.training.metric if plan else None, trusted=kind == "rehearsal"
+    )
+    return verdict_of(kind, checks + use, model.manifest, gaps, notes(model.manifest))
 
 
 def _verify_rehearsal(run: RunRecord) -> Verdict:
     checks, gaps = [promises.everyone_finished(run), promises.within_budget(run)], promises.gaps(run)
-    if not run.finished:
-        return verdict_of("rehearsal", [unchecked(1, "file", "no site has finished"), *checks], None, gaps)
-    digests = {site.name: file_digest(site.final_path) for site in run.finished}
-    commonest = Counter(digests.values()).most_common(1)[0][0]
-    others = [f"{name} holds another file" for name, digest in digests.items() if digest != commonest]
-    check, final = _open_final(next(s.final_path for s in run.finished if digests[s.name] == commonest), run.plan)
-    identical = judged(1, "identical", others, f"{len(digests):,} sites hold the same bytes")
+    averaged = [site.average_path for site in run.sites if site.average_path.is_file()]
+    if not (paths := [site.final_path for site in run.finished] or averaged):
+        return _verdict("rehearsal", [unchecked(1, "file", "no site has finished"), *checks], None, gaps)
+    path, others = _commonest(paths)
+    average_path, other_averages = _commonest(averaged) if averaged else (path.with_name(AVERAGE_FILE), [])
+    check, model = open_model(path, run.plan)
+    if model and model.manifest.average_digest:
+        others += [f"{site.name} has no {AVERAGE_FILE}" for site in run.finished if site.average_path not in averaged]
+    problems = list(dict.fromkeys(others + other_averages))
+    identical = judged(1, "identical", problems, f"{len(paths):,} sites hold the same bytes")
     checks = [except_for((site.name for site in run.sites if _may_have_had_a_model(site)), identical), check, *checks]
-    if final is None:
-        return verdict_of("rehearsal", checks, None, gaps)
-    checks.append(promises.manifest_matches_events(run, final.manifest))
+    if model is None:
+        return _verdict("rehearsal", checks, None, gaps)
+    manifest, holders = model.manifest, dict[str, list[str]]()
+    databases = (StateFolder(site.folder / STATE_DIR).piece_db for site in run.finished)
+    chunks_named = partial(stored_chunks, databases, run.plan.layout)
+    average = check_correction(checks, run.plan, model, average_path, chunks_named)
+    checks.append(promises.manifest_matches_events(run, manifest))
     try:
-        sums = sum_stored(run.folder / SITES_DIR, run.plan, final.manifest)
+        sums = sum_stored(run.folder / SITES_DIR, run.plan, manifest)
     except ValueError as error:
-        sums = []
         checks.append(judged(1, "average", [f"a stored contribution is malformed: {error}"], ""))
     else:
-        checks.append(_check_stored(run, final, sums))
-    holders = {site: names for cell in sums for site, names in cell.holders.items()}
+        checks += [_check_stored(run, average, sums)] if average else []
+        holders = {site: names for cell in sums for site, names in cell.holders.items()}
     checks += [
-        promises.saved_are_counted(run, final.manifest),
+        promises.saved_are_counted(run, manifest),
         promises.keepers_hold_copies(run, holders),
-        promises.steps_count_once(run, final.manifest),
-        promises.excluded_are_told(run, final.manifest),
-        promises.near_baseline(run, final.manifest),
+        promises.steps_count_once(run, manifest),
+        promises.excluded_are_told(run, manifest),
+        promises.near_baseline(run, manifest),
     ]
-    return verdict_of("rehearsal", checks, final.manifest, gaps)
+    summary = run.document(record.SUMMARY_FILE)
+    heldout = summary.get("score") if summary.get("model_digest") == manifest.model_digest else None
+    return _verdict("rehearsal", checks, model, gaps, heldout, run.plan, (site.snapshot for site in run.finished))
+
+
+def _commonest(paths: list[Path]) -> tuple[Path, list[str]]:
+    digests = {path: file_digest(path) for path in paths}
+    commonest = Counter(digests.values()).most_common(1)[0][0]
+    others = [f"{path.parent.name} holds another file as {path.name}" for path in paths if digests[path] != commonest]
+    return next(path for path in paths if digests[path] == commonest), others
 
 
 def _may_have_had_a_model(site: SiteRecord) -> bool:
@@ -80,56 +115,20 @@ def _may_have_had_a_model(site: SiteRecord) -> bool:
 
 def _verify_fetched(folder: FetchedFolder) -> Verdict:
     plan, snapshots = folder.plan(), folder.summaries()
-    if not folder.final_path.is_file():
-        raise BadInput(f"{folder.path} holds no final model yet. Run `skerry fetch` again once a site has finished.")
-    check, final = _open_final(folder.final_path, plan)
-    if final is None:
-        return verdict_of("fetched", [check], None)
-    reports = promises.from_reports(plan, final.manifest, [snapshot.site for snapshot in snapshots.values()])
+    check, model = open_model(_newest_model(folder.path, "Run `skerry fetch` again once a site has finished"), plan)
+    if model is None:
+        return _verdict("fetched", [check], None)
+    checks = [check]
+    if average := check_correction(checks, plan, model, folder.average_path, lambda _: folder.correction()):
+        checks.append(_check_audit(folder, plan, average))
+    checks += promises.from_reports(plan, model.manifest, [snapshot.site for snapshot in snapshots.values()])
     gaps = {site.name: "no answer to `fetch`" for site in plan.sites if site.name not in snapshots}
-    return verdict_of("fetched", [check, _check_audit(folder, plan, final), *reports], final.manifest, gaps)
+    reports = list(snapshots.values()) if model.manifest.stage == "final" else []
+    scores = [each.score for each in reports if each.score]
+    return _verdict("fetched", checks, model, gaps, pooled_scores(scores), plan, reports)
 
 
-def _open_final(path: Path, plan: Plan | None) -> tuple[Check, _Final | None]:
-    try:
-        manifest, state = read_manifest(path), read_state(path)
-    except BadInput as error:
-        return judged(1, "file", [str(error)], ""), None
-    if manifest is None:
-        return judged(1, "file", [f"{path} has no manifest, so it is not a run's final model"], ""), None
-    problems = [*_file_problems(manifest, state), *(_plan_problems(manifest, state, plan) if plan else ())]
-    check = judged(
-        1, "file", problems, f"the tensors and the manifest match their digests, {manifest.model_digest[:12]}"
-    )
-    return check, None if problems else _Final(manifest, state)
-
-
-def _file_problems(manifest: Manifest, state: State) -> Iterator[str]:
-    if tensors_digest(state) != manifest.model_digest:
-        yield "the tensors do not match the manifest's digest"
-    if manifest.sealed() != manifest:
-        yield "the manifest does not match its seal"
-    names = Counter([*(entry.site for entry in manifest.contributors), *(entry.site for entry in manifest.excluded)])
-    yield from (f"{name} is listed {count} times" for name, count in names.items() if count > 1)
-    if not manifest.contributors or min(entry.weight for entry in manifest.contributors) < 1:
-        yield "the manifest has no contributors, or one without weight"
-    if not all(re.fullmatch("[0-9a-f]{64}", entry.digest) for entry in manifest.contributors):
-        yield "the manifest has a contributor without a digest"
-
-
-def _plan_problems(manifest: Manifest, state: State, plan: Plan) -> Iterator[str]:
-    stated = (manifest.run, manifest.plan, manifest.parent, manifest.initial_digest, manifest.bits)
-    if stated != (plan.name, plan.digest, plan.parent, plan.initial_digest, plan.merge.bits):
-        yield "the manifest is not that of this folder's plan"
-    names = {entry.site for entry in manifest.contributors} | {entry.site for entry in manifest.excluded}
-    if odd := sorted(names ^ {site.name for site in plan.sites}):
-        yield f"the manifest and the roster differ in {listed(odd)}"
-    planned = {name: (t.shape, t.dtype) for t in plan.layout.own_tensors for name in (t.name, *t.aliases)}
-    if planned != {name: (values.shape, values.dtype.name) for name, values in state.items()}:
-        yield "the tensors are not those of the plan's model"
-
-
-def _check_stored(run: RunRecord, final: _Final, sums: list[CellSum]) -> Check:
+def _check_stored(run: RunRecord, final: Model, sums: list[CellSum]) -> Check:
     if altered := [site for cell in sums for site in cell.altered]:
         return judged(1, "average", [f"no stored copy of {site} matches its digest" for site in altered], "")
     if missing := [site for cell in sums for site in cell.missing]:
@@ -137,7 +136,7 @@ def _check_stored(run: RunRecord, final: _Final, sums: list[CellSum]) -> Check:
     return _check_average(run.folder, run.plan, final, range(run.plan.merge.pieces), sums)
 
 
-def _check_audit(folder: FetchedFolder, plan: Plan, final: _Final) -> Check:
+def _check_audit(folder: FetchedFolder, plan: Plan, final: Model) -> Check:
     pieces = audited_pieces(folder, plan, final.manifest)
     if not pieces:
         return unchecked(1, "average", "no piece of every contribution is here; use `skerry fetch --audit N`")
@@ -148,7 +147,7 @@ def _check_audit(folder: FetchedFolder, plan: Plan, final: _Final) -> Check:
     return _check_average(folder.path, plan, final, pieces, sums)
 
 
-def _check_average(folder: Path, plan: Plan, final: _Final, pieces: Sequence[int], sums: list[CellSum]) -> Check:
+def _check_average(folder: Path, plan: Plan, final: Model, pieces: Sequence[int], sums: list[CellSum]) -> Check:
     path = folder / record.INITIAL_FILE
     if not path.is_file():
         return unchecked(1, "average", f"the initial weights, {path}, are missing")

@@ -4,14 +4,15 @@ import math
 import numpy as np
 import pytest
 import torch
-from msgspec.structs import replace
 from torch import nn
 from torch.nn.functional import cross_entropy, mse_loss
 
+from skerry.formats.align import AlignPlan, Course, SumSize
 from skerry.learning.align.aligner import Aligner
-from skerry.planning.align import plan_align
+from skerry.merge.align.course import after, next_turn
 from skerry.tasks.model import layout_of, load_state, state_of
-from skerry.tensors.addends import add, decode
+from skerry.tensors.addends import add
+from skerry.tensors.correction import apply
 
 SITES, ROWS, WITHHELD = 4, 300, 50
 
@@ -32,21 +33,19 @@ def classification(model, x, y):
 
 
 class Fleet:
-    """Sites whose own models are the initial one plus noise."""
+    """`start` is the average. With laps, sites 0 and 1 are one cell, and 2 and 3 another."""
 
-    def __init__(self, start, rows=None, loss=classification, passes=60, models=4.0, noise=0.02, slices=2):
-        self.start, self.rows, self.loss, layout = start, rows or one_class_each(), loss, layout_of(start)
-        plan = plan_align(layout, max(int(models * layout.model_bytes), 2600 * passes), passes)
-        self.plan = replace(plan, each_pass=replace(plan.each_pass, slices=slices))
+    def __init__(self, start, rows=None, loss=classification, passes=60, models=4.0, slices=2, laps=0):
+        self.start, self.rows, self.loss, self.average = start, rows or one_class_each(), loss, state_of(start)
+        size = max(int(models * layout_of(start).model_bytes / 2 / passes), 1300)
+        self.plan = AlignPlan(SumSize(slices, size, size), laps, 12, passes, 1, 5.0, 0)
+        self.cells = [(0, 1), (2, 3)] if laps else [range(SITES)]
         self.models = [copy.deepcopy(start) for _ in range(SITES)]
-        for parameter in (p for model in self.models for p in model.parameters() if p.requires_grad):
-            parameter.data += noise * torch.randn_like(parameter)
-        self.own = [state_of(model) for model in self.models]
         self.sites = [self.aligner(model) for model in self.models]
-        self.log = []
+        self.log, self.handed, self.reports = [], ([], []), []
 
-    def aligner(self, model, **options):
-        return Aligner(self.plan, model, state_of(self.start), rows=ROWS, seed=1, **options)
+    def aligner(self, model):
+        return Aligner(self.plan, model, self.average, self.average, rows=ROWS, seed=1, sites=SITES)
 
     def addends(self, site, withheld=True):
         aligner, model, (x, y) = self.sites[site], self.models[site], self.rows[site]
@@ -64,21 +63,42 @@ class Fleet:
         return float(self.loss(self.models[site], *(part[:WITHHELD] for part in self.rows[site])))
 
     def run(self, withheld=True, holds=lambda round, slice, site: True):
-        while not self.sites[0].done:
-            round, addends = self.sites[0].round, [self.addends(site, withheld) for site in range(SITES)]
-            size = self.plan.each_pass if round else self.plan.preview
-            parts = [[a[s] for k, a in enumerate(addends) if a and holds(round, s, k)] for s in range(size.slices)]
-            assert all(len(part) <= size.addend_bytes // size.slices for each in parts for part in each)
-            self.log.append(([add(each, size.total_bytes // size.slices) for each in parts], round / self.plan.passes))
-            for site in self.sites:
-                site.apply(*self.log[-1])
+        course, size, cells = Course(), self.plan.each_pass, len(self.cells)
+        while turn := next_turn(self.plan, course, cells):
+            members = {site: self.sites[site] for cell in turn.cells for site in self.cells[cell]}
+            self.begun, self.log, first = (turn, *self.handed), [], members[min(members)]
+            for member in members.values():
+                member.begin(*self.begun)
+            while not first.done:
+                round, addends = first.round, {site: self.addends(site, withheld) for site in members}
+                parts = [[a[s] for k, a in addends.items() if a and holds(round, s, k)] for s in range(size.slices)]
+                assert all(len(part) <= size.addend_bytes // size.slices for each in parts for part in each)
+                totals = [add(each, size.total_bytes // size.slices) for each in parts]
+                self.log.append((totals, (round + 1) / turn.passes))
+                for site, member in members.items():
+                    member.apply(*self.log[-1], [s for s in range(size.slices) if not holds(round, s, site)])
+            *self.handed, self.report = first.end()
+            self.reports.append(self.report)
+            course = after(self.plan, course, turn, self.report, cells)
         return self
 
+    def replayed(self):
+        """The last turn, by a site that has followed nothing before it."""
+        again = self.aligner(copy.deepcopy(self.start))
+        again.begin(*self.begun)
+        for totals, progress in self.log:
+            again.apply(totals, progress)
+        return again.end()
+
+    def corrected(self, correction=None):
+        return apply(self.average, correction or self.handed[0], layout_of(self.start))
+
     def final(self):
-        states, model = [site.corrected(in_preview=True) for site in self.sites], copy.deepcopy(self.start)
-        means = {name: np.mean([state[name].astype(np.float64) for state in states], axis=0) for name in states[0]}
-        load_state(model, {name: np.asarray(mean) for name, mean in means.items()})
+        load_state(model := copy.deepcopy(self.start), self.corrected())
         return model.eval()
+
+    def is_unchanged(self):
+        return all(np.array_equal(values, self.average[name]) for name, values in self.corrected().items())
 
     def worst_accuracy(self):
         model = self.final()
@@ -87,66 +107,60 @@ class Fleet:
 
 def test_sites_with_one_class_each_end_with_a_model_of_all_classes():
     fleet = Fleet(classifier()).run()
-    report = fleet.sites[0].report()
     assert fleet.worst_accuracy() > 0.95
-    assert report.loss_after < report.loss_before / 10
-    assert all(site.report() == report for site in fleet.sites)
+    assert fleet.report.loss_out < fleet.report.average_loss / 10
+    assert all(site.end() == (*fleet.handed, fleet.report) for site in fleet.sites)
 
 
-def test_a_site_in_the_preview_contributes_the_best_pass_and_another_adds_its_own_difference():
-    fleet = Fleet(classifier(nn.BatchNorm1d(64))).run(holds=lambda round, _, site: round or site < 3)
-    first, second, late = (fleet.sites[site].corrected(in_preview=site < 3) for site in (0, 1, 3))
-    assert all(np.array_equal(first[name], second[name]) for name in first)
-    preview = np.mean([own["0.weight"] for own in fleet.own[:3]], axis=0)
-    assert np.abs(first["0.weight"] - preview).max() > 0.02
-    np.testing.assert_allclose(late["0.weight"] - first["0.weight"], fleet.own[3]["0.weight"] - preview, atol=0.003)
+def test_cells_that_take_turns_tell_what_was_forgotten_since_their_last():
+    fleet = Fleet(classifier(nn.BatchNorm1d(64)), laps=1).run()
+    first, second, again = fleet.reports
+    assert first.earlier_in is None
+    assert again.earlier_in == pytest.approx((first.loss_in + second.loss_in) / 2, rel=1e-3)
+    assert again.earlier_out == pytest.approx((first.loss_out + second.loss_out) / 2, rel=1e-3)
+    assert again.loss_in > again.earlier_out
+    assert fleet.worst_accuracy() > 0.95
 
 
 def test_a_tensor_with_a_side_longer_than_a_pass_is_aligned_in_blocks():
     torch.manual_seed(0)
     rows = [(5000 * site + torch.randint(20, (ROWS,)), torch.full((ROWS,), site)) for site in range(SITES)]
-    fleet = Fleet(nn.Embedding(20_000, SITES), rows, passes=150, models=1.5, noise=0)
+    fleet = Fleet(nn.Embedding(20_000, SITES), rows, passes=150, models=1.2)
     assert fleet.plan.each_pass.total_bytes < 2000
     assert fleet.run().worst_accuracy() > 0.95
 
 
-def test_a_restarted_site_gets_the_same_correction_from_the_totals_alone():
-    fleet = Fleet(classifier(nn.BatchNorm1d(64))).run()
-    model = copy.deepcopy(fleet.start)
-    load_state(model, fleet.own[2])
-    again = fleet.aligner(model)
-    for totals, progress in fleet.log:
-        again.apply(totals, progress)
-    assert again.report() == fleet.sites[2].report()
-    assert all(
-        np.array_equal(values, fleet.sites[2].corrected(in_preview=True)[name])
-        for name, values in again.corrected(in_preview=True).items()
-    )
+def test_a_site_that_followed_no_earlier_turn_gets_the_same_correction_from_the_totals_alone():
+    fleet = Fleet(classifier(nn.BatchNorm1d(64)), laps=1).run()
+    assert fleet.replayed() == (*fleet.handed, fleet.report)
 
 
 def test_a_processor_that_rounds_differently_stays_with_the_fleet(monkeypatch):
-    fleet = Fleet(classifier(nn.BatchNorm1d(64))).run()
-    again = fleet.aligner(copy.deepcopy(fleet.start), sound=False)
+    fleet = Fleet(classifier(nn.BatchNorm1d(64)), laps=1).run()
+    roughened = []
     for name in ("addmm_", "__matmul__"):
         exact = getattr(torch.Tensor, name)
 
         def rough(*args, exact=exact, **kwargs):
-            product = exact(*args, **kwargs)
+            roughened.append(product := exact(*args, **kwargs))
             return product.mul_(1 + 1e-6 * torch.randn_like(product))
 
         monkeypatch.setattr(torch.Tensor, name, rough)
-    for totals, progress in fleet.log:
-        again.apply(totals, progress)
-    monkeypatch.undo()
-    theirs = fleet.aligner(copy.deepcopy(fleet.start), sound=False)
-    for totals, progress in fleet.log:
-        theirs.apply(totals, progress)
-    gaps = [
-        np.abs(values - theirs.corrected(in_preview=True)[name]).max()
-        for name, values in again.corrected(in_preview=True).items()
-    ]
-    assert again.report() == theirs.report()
-    assert 0 < max(gaps) < 1e-3
+    correction, _, report = fleet.replayed()
+    ours, theirs = (np.concatenate([v.ravel() for v in fleet.corrected(each).values()]) for each in (correction, None))
+    assert report == fleet.report
+    assert roughened and np.mean(ours != theirs) < 0.02
+    for name, values in fleet.corrected().items():
+        changes = np.abs(values - fleet.average[name]).astype(float)
+        spacing = min(changes[changes > 0], default=0)
+        assert np.abs(fleet.corrected(correction)[name] - values).max() <= 1.01 * spacing
+
+
+def test_weights_that_a_loop_clamps_after_the_last_pass_stay_within_their_bounds():
+    fleet = Fleet(classifier()).run()
+    assert np.abs(fleet.corrected()["0.weight"]).max() > 0.25
+    fleet.models[1][0].weight.data.clamp_(-0.23, 0.23)
+    assert np.abs(fleet.corrected(fleet.sites[1].end().correction)["0.weight"]).max() <= 0.23
 
 
 @pytest.mark.parametrize("scale", [1e-6, 1e9])
@@ -169,12 +183,9 @@ def test_the_rate_rises_where_weights_have_far_to_go_but_not_far_without_withhel
 def test_passes_that_only_do_harm_are_dropped_and_stop_early():
     rows = [(x, torch.cat([(y[:WITHHELD] + 1) % SITES, y[WITHHELD:]])) for x, y in one_class_each()]
     fleet = Fleet(classifier(), rows).run()
-    assert fleet.sites[0].report().best_pass == 0
-    assert fleet.sites[0].report().passes < 0.8 * fleet.plan.passes
-    assert all(
-        np.allclose(values, fleet.own[1][name], atol=1e-6)
-        for name, values in fleet.sites[1].corrected(in_preview=True).items()
-    )
+    assert fleet.is_unchanged()
+    assert fleet.report.passes < 0.8 * fleet.plan.closing_passes
+    assert not fleet.report.is_falling
 
 
 def test_a_site_with_a_high_loss_does_not_make_a_pass_look_good_by_dying():
@@ -183,7 +194,17 @@ def test_a_site_with_a_high_loss_does_not_make_a_pass_look_good_by_dying():
             return 100 * (site == 0) + 1 + self.sites[site].round / 100
 
     fleet = Harmed(classifier()).run(holds=lambda round, _, site: site or round < 12)
-    assert fleet.sites[1].report().best_pass == 0
+    assert fleet.is_unchanged()
+
+
+def test_weights_fade_in_a_small_fleet_that_overfits_but_not_while_it_lacks_a_site():
+    def unused_weight(holds):
+        rows = [(torch.cat([x[:, 1:], torch.zeros(ROWS, 1)], 1), y) for x, y in one_class_each()]
+        fleet = Fleet(classifier(), rows)
+        fleet.withheld_loss = lambda site: 100 / (1 + fleet.sites[site].round)
+        return np.abs(fleet.run(holds=holds).corrected()["0.weight"][:, -1]).mean()
+
+    assert unused_weight(lambda *_: True) < unused_weight(lambda round, _, site: site) / 4
 
 
 def test_one_sites_bad_withheld_row_does_not_veto_the_passes():
@@ -192,13 +213,13 @@ def test_one_sites_bad_withheld_row_does_not_veto_the_passes():
             return super().withheld_loss(site) if site else float("nan")
 
     report = BadRow(classifier(), passes=20).run().sites[0].report()
-    assert report.loss_after < report.loss_before < 10
+    assert report.loss_out < report.average_loss < 10
 
 
 def test_without_withheld_rows_the_last_pass_is_kept():
     fleet = Fleet(classifier()).run(withheld=False)
     assert fleet.worst_accuracy() > 0.95
-    assert fleet.sites[0].report().loss_before is None
+    assert fleet.sites[0].report().average_loss is None
 
 
 def test_without_withheld_rows_passes_go_through_the_rows_only_a_few_times():
@@ -216,19 +237,26 @@ def test_autocast_around_the_whole_loop_does_not_reach_the_aligner():
     assert fleet.worst_accuracy() > 0.95
 
 
+def test_a_loss_that_uses_autocast_scores_the_weights_that_are_asked_for():
+    def loss(model, x, y):
+        with torch.autocast("cpu"):
+            return classification(model, x, y)
+
+    report = Fleet(classifier(), loss=loss, laps=1).run().reports[1]
+    plain = Fleet(classifier(), laps=1).run().reports[1]
+    assert abs(plain.loss_in - plain.average_loss) > 0.3
+    assert report.loss_in == pytest.approx(plain.loss_in, rel=0.1)
+
+
 def test_slices_may_miss_sites_or_be_empty():
     def holds(round, slice, site):
-        return not round or ((round + slice) % 7 and (round + 3 * slice + site) % 11)
+        return (round + slice) % 7 and (round + 3 * slice + site) % 11
 
     assert Fleet(classifier(nn.BatchNorm1d(64))).run(holds=holds).worst_accuracy() > 0.9
 
 
-def test_an_empty_preview_leaves_every_model_as_it_was():
-    fleet = Fleet(classifier()).run(holds=lambda *_: False)
-    assert len(fleet.log) == 1
-    assert all(
-        np.array_equal(values, fleet.own[0][name]) for name, values in fleet.sites[0].corrected(in_preview=True).items()
-    )
+def test_empty_totals_leave_the_average_as_it_was():
+    assert Fleet(classifier()).run(holds=lambda *_: False).is_unchanged()
 
 
 @pytest.mark.parametrize("factor", [math.nan, math.inf, -1e12])
@@ -241,6 +269,18 @@ def test_a_sites_unsound_gradients_do_not_spoil_the_passes(factor):
     assert Unsound(classifier()).run().worst_accuracy() > 0.95
 
 
+@pytest.mark.parametrize("in_weights", [True, False])
+def test_a_site_whose_weights_or_loss_explode_does_not_forfeit_the_passes(in_weights):
+    def loss(model, x, y):
+        is_exploding = model is fleet.models[0] and fleet.sites[0].round > 4
+        model[0].weight.data *= 1e6 if is_exploding and in_weights else 1
+        return classification(model, x, y) * (1e6 if is_exploding and not in_weights else 1)
+
+    x, y = (torch.stack(part, 1).flatten(0, 1).split(ROWS) for part in zip(*one_class_each(), strict=True))
+    fleet = Fleet(classifier(), list(zip(x, y, strict=True)), loss)
+    assert fleet.run().worst_accuracy() > 0.95
+
+
 def test_batchnorm_statistics_that_do_not_suit_the_average_are_measured_anew():
     start = classifier(nn.BatchNorm1d(64))
     start[1].running_mean += 30
@@ -251,14 +291,6 @@ def test_batchnorm_statistics_that_do_not_suit_the_average_are_measured_anew():
     assert 0.5 < values.square().mean() < 10
     assert fleet.worst_accuracy() > 0.95
     assert not any(module._forward_pre_hooks for model in fleet.models for module in model.modules())
-
-
-def test_weights_that_only_faded_cost_nothing_in_the_preview():
-    fleet = Fleet(nn.Linear(200, 100), noise=0)
-    fleet.models[0].weight.data *= 0.37
-    fleet.models[0].weight.data[:10] += torch.randn(10, 200)
-    (addend,) = fleet.aligner(fleet.models[0]).addends()
-    assert np.count_nonzero(decode(addend).rounded) <= 2000
 
 
 class Odd(nn.Module):
@@ -281,9 +313,7 @@ def test_tied_frozen_unused_sparse_and_scalar_weights(dtype):
     torch.manual_seed(0)
     fleet = Fleet(Odd(dtype)).run()
     assert fleet.worst_accuracy() > 0.9
-    for name, values in fleet.sites[0].corrected(in_preview=False).items():
-        own = fleet.own[0][name]
-        assert (values.dtype, values.shape) == (own.dtype, own.shape)
-        if name.startswith(("unused", "frozen", "mask")):
-            is_rounded = dtype == torch.bfloat16 and name.startswith("unused")
-            assert np.allclose(values.astype(np.float64), own.astype(np.float64), atol=1e-3 if is_rounded else 1e-6)
+    for name, values in fleet.corrected().items():
+        before = fleet.average[name]
+        assert (values.dtype, values.shape) == (before.dtype, before.shape)
+        assert np.array_equal(values, before) or not name.startswith(("unused", "frozen", "mask"))

@@ -34,7 +34,7 @@ def test_a_large_site_is_judged_on_batches_from_all_over_its_rows():
 
 def test_a_sample_can_reject_passes_but_does_not_lift_their_limits():
     judge = Judge()
-    assert not judge.keeps(8, Losses(has_withheld=1, withheld=3.0, gain=-2.5))
+    assert not judge.keeps(8, Losses(has_withheld=1, withheld=3.0, best=-2.5))
     assert judge.is_blind
-    judge.keeps(16, Losses(has_withheld=1, withheld=0.4, gain=0.1, has_training=1, training=0.3))
+    judge.measure(Losses(has_withheld=1, withheld=0.4, best=0.1, has_training=1, training=0.3))
     assert not judge.is_blind

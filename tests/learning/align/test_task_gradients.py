@@ -37,7 +37,7 @@ def figures(path, mix, scramble=1, **settings):
     align = {"models": 2000, "most_passes": 60, "settings": {"fleet_rows": 1024}}
     torch.set_num_threads(1)
     found = run(msgspec.convert({"task": str(path), "sites": 4, "steps": 50, "align": align, **settings}, Trial))
-    return found["accuracy"], found["best_pass"], found.get("loss_after")
+    return found["accuracy"], found["passes"], found.get("loss_after")
 
 
 def test_the_loss_is_adjusted_only_if_a_sites_own_held_out_labels_ask_for_it(tmp_path):

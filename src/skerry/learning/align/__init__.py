@@ -1,1 +1,1 @@
-"""The arithmetic of aligning: a preview of the fleet's average, then passes that step on all sites' gradients."""
+"""The arithmetic of aligning: passes that start from the fleet's average, and step on many sites' gradients."""

@@ -1,4 +1,4 @@
-"""Measures BatchNorm's statistics anew at the preview, over all sites, before the passes hold them fixed.
+"""Measures BatchNorm's statistics anew at the average, in the first turn, before the passes hold them fixed.
 
 The average of the sites' statistics need not suit the average of their weights, least of all where sites had drifted
 apart. A layer's statistics depend on those of the layers before it, so each round corrects only the first that is off.

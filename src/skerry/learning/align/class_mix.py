@@ -28,7 +28,7 @@ class ClassMix:
     """Of one site: the number of each class among its training rows, and in the task's `site_heldout`."""
 
     def __init__(self, training: NDArray[np.int64], heldout: NDArray[np.int64]) -> None:
-        self._counts = training, heldout
+        self.heldout, self._counts = heldout, (training, heldout)
 
     def evidence(self, weight: int) -> Values:
         """The site's part of what `wants_adjustment` reads, in a mean that has this weight."""

@@ -4,7 +4,9 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, label_counts, shuffled
@@ -27,6 +29,11 @@ class ClassShift:
     def tell(self, aligner: Aligner) -> None:
         """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
         aligner.class_mix, self._is_wanted = self._mix, aligner.adjusts
+
+    def adjust(self, is_wanted: bool) -> NDArray[np.int64] | None:
+        """Outside the passes. Returns the counts of the classes that the loss is then adjusted towards, if it is."""
+        self._is_wanted = is_wanted
+        return self._mix.heldout if is_wanted and self._mix else None
 
     @contextmanager
     def applied(self) -> Iterator[None]:

@@ -7,24 +7,25 @@ operations only, so that it is the same everywhere.
 
 import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
+import msgspec
 import numpy as np
 import torch
 from torch import Tensor
 
-from skerry.learning.align.optimizer import Optimizer
-from skerry.learning.align.settings import AlignSettings
-from skerry.learning.align.sketch import TINY, Directions, RankScheduler, Shape, Sketch
+from skerry.formats.align import AlignSettings
+from skerry.learning.align.sketch import Directions, RankScheduler, Shape, Sketch
 from skerry.learning.align.slices import spread
+from skerry.learning.align.whitening import TINY, Side
 from skerry.tensors.addends import Values
 
 LEAST_MATRIX_SPREAD, LEAST_VECTOR_SPREAD = 0.3, 0.05  # the first is against one over the root of a matrix's inputs
 LONGEST_SIDE = 0.4  # of a pass's values; a tensor with a longer side is cut into blocks
-CLIP = 2.0  # the largest gradient, in recent typical ones
 NEGLIGIBLE = 1e-5  # against the largest tensor's gradient: rounding noise, as in a bias before a norm
 EVEN_PASSES = 10  # ranks start even, and are halfway to following the gains after this many passes
 MOST_RATE_GAIN = 0.4
+PARTS = "left", "right", "whole", "slope"
 
 
 class Block:
@@ -35,17 +36,19 @@ class Block:
     """
 
     def __init__(
-        self, name: str, matrix: Tensor, place: tuple[slice, slice], rate: float, settings: AlignSettings, seed: int
+        self, name: str, matrix: Tensor, place: tuple[slice, slice], size: float, settings: AlignSettings, seed: int
     ) -> None:
         self.name, self.weights, self._place, self._whole_shape = name, matrix[place], place, matrix.shape
         self.shape: Shape = (len(self.weights), self.weights.shape[1])
         self.sketch: Sketch | None = None
-        self.last_step: Tensor | None = None  # of length 1
+        self.last_step: tuple[Tensor, Tensor] | None = None  # the factors of a matrix of length 1
         self.units: dict[str, float] = {}
-        self.boost, self.gain, self.typical_norm = 1.0, 0.0, 0.0
-        self._rate, self._settings, self._waited, self._stepped_at = rate, settings, 1, 0
-        self.directions = Directions(self.shape, seed, matrix.device)
-        self._optimizer = Optimizer(self.shape, settings, seed, matrix.device)
+        self.rate, self.gain = settings.rate, 0.0  # the rate is against the `size`
+        self._length, self._settings = size * math.sqrt(self.weights.numel()), settings
+        self._waited, self._stepped_at = 1, 0
+        self.directions, random = Directions(self.shape, seed, matrix.device), torch.Generator().manual_seed(seed)
+        count = settings.directions if min(self.shape) > 1 else 0
+        self.sides = [Side(length, count, settings, random, matrix) for length in self.shape]
 
     @property
     def parts(self) -> dict[str, int]:
@@ -58,29 +61,40 @@ class Block:
         """The block's place in a tensor like its own."""
         return tensor.view(self._whole_shape)[self._place]
 
-    def adapt_rate(self, slope: float, overfit: float, most_boost: float) -> None:
+    @property
+    def numbers(self) -> list[float]:
+        """Those that outlast a turn."""
+        return [self.rate, self.gain, *(self.units.get(part, math.nan) for part in PARTS)]
+
+    @numbers.setter
+    def numbers(self, numbers: list[float]) -> None:
+        self.rate, self.gain, *units = numbers
+        self.units = {part: unit for part, unit in zip(PARTS, units, strict=True) if not math.isnan(unit)}
+
+    def adapt_rate(self, slope: float) -> None:
         """Hypergradient descent (Baydin et al. 2018): a rate rises while the loss still falls along the last step.
 
         By itself that is short-sighted, and ends at far too low a rate. So falls of the loss count for more than rises.
         """
         settings, slope = self._settings, max(-2.0, min(2.0, slope / (self.units["slope"] + TINY)))
-        overshoot, least = settings.overshoot - settings.calm * overfit, settings.stir * overfit * overfit
-        change = min(MOST_RATE_GAIN, settings.rate_gain * math.sqrt(self._waited)) * (slope + overshoot * abs(slope))
-        boost = self.boost * (1 + change) if change > 0 else self.boost / (1 - change)
-        self.boost = max(settings.least_boost + least, min(most_boost, boost))
+        gain = min(MOST_RATE_GAIN, settings.rate_gain * math.sqrt(self._waited))
+        change = gain * (slope + settings.overshoot * abs(slope))
+        rate = self.rate * (1 + change) if change > 0 else self.rate / (1 - change)
+        self.rate = max(settings.least_rate, rate)
 
     def step(self, parts: list[Values], norm: float, pace: float, now: int) -> None:
         self.last_step = None
-        self.gain += 0.1 * (self._rate * self.boost * norm * math.sqrt(self.weights.numel()) - self.gain)
+        self.gain += 0.1 * (self._length * self.rate * norm - self.gain)
         if not (self.sketch and norm):
             return
-        self._waited, self._stepped_at = now - self._stepped_at, now
-        allowed = min(norm, CLIP * self.typical_norm or norm)
-        self.typical_norm += (allowed - self.typical_norm) * (0.1 if self.typical_norm else 1)
-        totals = [torch.from_numpy(part * np.float32(allowed / norm)).to(self.weights.device) for part in parts]
-        step = self._optimizer.direction(*self.sketch.factors(totals), sum(self.sketch.sizes) / self.weights.numel())
-        self.weights.add_(step, alpha=-pace * self._rate * self.boost)
-        self.last_step = step.div_(step.norm() + TINY)
+        self._waited, self._stepped_at, (rows, columns) = now - self._stepped_at, now, self.sides
+        totals = [torch.from_numpy(part / np.float32(norm)).to(self.weights.device) for part in parts]
+        left, right = self.sketch.factors(totals)
+        left, right = rows.unscaled(left), columns.unscaled(right)
+        left, right = rows.damp(rows.learn(left, right)), columns.damp(columns.learn(right, left))
+        left /= ((left @ left.T) * (right @ right.T)).sum().clamp_min(TINY).sqrt()
+        self.weights.addmm_(left.T, right, alpha=-pace * self.rate * self._length)
+        self.last_step = left, right
         self.directions.follow(totals)
 
 
@@ -96,11 +110,33 @@ class Descent:
         for name, tensor in start.items():
             matrix = self.weights[name] = torch.tensor(tensor.reshape(*tensor.shape[:1] or (1,), -1), device=device)
             least = LEAST_MATRIX_SPREAD / math.sqrt(matrix.shape[1]) if tensor.ndim > 1 else LEAST_VECTOR_SPREAD
-            rate = settings.rate * max(spread(tensor), least)
+            size = max(spread(tensor), least)
             for rows, columns in itertools.product(*(_cuts(side, LONGEST_SIDE * values) for side in matrix.shape)):
-                self.blocks.append(Block(name, matrix, (rows, columns), rate, settings, seed + len(self.blocks)))
+                self.blocks.append(Block(name, matrix, (rows, columns), size, settings, seed + len(self.blocks)))
+        self._matrices = [block for block in self.blocks if min(block.shape) > 1]
         self._scheduler = RankScheduler([block.shape for block in self.blocks], values)
         self._typical_unit, self._passes = 1.0, 0
+        self._lay_out()
+
+    def save(self, room_bytes: int) -> list[bytes]:
+        """What the next turn needs besides the weights: each block's numbers, and the strongest directions that fit."""
+        numbers = np.array([self._passes, *(n for block in self.blocks for n in block.numbers)], "<f4").tobytes()
+        for halves in itertools.count():
+            sides = ([side.save(2 ** (halves / 2)) for side in block.sides] for block in self._matrices)
+            saved = list(sides)
+            chunks = [numbers, *map(msgspec.msgpack.encode, saved)]
+            if sum(map(len, chunks)) <= room_bytes or not any(map(any, saved)):
+                break
+        return chunks
+
+    def load(self, chunks: Sequence[bytes]) -> None:
+        numbers = np.frombuffer(chunks[0], "<f4")
+        self._passes = int(numbers[0])
+        for block, own in zip(self.blocks, numbers[1:].reshape(len(self.blocks), -1).tolist(), strict=True):
+            block.numbers = own
+        for block, chunk in zip(self._matrices, chunks[1:], strict=True):
+            for side, saved in zip(block.sides, msgspec.msgpack.decode(chunk, type=list[bytes]), strict=True):
+                side.load(saved)
         self._lay_out()
 
     def split(self, values: Values) -> list[dict[str, Values]]:
@@ -111,16 +147,22 @@ class Descent:
                 parts[part], start = scaled[start : start + size], start + size
         return split
 
-    def step(self, means: Values, pace: float, overfit: float, most_boost: float) -> None:
-        """`pace` scales every rate."""
+    def step(self, means: Values, pace: float, passes: float) -> None:
+        """`pace` scales every rate. `passes` is how many the run has at this speed, and limits the rates.
+
+        Where a gradient is mostly noise, no slope ever says that a rate is too high. But noise adds up as the root of
+        the number of steps, and a run's steps may not add up to more than `reach` times a tensor's size.
+        """
         self._passes += 1
+        most_rate = self._settings.reach / math.sqrt(max(passes, self._passes))
         for block, parts in zip(self.blocks, self.split(means), strict=True):
             spreads = {part: spread(values) for part, values in parts.items()}
             for part, size in spreads.items():
                 unit = block.units.get(part, size or self._typical_unit)
                 block.units[part] = unit + (0.1 if part == "slope" else 0.3) * (size - unit)
             if (slope := parts.pop("slope", None)) is not None:
-                block.adapt_rate(float(slope[0]), overfit, most_boost)
+                block.adapt_rate(float(slope[0]))
+            block.rate = min(block.rate, most_rate)
             norm = math.sqrt(math.fsum(spreads[part] * spreads[part] * len(parts[part]) for part in parts))
             block.step(list(parts.values()), norm, pace, self._passes)
         self._lay_out()

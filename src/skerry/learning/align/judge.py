@@ -1,65 +1,83 @@
-"""Which pass the fleet keeps, by its loss on withheld rows.
+"""What a turn's members find on their withheld rows, and which pass they keep.
 
-Sites' losses differ far more than passes do, and the sites in a sum change from pass to pass. So each site reports how
-its loss compares with its own at the best pass, and only those differences are added up.
+Sites' losses differ far more than models do, and the sites in a sum change from pass to pass. So each site reports how
+other models' losses compare with its own present one, and only those differences are added up.
 """
 
 from typing import NamedTuple
 
 JUDGE_EVERY = 8
 ENOUGH = 0.95  # of the largest gain: withheld rows are few, so a later pass that comes this near is taken as better
-DOUBT = 0.15  # of the loss: less than this gain may be mere caution, in a model that knows its training rows by heart
-CLOSING = 0.97  # from this progress on, every pass is judged
+DOUBT = 0.35  # of the loss: a small fleet that knows its rows by heart can gain this by forgetting a lost site
+FALLING = 0.1  # of the loss, gained in the second half of a turn
+ENDING = 0.97  # from this share of a turn on, every pass is judged
 
 
 class Losses(NamedTuple):
-    """A site's, or their weighted means over the fleet. A site without some kind of loss gives zeros for that kind."""
+    """A site's, or their weighted means over a turn. A site without some kind of loss gives zeros for that kind.
 
-    has_withheld: float = 0.0
-    withheld: float = 0.0
-    gain: float = 0.0  # the withheld loss at the best pass, less the present one
+    `best` and the next three are the withheld losses of other models, less the present one.
+    """
+
     has_training: float = 0.0
     training: float = 0.0
+    has_withheld: float = 0.0
+    has_earlier: float = 0.0
+    withheld: float = 0.0
+    best: float = 0.0  # of this turn so far
+    average: float = 0.0
+    earlier_in: float = 0.0  # those that the site's previous turn began and ended with
+    earlier_out: float = 0.0
+    sites: float = 0.0  # for each row
 
 
 class Judge:
-    def __init__(self) -> None:
-        self.best_pass = 0
-        self.loss_before: float | None = None
-        self.gain = self._most_gain = 0.0
-        self.is_harmed = False  # whether the last pass that was judged is no better than the preview
-        self._withheld, self._training = 0.0, 0.0
-        self._has_training = False
+    """Of one turn. `training` and `withheld` start as the turn before left them."""
 
-    @staticmethod
-    def is_due(steps: int, progress: float) -> bool:
-        return steps % JUDGE_EVERY == 0 or progress >= CLOSING
+    def __init__(self, training: float = 0.0, withheld: float = 0.0) -> None:
+        self.training, self.withheld = training, withheld
+        self.best_pass, self.best_gain, self.gain, self._most_gain = 0, 0.0, 0.0, 0.0
+        self._gains: list[float] = []
+        self.loss_in: float | None = None
+        self.average_loss: float | None = None
+        self.earlier: tuple[float, float] | tuple[None, None] = None, None
 
     @property
     def is_blind(self) -> bool:
         """Whether no site can tell overfitting. One that has trained on its judging rows gives no training loss."""
-        return self.loss_before is None or not self._has_training
+        return not (self.withheld and self.training)
 
     @property
     def overfit(self) -> float | None:
         """From 0, while training rows score no better than withheld ones, to 1, once they are known by heart."""
-        return max(0.0, 1 - self._training / self._withheld) if self._withheld > 0 and self._training > 0 else None
+        return max(0.0, 1 - self.training / self.withheld) if self.withheld > 0 and self.training > 0 else None
 
-    def keeps(self, steps: int, fleet: Losses) -> bool:
-        """Whether the weights after this many steps are the best so far. With nothing to judge by, the last are."""
-        if fleet.has_training:
-            self._has_training = True
-            self._training += (fleet.training / fleet.has_training - self._training) * (0.2 if self._training else 1)
-        if not fleet.has_withheld:
-            self.best_pass = steps if self.loss_before is None else self.best_pass
-            return self.loss_before is None
-        self._withheld, gain = fleet.withheld / fleet.has_withheld, self.gain + fleet.gain / fleet.has_withheld
-        if self.loss_before is None:
-            self.loss_before = self._withheld + gain
-        self._most_gain, self.is_harmed = max(self._most_gain, gain), gain <= 0
-        overfit = self.overfit or 0.0
-        least_gain = DOUBT * abs(self.loss_before) * overfit * overfit * overfit
-        if gain <= max(least_gain, ENOUGH * self._most_gain):
+    @property
+    def is_falling(self) -> bool:
+        midway = max([0.0, *self._gains[: len(self._gains) // 2 + 1]])
+        return self.loss_in is not None and self.best_gain - midway > FALLING * abs(self.loss_in - self.best_gain)
+
+    def measure(self, turn: Losses) -> None:
+        """Only at weights that suit the members no better than any other sites."""
+        if turn.has_training and turn.has_withheld:
+            fresh = 0.5 if self.withheld else 1
+            self.training += (turn.training / turn.has_training - self.training) * fresh
+            self.withheld += (turn.withheld / turn.has_withheld - self.withheld) * fresh
+
+    def keeps(self, passes: int, turn: Losses, *, lacks_a_site: bool = False) -> bool:
+        """Whether the weights after this many passes are the best so far. With nothing to judge by, the last are."""
+        if not turn.has_withheld:
+            self.best_pass = passes if self.loss_in is None else self.best_pass
+            return self.loss_in is None
+        loss, self.gain = turn.withheld / turn.has_withheld, self.best_gain + turn.best / turn.has_withheld
+        if self.loss_in is None:
+            self.loss_in, self.average_loss = loss + self.gain, loss + turn.average / turn.has_withheld
+            if turn.has_earlier:
+                self.earlier = loss + turn.earlier_in / turn.has_earlier, loss + turn.earlier_out / turn.has_earlier
+        self._most_gain = max(self._most_gain, self.gain)
+        self._gains.append(self.gain)
+        doubt = DOUBT * abs(self.loss_in) * (self.overfit or 0.0) * lacks_a_site
+        if self.gain <= max(doubt, ENOUGH * self._most_gain):
             return False
-        self.best_pass, self.gain = steps, gain
+        self.best_pass, self.best_gain = passes, self.gain
         return True

@@ -2,7 +2,7 @@
 
 from torch import nn
 
-_RANDOM = nn.modules.dropout._DropoutNd, nn.MultiheadAttention
+_RANDOM = *(kind for name, kind in vars(nn).items() if "Dropout" in name), nn.MultiheadAttention
 
 
 def set_modes(model: nn.Module, *, dropout: bool) -> None:

@@ -1,6 +1,6 @@
 """A random sample of a site's batches, which judges the passes where no rows can be withheld from training.
 
-The site has trained on these rows, so they flatter the preview, and the fleet errs towards keeping no pass. They are
+The site has trained on these rows, so they flatter the average, and the fleet errs towards keeping no pass. They are
 kept out of the passes if the site's batches all fit in memory. Otherwise the passes see each row only a few times.
 """
 
@@ -11,7 +11,7 @@ import random
 from collections.abc import Iterator
 from typing import Any
 
-from torch.utils._pytree import tree_leaves
+from skerry.data import nested
 
 MOST_BATCHES, MOST_BYTES = 512, 64 << 20
 JUDGING_SHARE, MOST_JUDGING = 0.1, 16  # of the batches
@@ -29,7 +29,7 @@ class BatchSample:
         if self._rows_left <= 0:
             return
         if not self._seen:
-            size_bytes = sum(getattr(leaf, "nbytes", 0) for leaf in tree_leaves(batch))
+            size_bytes = nested.size_bytes(batch)
             self._room = min(MOST_BATCHES, max(2, MOST_BYTES // size_bytes)) if size_bytes else MOST_JUDGING
         self._rows_left, self._seen = self._rows_left - rows, self._seen + 1
         if (place := self._random.randrange(self._seen)) < self._room:

@@ -1,156 +1,265 @@
-"""The model that every site holds during aligning. It is a function of the totals alone."""
+"""The model that every member of a turn holds. It is a function of the hand-over and the turn's totals alone."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from typing import NamedTuple
 
+import msgspec
+import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.formats.align import AlignPlan, AlignReport
+from skerry.formats.align import AlignPlan, Turn, TurnReport
 from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.align.class_mix import wants_adjustment
 from skerry.learning.align.descent import Descent
-from skerry.learning.align.judge import Judge, Losses
+from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
-from skerry.learning.align.preview import Preview
-from skerry.learning.align.settings import AlignSettings
 from skerry.learning.align.slices import gather
-from skerry.tasks.model import layout_of, tensors_of
+from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
+from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
 
+AVERAGE = -1  # stands for the fleet's average among the passes
 WARM_UP_STEPS = 8
-SURVEY_SHARE = 0.2  # of the passes, at most
+BLIND_PASSES = 6000  # where no withheld rows can stop the passes, rates stay as low as in a run of this many
+MOST_GROWTH = 10.0  # of the weights' norm, by what a task's code writes into them
+LONG_RUN = 2000  # passes: a shorter one has too few to relearn all that turns may fade
+FORGETFUL, STEADY = 0.5, 0.75  # a cell's loss after its turn, against that before
+FEW_SITES = 10  # among fewer, one site may hold all that the fleet knows of a class
+SURVEY_SHARE = 0.2  # of a site's passes, at most
 FEW_ROWS_A_WEIGHT = 0.15
 MOST_GUESSED = 0.5  # of the measure of overfitting: with no losses, nothing would notice too much decay
 KNOWN_BY_HEART = 0.6
-PATIENCE = 0.75  # aligning stops once passes do harm, and this share of them has gone by without a better one
+PATIENCE = 0.75  # the closing stops once passes do harm, and this share of them has gone by without a better one
+
+
+def size_of(tensors: Iterable[Tensor]) -> float:
+    return float(torch.nn.utils.get_total_norm([tensor.detach() for tensor in tensors]))
+
+
+class Handover(NamedTuple):
+    correction: list[bytes]
+    state: list[bytes]  # of the optimizer and the judge; none after the closing
+    report: TurnReport
+
+
+class _Notes(msgspec.Struct, array_like=True):
+    """The first chunk of a hand-over's state."""
+
+    steps: int = 0
+    surveys: int = 0
+    is_surveying: bool = True
+    adjusts: bool | None = None  # until the fleet has pooled its evidence
+    fleet_rows: float = 0.0  # as the last turn's weight suggests
+    steadiness: float = FORGETFUL
+    training_loss: float = 0.0
+    withheld_loss: float = 0.0
 
 
 class SharedModel:
-    """Keeps `model` at the shared weights, from the preview on.
+    """Keeps `model` at the shared weights.
 
-    The first passes only survey the fleet: its mix of classes, and BatchNorm's statistics. The others take steps.
+    The fleet's first passes only survey it: its mix of classes, and BatchNorm's statistics. The others take steps.
     """
+
+    descent: Descent
+    turn: Turn
 
     def __init__(
         self,
         plan: AlignPlan,
         model: nn.Module,
+        average: State,
         initial: State,
         seed: int,
-        settings: AlignSettings,
         *,
+        sites: int = 0,
         pretrained: bool = False,
     ) -> None:
-        self._is_pretrained = pretrained  # its weights hold what no site's rows would teach it again
-        self.model, self.settings, self._plan, self._seed = model, settings, plan, seed
-        layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
-        self.parameters = {t.name: self._tensors[t.name] for t in layout.tensors if t.trainable and t.size}
-        self._copies = layout.structure.copies if layout.structure else ()
-        self.teachers: dict[str, str] = {}  # moving averages of trained tensors, which follow those in the passes
-        self.preview, self.judge = Preview(layout, initial, plan.preview), Judge()
-        self.round, self.done, self.fleet_rows, self._progress = 0, False, 0.0, 0.0
-        self.descent: Descent | None = None
-        self.start: State = {}  # the preview
-        self.best: dict[str, Tensor] = {}
-        self.norms, self.is_surveying, self._steps = NormSurvey(model), False, 0
-        self.adjusts: bool | None = None  # until the fleet has pooled its evidence
+        self._is_pretrained, self._sites, self._lacks_a_site = pretrained, sites, False
+        self.model, self.settings, self._plan, self._seed, self._average = model, plan.settings, plan, seed, average
+        self._layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
+        self.parameters = {t.name: self._tensors[t.name] for t in self._layout.tensors if t.trainable and t.size}
+        copies = self._layout.structure.copies if self._layout.structure else ()
+        self._teachers = {  # moving averages of trained tensors, which follow those in the passes
+            copy: of
+            for copy, of in copies
+            if of in self.parameters and not np.array_equal(average[copy], initial[copy])
+        }
+        self.round, self.done, self.weight, self._progress = 0, True, 0.0, 0.0
+        self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model)
+        self._best: dict[str, Tensor] = {}
+        self._first_step, self._size = 0, 1.0  # the largest norm that the shared weights have had, or 1
 
     @property
     def is_judged(self) -> bool:
-        """Whether this round carries withheld losses."""
-        return self.judge.is_due(self._steps, self._progress)
+        """Whether this pass carries withheld losses."""
+        is_ending = self._progress >= ENDING or self.round + 1 >= self.turn.passes
+        return not (self.done or self.notes.is_surveying) and (self._turn_steps % JUDGE_EVERY == 0 or is_ending)
+
+    @property
+    def has_exploded(self) -> bool:
+        """Whether this site's own code has blown up the weights since they were last loaded."""
+        return not size_of(self.parameters.values()) <= MOST_GROWTH * self._size
 
     @property
     def pass_rows(self) -> float:
-        """Over all sites. A fleet that overfits gains nothing from many, and one that cannot tell must not risk it."""
-        rows = self.settings.fleet_rows
-        if self._steps and self.judge.is_blind:
-            return min(rows, self.settings.blind_epochs * self.fleet_rows / self._plan.passes)
-        return rows / 4 if (self.judge.overfit or 0) > KNOWN_BY_HEART else rows
+        """In all. A fleet that overfits gains nothing from many, and one that cannot tell must not risk it."""
+        rows = self.settings.fleet_rows if self.turn.is_closing else self.settings.turn_rows
+        if self.notes.steps and self.judge.is_blind:
+            return min(rows, self.settings.blind_epochs * self.weight / self._plan.site_passes)
+        return min(rows, self.settings.turn_rows) if (self.judge.overfit or 0) > KNOWN_BY_HEART else rows
+
+    def begin(self, turn: Turn, correction: Sequence[bytes], state: Sequence[bytes]) -> None:
+        handed = corrections.apply(self._average, correction, self._layout) if correction else self._average
+        for name, values in handed.items():
+            if name not in self.parameters:
+                self._tensors[name].copy_(to_torch(values))  # with a new version, which a scaler watches for
+        start = {name: self._average[name].astype(np.float32, copy=False) for name in self.parameters}
+        device, seed = next(iter(self.parameters.values())).device, self._seed + (turn.number << 16)
+        self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, seed, device)
+        for name, weights in self.descent.weights.items():
+            weights.copy_(to_torch(handed[name]).view_as(weights))
+        self.notes = notes = msgspec.msgpack.decode(state[0], type=_Notes) if state else _Notes()
+        if state[1:]:
+            self.descent.load(list(state[1:]))
+        self.norms.watch(False)
+        self._lacks_a_site = False
+        self.turn, self.round, self.done, self._progress, self._first_step = turn, 0, False, 0.0, notes.steps
+        self.judge, self.norms = Judge(notes.training_loss, notes.withheld_loss), NormSurvey(self.model)
+        self.weight, self._best = 0.0, {name: weights.clone() for name, weights in self._weights.items()}
+        self.norms.watch(notes.is_surveying)
+        self._resume()
 
     def apply(self, totals: Sequence[bytes], progress: float) -> None:
         if self.done:
             return
-        if not self.descent:
-            self._begin(totals)
-        elif self.is_surveying:
+        if self.notes.is_surveying:
             self._survey(totals)
-        else:
-            self._step(self.descent, totals, progress)
-        self.round, self._progress = self.round + 1, progress
-        is_futile = self.judge.is_harmed and self.round - self.judge.best_pass > PATIENCE * self._plan.passes + 1
-        self.done = not self.descent or is_futile or progress >= 1 or self.round > self._plan.passes
-        self.norms.watch(self.is_surveying and not self.done)
+        elif any(totals):
+            self._step(totals, progress)
+        self.round, self._progress, judge = self.round + 1, progress, self.judge
+        is_harmed = self.turn.is_closing and judge.loss_in is not None and judge.gain <= 0
+        is_futile = is_harmed and self.round - judge.best_pass > PATIENCE * self.turn.passes + 1
+        self.norms.watch(self.notes.is_surveying)
         self._resume()
+        if is_futile or progress >= 1 or self.round >= self.turn.passes:
+            self.stop()
 
-    def report(self) -> AlignReport:
-        before = self.judge.loss_before
-        after = None if before is None else before - self.judge.gain
-        return AlignReport(max(0, self.round - 1), self.judge.best_pass, before, after)
+    def stop(self) -> None:
+        """The closing keeps its best pass. Other turns keep their last, since they judge by their own cells alone."""
+        if not self.done and self.turn.is_closing:
+            self._load(self._best)
+        self.done = True
+        self.norms.watch(False)
+
+    def end(self) -> Handover:
+        self.stop()
+        if self.has_exploded:
+            self._load(self._best if self.turn.is_closing else self._weights)
+        changed = (name for name in (*self._weights, *self._teachers) if name in self._average)
+        model = dict(self._average) | {name: to_numpy(self._tensors[name].detach()) for name in changed}
+        bits = self._plan.final_bits if self.turn.is_closing else self._plan.correction_bits
+        correction = corrections.encode(model, self._average, self._layout, bits)
+        judge, steadiness = self.judge, self.notes.steadiness
+        if judge.loss_in and judge.loss_in > 0:
+            steadiness += (min(1.0, 1 - judge.gain / judge.loss_in) - steadiness) / 3
+        notes = msgspec.msgpack.encode(
+            replace(self.notes, steadiness=steadiness, training_loss=judge.training, withheld_loss=judge.withheld)
+        )
+        room_bytes = self._plan.handover_bytes - sum(map(len, correction)) - len(notes)
+        state = [] if self.turn.is_closing else [notes, *self.descent.save(room_bytes)]
+        return Handover(correction, state, self.report())
+
+    def rest(self) -> None:
+        self.done = True
+        self.norms.watch(False)
+        self._best.clear()
+        vars(self).pop("descent", None)
+
+    def report(self) -> TurnReport:
+        judge, is_closing = self.judge, self.turn.is_closing
+        loss_out = None if judge.loss_in is None else judge.loss_in - (judge.best_gain if is_closing else judge.gain)
+        losses, adjusts = (judge.average_loss, judge.loss_in, loss_out), bool(self.notes.adjusts)
+        return TurnReport(
+            self.round, self.weight, *losses, judge.earlier[0], judge.earlier[1], judge.is_falling, adjusts
+        )
 
     @contextmanager
-    def evaluating(self, *, best: bool) -> Iterator[None]:
-        """The model in eval mode, at the best pass or the present one."""
-        self._load(self.best if best else {})
+    def evaluating(self, of_pass: int) -> Iterator[None]:
+        """The model in eval mode, at the present pass, the best one, or the `AVERAGE`."""
+        if of_pass == AVERAGE:
+            self._load({name: to_torch(self._average[name]) for name in self._weights if name in self._average})
+        elif of_pass != self.round:
+            self._load(self._best)
         self.model.eval()
         try:
             yield
         finally:
-            self._resume(load=best)
+            self._resume(load=of_pass != self.round)
 
     @property
     def _weights(self) -> dict[str, Tensor]:
-        return self.descent.weights | self.norms.statistics if self.descent else {}
+        return self.descent.weights | self.norms.statistics
 
-    def _begin(self, totals: Sequence[bytes]) -> None:
-        if (found := self.preview.average(totals)) is None:
-            return
-        average, self.fleet_rows = found
-        self.start = average
-        for name, values in average.items():
-            if name not in self.parameters:
-                self._tensors[name].copy_(torch.from_numpy(values))  # with a new version, which a scaler watches for
-        start, device = {name: average[name] for name in self.parameters}, next(iter(self.parameters.values())).device
-        self.descent = Descent(start, self._plan.each_pass.total_bytes, self.settings, self._seed, device)
-        self.norms, self.is_surveying = NormSurvey(self.model), True
-        self.teachers = {
-            copy: of for copy, of in self._copies if self.preview.has_changed(average, copy) and of in start
-        }
-        self.best = {name: weights.clone() for name, weights in self._weights.items()}
+    @property
+    def _turn_steps(self) -> int:
+        return self.notes.steps - self._first_step
+
+    def _weigh(self, weights: Sequence[float]) -> None:
+        self.weight = max(self.weight, *weights)
+        self.notes.fleet_rows = self.weight / self.turn.share
 
     def _survey(self, totals: Sequence[bytes]) -> None:
-        means = gather(totals, self.norms.size)
-        if self.adjusts is None and means.weights[0]:
-            self.adjusts = wants_adjustment(means.exact[0], means.weights[0])
+        means, notes = gather(totals, self.norms.size), self.notes
+        self._weigh(means.weights)
+        if notes.adjusts is None and means.weights[0]:
+            notes.adjusts = wants_adjustment(means.exact[0], means.weights[0])
         has_news = self.norms.correct(means.rounded) or not all(means.weights)
-        self.is_surveying = has_news and self.round < SURVEY_SHARE * self._plan.passes
+        notes.surveys += 1
+        notes.is_surveying = has_news and notes.surveys < SURVEY_SHARE * self._plan.site_passes
 
-    def _step(self, descent: Descent, totals: Sequence[bytes], progress: float) -> None:
-        means = gather(totals, len(descent.units))
-        if self.judge.keeps(self.round - 1, Losses(*means.exact[0].tolist())):
+    def _step(self, totals: Sequence[bytes], progress: float) -> None:
+        means, turn = gather(totals, len(self.descent.units)), self.turn
+        self._weigh(means.weights)
+        losses = Losses(*means.exact[0].tolist())
+        if turn.is_closing or self.judge.loss_in is None:
+            self.judge.measure(losses)
+        if losses.sites and turn.is_closing:
+            self._lacks_a_site = losses.sites * means.weights[0] + 0.5 < self._sites < FEW_SITES
+        if self.judge.keeps(self.round, losses, lacks_a_site=self._lacks_a_site):
             for name, weights in self._weights.items():
-                self.best[name].copy_(weights)
-        self._steps += 1
-        pace = max(0.0, min(1.0, self._steps / WARM_UP_STEPS, (1 - progress) / self.settings.tail))
-        overfit = self._overfit
-        most_boost = self.settings.blind_boost if self.judge.is_blind else self.settings.most_boost
-        descent.step(means.rounded, pace, overfit, most_boost)
-        if not self._is_pretrained:
-            self._fade(descent, self.settings.decay * overfit * overfit * pace / self._plan.passes)
+                self._best[name].copy_(weights)
+        self.notes.steps += 1
+        share, pace, overfit = (turn.end - turn.start) / turn.passes, self._pace(progress), self._overfit
+        self.descent.step(means.rounded, pace, max(1 / share, BLIND_PASSES * self.judge.is_blind))
+        if not (self._is_pretrained or self._lacks_a_site):  # or else no rows would teach it again what fades
+            steady = min(1.0, max(0.0, (self.notes.steadiness - FORGETFUL) / (STEADY - FORGETFUL)))
+            turns_decay = self.settings.turns_decay * steady * min(share, 1 / LONG_RUN)
+            self._fade(pace * (self.settings.decay * overfit * overfit * share + turns_decay))
+
+    def _pace(self, progress: float) -> float:
+        """The share of the rates. It falls to nothing over the last turns, and again in the closing."""
+        turn, tail = self.turn, self.settings.tail
+        if not turn.is_closing:
+            done = turn.start + progress * (turn.end - turn.start)
+            return max(0.0, min(1.0, self.notes.steps / WARM_UP_STEPS, (1 - done) / tail))
+        height = min(1.0, max(self.settings.closing_pace, (1 - turn.start) / tail))
+        return height * max(0.0, min(1.0, self._turn_steps / WARM_UP_STEPS, (1 - progress) / tail))
 
     @property
     def _overfit(self) -> float:
         """From 0 to 1. Where no losses tell, it is guessed from how few rows there are for each weight."""
         if (measured := self.judge.overfit) is not None:
             return measured
-        return MOST_GUESSED / (
-            1 + self.fleet_rows / sum(map(torch.numel, self.parameters.values())) / FEW_ROWS_A_WEIGHT
-        )
+        rows_a_weight = self.notes.fleet_rows / sum(map(torch.numel, self.parameters.values()))
+        return MOST_GUESSED / (1 + rows_a_weight / FEW_ROWS_A_WEIGHT)
 
-    def _fade(self, descent: Descent, share: float) -> None:
+    def _fade(self, share: float) -> None:
         """Weight decay. Fixed statistics cannot follow a fading layer, so with BatchNorm only the last one fades."""
-        matrices = [block for block in descent.blocks if min(block.shape) > 1 and block.typical_norm]
+        matrices = [block for block in self.descent.blocks if min(block.shape) > 1 and block.gain]
         for block in matrices:
             if not self.norms.size or block.name == matrices[-1].name:
                 block.weights.mul_(1 - share)
@@ -163,5 +272,7 @@ class SharedModel:
         """Through `.data`, since a user's loop may hold a forward pass open, whose backward pass must not raise."""
         for name, values in weights.items():
             self._tensors[name].data.copy_(values.view(self._tensors[name].shape))
-        for copy, original in self.teachers.items() if weights else ():
+        torch.clear_autocast_cache()  # or a model that uses autocast would go on with its copies of the old weights
+        self._size = max(self._size, size_of(self.parameters.values()) if weights else 0.0)
+        for copy, original in self._teachers.items() if weights else ():
             self._tensors[copy].data.copy_(self._tensors[original])

@@ -14,8 +14,9 @@ from dataclasses import dataclass
 import torch
 from torch import Tensor
 
+from skerry.learning.align.whitening import TINY, Side
+
 JITTER = 0.01  # of a total's size, added at random before it becomes a basis, so that the basis has full rank
-TINY = 1e-30
 
 Shape = tuple[int, int]
 
@@ -30,8 +31,8 @@ class Whole:
     def sizes(self) -> list[int]:
         return [self.shape[0] * self.shape[1]]
 
-    def project(self, matrix: Tensor) -> list[Tensor]:
-        return [matrix.flatten()]
+    def project(self, matrix: Tensor, rows: Side, columns: Side) -> list[Tensor]:
+        return [columns.whiten(rows.whiten(matrix.T).T).flatten()]
 
     def factors(self, parts: Sequence[Tensor]) -> tuple[Tensor, Tensor]:
         matrix = parts[0].view(self.shape)
@@ -50,9 +51,11 @@ class LowRank:
     def sizes(self) -> list[int]:
         return [self.left.numel(), self.right.numel()]
 
-    def project(self, matrix: Tensor) -> list[Tensor]:
-        along_right = self.right @ matrix.T
-        along_left = torch.addmm(self.left @ matrix, self.left @ along_right.T, self.right, alpha=-1)
+    def project(self, matrix: Tensor, rows: Side, columns: Side) -> list[Tensor]:
+        """Of the whitened matrix, which is never formed."""
+        along_right = rows.whiten(columns.transposed(self.right) @ matrix.T)
+        along_left = columns.whiten(rows.transposed(self.left) @ matrix)
+        along_left = torch.addmm(along_left, self.left @ along_right.T, self.right, alpha=-1)
         return [along_right.flatten(), along_left.flatten()]
 
     def factors(self, parts: Sequence[Tensor]) -> tuple[Tensor, Tensor]:
@@ -81,10 +84,11 @@ class Directions:
             self._totals = [part.cpu().view(-1, side) for part, side in zip(parts, self._shape, strict=True)]
 
     def _basis(self, total: Tensor, rank: int) -> Tensor:
-        """Orthonormal by a Cholesky factor, which has no signs to choose. Rows that the total lacks are random."""
+        """Orthonormal, with the signs that Gram-Schmidt would give. Rows that the total lacks are random."""
         rows = JITTER * (torch.rand(rank, total.shape[1], generator=self._random).double() - 0.5)
         rows[: len(total)] += total / (total.double().square().mean().sqrt() + TINY)
-        basis: Tensor = torch.linalg.solve_triangular(torch.linalg.cholesky(rows @ rows.T), rows, upper=False)
+        columns, triangle = torch.linalg.qr(rows.T)
+        basis: Tensor = (columns * triangle.diagonal().sign()).T
         return basis.to(self._device, torch.float32)
 
 

@@ -16,15 +16,18 @@ from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.withheld import split_rows
+from skerry.tasks.conversion import screened
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
+
+PARTS = 32  # of a site's withheld rows, whose losses show how sure their mean is
 
 
 class TaskGradients:
     """`data` is all of the site's rows, of which it must train only on `training_rows`.
 
     The loss is the task's own or the plain one, which is calibrated for the pooled rows, unless the fleet finds that
-    the task wants it adjusted. No batch has more than `batch_rows`. One that raises an error is left out.
+    the task wants it adjusted. No batch has more than `batch_rows`. One that fails goes to `on_error`.
     """
 
     def __init__(self, task: Task, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> None:
@@ -32,7 +35,8 @@ class TaskGradients:
         self.training_rows, self._withheld = split_rows(data, site=site.index, sites=site.count, seed=site.seed)
         self._batches: Iterator[Any] | None = None
         self._sample, self._sampled_rows = BatchSample(row_count(data)), 0
-        self._rows, self._shift = 0, ClassShift(lambda: task, model, site, data)
+        self._rows, self.shift = 0, ClassShift(lambda: task, model, site, data)
+        self.on_error: Callable[[Exception | str], None] = lambda _: None
 
     def see(self, batch: Any, rows: int) -> None:
         """Each batch that trains. A stream withholds no rows, so a sample of these stands in."""
@@ -44,21 +48,22 @@ class TaskGradients:
         """This round's gradients: one batch, and more while the aligner wants them and there is time."""
         if not (wanted := min(aligner.wanted_rows, row_count(self.training_rows))):
             return
-        self._shift.tell(aligner)
+        self.shift.tell(aligner)
         count = math.ceil(wanted / (self._sampled_rows or self._batch_rows))
         rows = self._sampled_rows or wanted // count
         if self._batches is None or self._rows != rows:
-            self._rows, seed = rows, (self._site.seed, self._site.index, aligner.round)
+            self._rows, seed = rows, (self._site.seed, self._site.index, aligner.turn.number, aligner.round)
             self._batches = self._sample.others() or shuffled(self.training_rows, rows, seed)
         self._model.zero_grad()
         for _ in range(count):
             try:
                 with torch.enable_grad():
                     torch.autograd.backward(loss := self._loss(next(self._batches)))
-            except Exception:
+            except Exception as error:
                 self._batches = None  # the error may have ended the iterator
-                return
-            aligner.add_gradient(self._rows, math.nan if self._sampled_rows else loss.item())
+                return self.on_error(error)
+            if not aligner.add_gradient(self._rows, math.nan if self._sampled_rows else loss.item()):
+                self.on_error("its gradient is missing, NaN or infinite")
             if not has_time():
                 return
 
@@ -67,24 +72,46 @@ class TaskGradients:
         with suppress(Exception):
             return self._summed_loss()
         set_modes(self._model, dropout=False)
-        with suppress(Exception), torch.enable_grad():
-            return self._summed_loss()
-        return 0.0, 0
+        try:
+            with torch.enable_grad():
+                return self._summed_loss()
+        except Exception as error:
+            self.on_error(error)
+            return 0.0, 0
+
+    def withheld_parts(self) -> list[float]:
+        """The loss of each few withheld rows, or none if it needs whole batches. It may compare two rows."""
+        with suppress(Exception):
+            parts = in_order(self._withheld, max(2, math.ceil(row_count(self._withheld) / PARTS)))
+            return [self._loss(batch).item() for batch in (self.withheld if self.is_sampled else parts)]
+        return []
+
+    @property
+    def is_sampled(self) -> bool:
+        return bool(self._sampled_rows)
+
+    @property
+    def withheld(self) -> Iterator[Any]:
+        """In batches of equal size."""
+        if self.is_sampled:
+            return iter(self._sample)
+        rows = row_count(self._withheld)
+        return in_order(self._withheld, math.ceil(rows / math.ceil(rows / self._batch_rows)) if rows else 1)
+
+    @property
+    def batches(self) -> Iterator[Any]:
+        return shuffled(self.training_rows, min(self._batch_rows, row_count(self.training_rows)), (self._site.seed,))
 
     def _summed_loss(self) -> tuple[float, int]:
-        if self._sampled_rows:
-            losses = [self._loss(batch).item() for batch in self._sample]
-            return math.fsum(losses), len(losses)
-        rows = row_count(self._withheld)
-        size = math.ceil(rows / math.ceil(rows / self._batch_rows)) if rows else 1
-        losses = [self._loss(batch).item() for batch in in_order(self._withheld, size)]
-        return rows * math.fsum(losses) / max(1, len(losses)), rows
+        losses = [self._loss(batch).item() for batch in self.withheld]
+        count = len(losses) if self.is_sampled else row_count(self._withheld)
+        return count * math.fsum(losses) / max(1, len(losses)), count
 
     @cached_property
     def objective(self) -> Objective:
-        return Objective.of(self._task.loss, self._model, self._data)
+        return self._task.objective(self._model, self._data)
 
     def _loss(self, batch: Any) -> Tensor:
         objective = self.objective
-        with self._shift.applied():
-            return objective.loss(self._model, for_model(batch, self._model))
+        with self.shift.applied():
+            return objective.loss(self._model, for_model(screened(self._model, batch), self._model))

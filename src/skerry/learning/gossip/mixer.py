@@ -88,7 +88,7 @@ class Mixer:
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
         self._buffers = FleetBuffers(model, gossip, rows)
         self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
-        self.scales = FleetScales(model, rows)
+        self.scales = FleetScales(model, gossip)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
         self._blocks = blocks_of(model, self.core) if gossip.rounds else []
@@ -101,11 +101,11 @@ class Mixer:
     @property
     def behind(self) -> bool:
         """While a site is behind, `lead` fetches a part of the peer's model, in any round and from any peer."""
-        return bool(self._catch_up.missing)
+        return bool(self._catch_up.missing) and not self.scales.refusal
 
     @property
     def may_contribute(self) -> bool:
-        return not self.behind or self._tally.exchanges > 0
+        return not self.scales.refusal and (not self.behind or self._tally.exchanges > 0)
 
     @property
     def typical_weight(self) -> float:
@@ -144,17 +144,19 @@ class Mixer:
         self._buffers.set_owners_training(True)
 
     def lead(self, round: int) -> Turns:
-        if self.behind:
+        if self.scales.holds_back and not self.behind:
+            if self._left_bytes() >= self._plan.round_bytes:
+                self._meet((yield self._send(self._greeting(), scales=self.scales.offer())), is_answer=True)
+        elif self.behind:
             yield from self._fetch_part()
         elif self._blocks and self._left_bytes() >= self._plan.round_bytes:
             yield from self._lead_round(round)
 
     def follow(self, round: int, opening: bytes) -> Turns:
-        scales = self.scales.encode()  # as they were before the exchange
         peer = self._meet(opening)
-        scales = scales if peer.scales else b""
-        peer_lags = self._catch_up.lags(peer.age, self._catch_up.age)
-        if self.behind or self._left_bytes() < self._plan.round_bytes or peer_lags != (peer.part is not None):
+        scales, peer_lags = self.scales.answer(peer.scales), self._catch_up.lags(peer.age, self._catch_up.age)
+        declines = self.behind or self.scales.holds_back or (not peer.body and peer.part is None)
+        if declines or self._left_bytes() < self._plan.round_bytes or peer_lags != (peer.part is not None):
             yield self._send(self._greeting(), scales=scales)
         elif peer.part is not None:
             yield self._send(self._greeting(), self._catch_up.give(peer.part), scales)
@@ -173,10 +175,11 @@ class Mixer:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._tally = msgspec.convert(state["tally"], Tally)
+        if state.keys() == {"tally"}:
+            return
         self._method.load_state_dict(state)
-        if "scales" in state:  # a version 1 checkpoint has none
-            self.scales.load_state_dict(state["scales"])
-            self._buffers.load_state_dict(state["buffers"])
+        self.scales.load_state_dict(state["scales"])
+        self._buffers.load_state_dict(state["buffers"])
         for name, part in self._parts().items():
             part.load_state_dict(state[name])
 
@@ -185,8 +188,8 @@ class Mixer:
         room_bytes = min(self._left_bytes() / max(1.5, self._plan.rounds - round), 2 * self._plan.round_bytes)
         turns = self._method.lead(self._round_seed(round), room_bytes, lambda found: self._mix(round, peer, found))
         if (opening := next(turns, None)) is not None:
-            peer: Greeting = self._meet((yield self._send(self._greeting(round), opening, self.scales.offer())))
-            if peer.body and not self.behind:
+            peer: Greeting = self._meet((yield self._send(self._greeting(round), opening, self.scales.offer())), True)
+            if peer.body and not (self.behind or self.scales.holds_back):
                 yield from self._carry_on(turns, peer.body)
 
     def _follow_round(self, round: int, peer: Greeting, scales: bytes) -> Turns:
@@ -203,7 +206,7 @@ class Mixer:
     def _fetch_part(self) -> Turns:
         catch_up = self._catch_up
         part = catch_up.missing[0]
-        peer = self._meet((yield self._send(self._greeting(part=part), scales=self.scales.offer())))
+        peer = self._meet((yield self._send(self._greeting(part=part), scales=self.scales.offer())), True)
         if not catch_up.lags(catch_up.age, peer.age):
             catch_up.doubt()
         elif peer.body and part in catch_up.missing:
@@ -238,11 +241,12 @@ class Mixer:
     def _send(self, greeting: Greeting, body: bytes = b"", scales: bytes = b"") -> bytes:
         return self._charge(encode(replace(greeting, body=body, scales=scales)))
 
-    def _meet(self, turn: bytes) -> Greeting:
+    def _meet(self, turn: bytes, is_answer: bool = False) -> Greeting:
         peer = decode(turn, Greeting)
-        self._catch_up.compare(peer.age)
-        if not self._catch_up.lags(peer.age, self._catch_up.age):
-            self.scales.merge(peer.scales, copy=self._catch_up.lags(self._catch_up.age, peer.age))
+        if is_answer:
+            self.scales.take(peer.scales)
+        if not self.scales.holds_back:
+            self._catch_up.compare(peer.age)
         return peer
 
     def _charge(self, turn: bytes) -> bytes:

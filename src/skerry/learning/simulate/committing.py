@@ -1,10 +1,11 @@
-"""The last stage of a simulated run: the average of contributions that are rounded as the commit rounds them."""
+"""The second stage of a simulated run: the average of contributions that are rounded as the commit rounds them."""
 
 from torch import Tensor
 
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.trial import Setup
+from skerry.planning.core import with_core
 from skerry.tasks.model import layout_of, state_of, to_torch
 from skerry.tensors.codec import Codec
 from skerry.tensors.sizes import Sizes
@@ -20,7 +21,9 @@ def commit(fleet: Fleet, bits: float) -> dict[str, Tensor]:
 
 def _codec(setup: Setup, bits: float) -> Codec:
     layout = layout_of(setup.initial)
-    sizes = Sizes(layout, bits, pieces=1, aligning=bool(setup.trial.align.models))
+    sizes = Sizes(
+        with_core(layout, setup.gossip.core_values or None), bits, pieces=1, gossiping=bool(setup.gossip.rounds)
+    )
     return Codec(layout, bits, pieces=1, limit_bytes=sizes.contribution_bytes)
 
 

@@ -1,50 +1,64 @@
 """Takes one trial through its stages, and scores what each stage leaves."""
 
 import copy
+import os
 import statistics
 import time
 from collections.abc import Mapping
+from pathlib import Path
 
+import torch
 from torch import Tensor
 
-from skerry.data.batches import Data
 from skerry.errors import BadInput
 from skerry.learning.simulate.aligning import align
 from skerry.learning.simulate.committing import commit
 from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
-from skerry.learning.simulate.training import average, train_or_load
-from skerry.learning.simulate.trial import Setup, Trial
+from skerry.learning.simulate.training import average, train
+from skerry.learning.simulate.trial import Setup, Trial, set_up
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import layout_of, load_tensors, tensors_of
 from skerry.tasks.scoring import score
 
 Figures = dict[str, float]
+Weights = Mapping[str, Tensor]
 
 
 def run(trial: Trial) -> Figures:
-    """The merged model's scores, the first site's own as `site_...`, and what gossip measured and spent."""
-    began_s = time.monotonic()
-    with Fleet(trial) as fleet:
-        setup = fleet.setup
-        if (heldout := setup.task.heldout(FleetInfo(trial.sites, trial.seed))) is None:
-            raise BadInput(f"{setup.task.name} has no rows to score a model on. Give it a function heldout().")
-        train_or_load(fleet)
-        own = scores(setup, fleet.each_shard(_first_state)[0], heldout, "site_")
-        gossip = _gossip_figures(fleet)
-        merged = scores(setup, average(fleet), heldout)
-        if trial.align.models:
-            plain, aligning = {f"plain_{name}": value for name, value in merged.items()}, align(fleet)
-            merged = scores(setup, average(fleet), heldout) | plain | aligning
-        for bits in trial.align.commit_bits.split("/") if trial.align.commit_bits else ():
-            merged |= scores(setup, commit(fleet, float(bits)), heldout, f"bits_{bits}_")
-    return merged | own | gossip | {"s": round(time.monotonic() - began_s)}
+    """The final model's scores, the average's as `plain_...`, the first site's as `site_...`, and what was spent."""
+    began_s, setup = time.monotonic(), set_up(trial)
+    if (heldout := setup.task.heldout(FleetInfo(trial.sites, trial.seed))) is None:
+        raise BadInput(f"{setup.task.name} has no rows to score a model on. Give it a function heldout().")
+
+    def scores(state: Weights, prefix: str = "") -> Figures:
+        load_tensors(model := copy.deepcopy(setup.initial), state)
+        return {prefix + name: each for name, each in score(setup.task, model, heldout).items() if type(each) is float}
+
+    averaged, own, figures = _trained_or_cached(setup)
+    if setup.align and trial.align.on:
+        final, aligning = align(setup, averaged, scores)
+        figures = scores(final) | scores(averaged, "plain_") | aligning | figures
+    else:
+        figures = scores(averaged) | figures
+    return figures | (scores(own, "site_") if own else {}) | {"s": round(time.monotonic() - began_s)}
 
 
-def scores(setup: Setup, state: Mapping[str, Tensor], heldout: Data, prefix: str = "") -> Figures:
-    model = copy.deepcopy(setup.initial)
-    load_tensors(model, state)
-    return {prefix + name: value for name, value in score(setup.task, model, heldout).items() if type(value) is float}
+def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures]:
+    """The average, the first site's own model, and gossip's figures."""
+    trial = setup.trial
+    path = Path(trial.cache, f"{Path(trial.task).stem}-{trial.sites}-{trial.seed}-{setup.training_digest}.pt")
+    if trial.align.start or (trial.cache and path.exists()):
+        return torch.load(trial.align.start or path), {}, {}
+    with Fleet(setup) as fleet:
+        train(fleet)
+        averaged = commit(fleet, setup.commit_bits) if setup.commit_bits else average(fleet)
+        own, figures = fleet.each_shard(_first_state)[0], _gossip_figures(fleet)
+    if trial.cache:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        torch.save(averaged, unfinished := path.with_suffix(f".{os.getpid()}"))
+        unfinished.rename(path)
+    return averaged, own, figures
 
 
 def _first_state(shard: Shard) -> Mapping[str, Tensor]:

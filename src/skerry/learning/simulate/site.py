@@ -3,7 +3,6 @@
 import copy
 import random
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -29,7 +28,6 @@ class Site:
         self.rows, self.sent_bytes = row_count(data), 0
         self.takes_part = self.rows >= LEAST_ROWS
         self.away = not self.takes_part
-        self.all_rows = data
         self.data = data if trial.own_loop else split_rows(data, site=index, sites=trial.sites, seed=trial.seed)[0]
         self.objective = Objective.of(setup.task.loss, setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
@@ -61,19 +59,6 @@ class Site:
             return None
         self.sent_bytes += len(said)
         return None if self.random.random() < self.setup.trial.faults.lost else said
-
-    def save(self, folder: Path) -> None:
-        state = {name: part.state_dict() for name, part in self._parts().items()}
-        torch.save(state | {"sent_bytes": self.sent_bytes}, folder / f"{self.index}.pt")
-
-    def load(self, folder: Path) -> None:
-        state = torch.load(folder / f"{self.index}.pt", self.setup.trial.device, weights_only=False)
-        for name, part in self._parts().items():
-            part.load_state_dict(state[name])
-        self.sent_bytes = state["sent_bytes"]
-
-    def _parts(self) -> dict[str, Any]:
-        return {"model": self.model, "optimizer": self.recipe.optimizer, "recipe": self.recipe, "mixer": self.mixer}
 
     def _start(self, progress: float) -> None:
         trial, task = self.setup.trial, self.setup.task
@@ -109,9 +94,3 @@ class OwnLoop:
         torch.autograd.backward(self._loss(self._model, batch))
         self.optimizer.step()
         self.optimizer.zero_grad()
-
-    def state_dict(self) -> dict[str, Any]:
-        return {}
-
-    def load_state_dict(self, state: dict[str, Any]) -> None:
-        """The loop has no state beside its optimizer's."""

@@ -1,7 +1,5 @@
 """The first stage of a simulated run: local steps between rounds of gossip, or of averaging through a server."""
 
-from pathlib import Path
-from tempfile import mkdtemp
 from typing import NamedTuple
 
 import torch
@@ -21,21 +19,6 @@ class Letter(NamedTuple):
     leader: int
     round: int
     turn: bytes
-
-
-def train_or_load(fleet: Fleet) -> None:
-    trial = fleet.setup.trial
-    folder = Path(trial.cache, f"{Path(trial.task).stem}-{trial.sites}-{trial.seed}-{trial.training_digest}")
-    if trial.cache and folder.exists():
-        fleet.each_site(Site.load, folder)
-        return
-    train(fleet)
-    if trial.cache:
-        folder.parent.mkdir(parents=True, exist_ok=True)
-        unfinished = Path(mkdtemp(dir=folder.parent))
-        fleet.each_site(Site.save, unfinished)
-        if not folder.exists():  # another trial may have trained the same sites meanwhile
-            unfinished.rename(folder)
 
 
 def train(fleet: Fleet) -> None:

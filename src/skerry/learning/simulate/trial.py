@@ -8,18 +8,24 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 from torch import nn
 
-from skerry.fleet.cells import Cells, deal
+from skerry.fleet.cells import CELL_SIZE, Cells
+from skerry.formats.align import AlignSettings
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
-from skerry.learning.align.settings import AlignSettings
+from skerry.formats.plan import AlignSchedule, SitePlan
+from skerry.planning.align import schedule_align
+from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest, Split
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_model, layout_of
 
 Count = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
-NOT_TRAINING = ("workers", "device", "cache", "align")  # these fields leave the sites' trained models as they are
+NOT_TRAINING = ("workers", "threads", "device", "cache", "align", "budget", "gossip", "split")  # but for gossip's plan
+DURATION_S, ROUND_TRIP_S, LINK_BYTES_S = 6 * 3600.0, 0.1, 62_500.0  # of the reference fleet
 
 
 class Faults(Struct, frozen=True, forbid_unknown_fields=True):
@@ -30,16 +36,17 @@ class Faults(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
-    models: Annotated[float, Meta(ge=0)] = 0.0  # what a site may send of addends and totals; 0 gives the plain average
-    most_passes: Count = 256
-    slices: Count = 1  # of each pass
+    on: bool = True
+    models: Annotated[float, Meta(ge=0)] = 0.0  # the allowance on the wire, in a trial without a budget
+    most_passes: Count | None = None  # of one site
     settings: AlignSettings = AlignSettings()
-    commit_bits: Annotated[str, Meta(pattern=r"^[0-9./]*$")] = ""  # such as 2/3: also score a commit in each of these
-    # Every site contributes its own model plus the correction, as if not in the preview. That design lost, so turn it
-    # on only to repeat the comparison in journal/what-a-contribution-is.md.
-    own_models: bool = False
+    start: str = ""  # a file of weights that stands in for training and its average
+    # Each cell acts as one site, which is six times as quick. It is off since it leaves out the rounding of single
+    # sites' addends, and needs rows of features and a label. Turn it on for many cells: journal/learning-simulator.md.
+    pooled: bool = False
     late: Share = 0.0  # of addends, which miss their pass
-    dead: Share = 0.0  # of sites, which die halfway through the passes
+    dead: Share = 0.0  # of sites, which die once they are in the average: a third at once, and the others at any time
+    trace: bool = False  # print each turn's report and held-out score
 
 
 class Trial(Struct, frozen=True, forbid_unknown_fields=True):
@@ -49,7 +56,10 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     steps: Count = DEFAULT_STEPS  # of the fastest site
     slowest: Annotated[float, Meta(gt=0, le=1)] = 1.0  # sites' speeds are spread down to this share of the fastest
     batch: Count = 32
+    budget: Annotated[float, Meta(ge=0)] = 0.0  # in models. With one, the planner sets the next, and the commit rounds
     gossip: Annotated[float, Meta(ge=0)] = 1.6  # the allowance on the wire, in models
+    split: Split = Split()
+    cell_size: Count = CELL_SIZE
     method: Literal["sketch", "whole", "none", "server"] = "sketch"  # a server averages all sites, once for each model
     planned_steps: Count | None = None  # the steps that gossip is planned for, if not `steps`
     core: bool = True
@@ -60,13 +70,9 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     faults: Faults = Faults()
     align: Aligning = Aligning()
     workers: Count = 1  # processes that share the sites; the result does not depend on their number
+    threads: Count = 1  # of aligning, which runs in one process
     device: str = "cpu"
-    cache: str = ""  # a folder that keeps trained sites for later trials; empty it when the code changes
-
-    @property
-    def training_digest(self) -> str:
-        fields = {name: value for name, value in msgspec.to_builtins(self).items() if name not in NOT_TRAINING}
-        return blake3(msgspec.json.encode(fields)).hexdigest(8)
+    cache: str = ""  # a folder that keeps averages for later trials; empty it when the code changes
 
 
 @dataclass(frozen=True)
@@ -76,20 +82,53 @@ class Setup:
     initial: nn.Module
     gossip: GossipPlan
     cells: Cells
+    align: AlignSchedule | None
+    commit_bits: float | None
+
+    @property
+    def training_digest(self) -> str:
+        fields = {name: value for name, value in msgspec.to_builtins(self.trial).items() if name not in NOT_TRAINING}
+        rounds = self.trial.gossip if self.trial.method == "server" else self.gossip
+        return blake3(msgspec.json.encode([fields, rounds, self.commit_bits])).hexdigest(8)
 
 
 def set_up(trial: Trial) -> Setup:
     task = load_task(trial.task if "." in trial.task else f"skerry.tasks.{trial.task}")
     initial = initial_model(task, trial.seed).to(trial.device)
-    layout = layout_of(initial)
+    layout, method = layout_of(initial), "none" if trial.method == "server" else trial.method
+    link_bytes_s = LINK_BYTES_S * max(1.0, layout.size / 1e6)
+    site = SitePlan("", "", int(trial.budget * layout.model_bytes), link_bytes_s, link_bytes_s)
+    request = PlanRequest(
+        name="",
+        sites=(site,) * trial.sites,
+        layout=layout,
+        initial_digest="",
+        duration_s=DURATION_S,
+        round_trip_s=ROUND_TRIP_S,
+        steps=trial.planned_steps or trial.steps,
+        gossip_method=method,
+        gossip_core=trial.core,
+        align=trial.align.on,
+        split=trial.split,
+        most_passes=trial.align.most_passes,
+        cell_size=trial.cell_size,
+    )
+    if trial.budget:
+        plan = plan_for(request)
+        return Setup(trial, task, initial, plan.gossip, plan.cells, plan.align, plan.merge.bits)
     gossip = plan_gossip(
         layout,
-        "none" if trial.method == "server" else trial.method,
+        method,
         int(trial.gossip * layout.model_bytes),
-        steps=trial.planned_steps or trial.steps,
+        steps=request.steps,
         core=trial.core,
         training_s=1e9,  # time is no limit
         round_trip_s=0.01,
         up_bytes_s=1e7,
     )
-    return Setup(trial, task, initial, gossip, deal([""] * trial.sites))
+    costs, allowance_bytes = (
+        Costs.of(request.sites, request.cells, ROUND_TRIP_S, 0),
+        trial.align.models * layout.model_bytes,
+    )
+    align = schedule_align(request, costs, int(allowance_bytes), 1e9) if allowance_bytes else None
+    return Setup(trial, task, initial, gossip, request.cells, align, None)

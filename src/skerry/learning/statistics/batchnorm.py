@@ -142,7 +142,7 @@ class FleetNorm:
                 (self._norm.running_var, self._variance * squared_lengths),
             ):
                 assert running is not None
-                running.copy_(now.where(now.isfinite(), running))
+                running.data.copy_(now.where(now.isfinite(), running))
         return centred * _spread((self._variance * squared_lengths + self._norm.eps).rsqrt() * quiet.sqrt(), outputs)
 
     def _backward(self, values: Tensor, gradient: Tensor) -> Tensor:

@@ -52,7 +52,7 @@ class FleetBuffers:
         if not self._held and progress >= self._holds_from:
             self._hold(self._changed())
         for name, buffer in self._buffers().items() if self._held else ():
-            buffer.copy_(self._held.get(name, buffer))
+            buffer.data.copy_(self._held.get(name, buffer))
         self.set_owners_training(False)
 
     def set_owners_training(self, training: bool) -> None:
@@ -120,4 +120,4 @@ class FleetBuffers:
     def _buffers(self) -> dict[str, Tensor]:
         """Looked up each time, because a module may assign a new tensor to its buffer."""
         tensors = tensors_of(self._model) if self._names else {}
-        return {name: tensors[name] for name in self._names}
+        return {name: tensors[name].data for name in self._names}

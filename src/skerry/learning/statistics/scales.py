@@ -1,10 +1,7 @@
-"""The fleet's means and spreads of its readings and targets, pooled by gossip.
+"""One site's part in the `panel`: it measures its first batches, trades profiles in its greetings, and obeys.
 
-Each site measures its first batches, and two sites that meet both take the pooled moments. So all tend to the moments
-of all rows. A site offers them while its scales are still moving, and now and then afterwards. A site whose readings
-need no scaling offers nothing. One whose model is too young to be averaged takes its peer's moments with the weights.
-
-The weights stay as they are when the scales move. They mean the same at every site, whatever its scales are so far.
+Until the panel is known a site trains on its own scales. The weights stay as they are when the scales move: they mean
+the same at every site, whatever its scales are so far.
 """
 
 import sys
@@ -12,99 +9,188 @@ from typing import Any
 
 import numpy as np
 import torch
+from blake3 import blake3
+from msgspec import Struct
+from msgspec.msgpack import encode
+from msgspec.structs import replace
 from torch import nn
 
-from skerry.learning import coding
-from skerry.tasks.conversion import scalers_of
+from skerry.formats.gossip import GossipPlan
+from skerry.learning.coding import decode
+from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, packed, pooled
+from skerry.tasks.conversion import column_name, scalers_of, screen_of
 from skerry.tasks.scaling.moments import Moments
 from skerry.tensors.scales import Floats, is_identity
 
-LEAST_BATCHES = 32
+LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many is measured
 MEASURED_SHARE = 0.1  # of the run, since a loader may be in the order of time
-AGREEMENT = 0.005  # in spreads
-AGREEMENTS = 3  # a site has settled once this many peers in a row agreed with it
-REMIND_EVERY = 8  # greetings of a settled site, for peers that were cut off
-ASKING = b"?"
+LATE_SHARE = 0.25  # of the run
+QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
+AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
+NO_GOSSIP = GossipPlan()
+UNJUDGED = "its readings are in raw units, and it never compared them with another site's"
+
+
+class Offer(Struct, array_like=True):
+    holds: list[bytes]  # the keys of the sender's panel
+    profiles: list[Profile]
 
 
 class FleetScales:
-    def __init__(self, model: nn.Module, rows: float) -> None:
-        self._scalers = [scaler for scaler in scalers_of(model) if not scaler.scaling.fixed]
-        self._rows, self._batches, self._greetings, self._agreements = rows, 0, 0, 0
-        self._agreed, self._is_eager = self._scales(), False
-        self._is_copied = False  # from an older model's site, so this site's own rows must not move them
-        for scaler in self._scalers:
-            scaler.moments, scaler.batch_mass = Moments.none(scaler.scaling.size), 0.0
+    def __init__(self, model: nn.Module, gossip: GossipPlan = NO_GOSSIP) -> None:
+        self._model, self._scalers, self._screen = model, scalers_of(model), screen_of(model)
+        self.own, self._panel, self._gossip = Profile(-1, 0, {}), Panel(), gossip
+        self.refusal: str | None = None  # why the site must train no shared weight
+        self.has_flags: bool | None = None  # whether the fleet's targets are flags, once any site can tell
+        self._is_eager = self._is_measuring = self._is_announced = False
+        self._batches = self._greetings = self._quiet = 0
+        self._is_new = True  # its scales come from nowhere yet
+        self._began: float | None = None
+        self._progress = 0.0
+        for each in (*self._scalers, *self._screen.columns.values()):
+            each.moments = Moments.none(len(each.moments.mass))
+        self.vote(self.own)
+
+    def vote(self, blank: Profile) -> None:
+        """Gives the site its number and its votes, unless it has a profile already."""
+        if not self.own.batches:
+            self.own = blank
+            for scaler in self._scalers:
+                scaler.follows_own = not blank.unscaled and self._is_new
+
+    @property
+    def holds_back(self) -> bool:
+        """Whether its weights must not be mixed now. A site with unusual readings first hears what others read."""
+        if self.refusal or (self.own.batches and self._is_decided):
+            return bool(self.refusal)
+        return self.has_raw_readings
+
+    @property
+    def has_raw_readings(self) -> bool:
+        return not all(is_identity(moments.scales()) for moments in self._moments().values())
 
     def before_step(self, progress: float) -> None:
-        is_measuring = self._batches < LEAST_BATCHES or progress < MEASURED_SHARE
-        for scaler in self._scalers:
-            scaler.batch_mass = self._rows if is_measuring and not self._is_copied else 0.0
-        self._run_eagerly(bool(self._scalers) and self._batches < LEAST_BATCHES)
+        self._began, was_early = progress if self._began is None else self._began, self._progress < LATE_SHARE
+        self._progress = progress
+        if was_early and progress >= LATE_SHARE:
+            self._obey()
+        self._measure(not self.own.batches or progress < MEASURED_SHARE)
 
     def after_step(self, progress: float) -> None:
         self._batches += 1
+        is_due = self._batches >= LEAST_BATCHES and self._batches.bit_count() == 1
+        if self._is_measuring and (is_due or progress - (self._began or 0) >= MEASURED_SHARE):
+            self._sum_up(progress)
         self.before_step(progress)
 
     def stop(self) -> None:
-        """No batch moves the scales any more."""
-        self._run_eagerly(False)
-        for scaler in self._scalers:
-            scaler.batch_mass = 0.0
+        """No batch moves the scales any more. Those of a site that nobody has judged must not reach the average."""
+        if self._batches and not self.own.batches:
+            self._sum_up(self._progress)
+        self._measure(False)
+        is_alone = self._panel.profiles == [self.own] and self._gossip.rounds >= AMPLE_ROUNDS
+        if is_alone and self.has_raw_readings and not self.own.kept:
+            self.refusal = UNJUDGED
 
     def offer(self) -> bytes:
+        """For a greeting that opens an exchange."""
         self._greetings += 1
-        if self._scalers and not (self._batches or self._is_copied):
-            return ASKING
-        scales = self._scales()
-        if _gap(scales, self._agreed) > AGREEMENT:
-            self._agreements = 0
-        is_due = self._agreements < AGREEMENTS or self._greetings % REMIND_EVERY == 0
-        return self.encode() if is_due and not is_identity(scales) else b""
+        if self._progress >= LATE_SHARE and self._quiet >= QUIET_GREETINGS and self._greetings % ASK_EVERY:
+            return b""
+        news = [self.own] if self.own in self._panel.profiles and not self._is_announced else []
+        return encode(Offer([profile.key for profile in self._panel.profiles], news))
 
-    def encode(self) -> bytes:
-        return self._table().astype(np.float32).tobytes()
+    def answer(self, offered: bytes) -> bytes:
+        if not offered:
+            return b""
+        holds, news, size_bytes = self._hear(offered).holds, list[Profile](), 0
+        for profile in self._panel.profiles:
+            has_room = size_bytes < self._gossip.round_bytes or len(holds) + len(news) < LEAST_JUDGES
+            if has_room and profile.key not in holds:
+                news.append(profile)
+                size_bytes += profile.size_bytes
+        return encode(Offer([], news))
 
-    def merge(self, encoded: bytes, *, copy: bool) -> None:
-        if encoded in (b"", ASKING):
-            return
-        ours, before = self._table(), self._scales()
-        table = coding.floats(encoded, ours.size, most=1e37).astype(np.float64).reshape(ours.shape)
-        if not table[0].any():
-            return
-        for scaler, theirs in zip(self._scalers, self._moments(table), strict=True):
-            scaler.adopt(theirs if copy else scaler.moments.pooled(theirs, 0.5))
-            scaler.batch_mass *= not copy
-        self._is_copied |= copy
-        self._agreed = self._scales()
-        self._agreements = self._agreements + 1 if _gap(before, self._agreed) <= AGREEMENT / 2 else 0
+    def take(self, answered: bytes) -> None:
+        if answered:
+            self._is_announced = bool(self.own.batches)
+            self._quiet += not self._hear(answered).profiles and self._is_decided
 
     def state_dict(self) -> dict[str, Any]:
-        return {"moments": self._table(), "batches": self._batches, "copied": self._is_copied}
+        own = {name: np.stack([each.mass, each.mean, each.variance]) for name, each in self._moments().items()}
+        profiles = np.frombuffer(encode([self.own, *self._panel.profiles]), np.uint8).copy()
+        return {"own": own, "profiles": profiles, "counts": [self._batches, self._began]}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._batches, self._is_copied = state["batches"], state["copied"]
-        for scaler, moments in zip(self._scalers, self._moments(np.asarray(state["moments"])), strict=True):
-            scaler.adopt(moments)
+        """An earlier release's state has no profiles. Its scales stay until the site has measured anew."""
+        for scaler in self._scalers:
+            self._is_new = scaler.follows_own = self._is_new and "profiles" in state
+            if (table := state.get("own", {}).get(scaler.scaling.name)) is not None:
+                scaler.moments = Moments(*np.asarray(table))
+        if "profiles" in state:
+            self.own, *profiles = decode(np.asarray(state["profiles"]).tobytes(), list[Profile])
+            self._batches, self._began = state["counts"]
+            self._panel.add(profiles)
+            self._obey()
 
-    def _table(self) -> Floats:
-        """A row each for the masses, the means and the deviations."""
-        each = (scaler.moments for scaler in self._scalers)
-        return np.hstack([np.zeros((3, 0)), *([m.mass, m.mean, np.sqrt(m.variance)] for m in each)])
-
-    def _moments(self, table: Floats) -> list[Moments]:
-        parts = np.hsplit(table, np.cumsum([scaler.scaling.size for scaler in self._scalers], dtype=int))[:-1]
-        return [Moments(np.abs(mass), mean, deviation**2) for mass, mean, deviation in parts]
-
-    def _scales(self) -> Floats:
-        return np.hstack([np.zeros((2, 0)), *(scaler.values.double().numpy() for scaler in self._scalers)])
-
-    def _run_eagerly(self, is_eager: bool) -> None:
+    def _measure(self, is_measuring: bool) -> None:
         """Compiled code can neither measure readings nor find targets, so compiling waits for the first steps."""
+        self._is_measuring = is_measuring
+        self._screen.measuring = is_measuring and not (self.own.batches and self._batches % MEASURE_EVERY)
+        for scaler in self._scalers:
+            scaler.measuring = self._screen.measuring
+        is_eager = is_measuring and bool(self._scalers) and not self.own.batches
         if is_eager != self._is_eager and "torch._dynamo" in sys.modules:
             torch.compiler.set_stance("force_eager" if is_eager else "default")
             self._is_eager = is_eager
 
+    def _moments(self) -> dict[str, Moments]:
+        """The batches' columns come first, since a user knows those by name."""
+        found = {str(place): columns.moments for place, columns in self._screen.columns.items()}
+        found |= {scaler.scaling.name: scaler.moments for scaler in self._scalers}
+        return {name: moments for name, moments in found.items() if moments.mass.any()}
 
-def _gap(a: Floats, b: Floats) -> float:
-    return float(np.max(np.abs(a - b) / a[1], initial=0))
+    def _sum_up(self, progress: float) -> None:
+        """A profile is replaced only if later batches turn out to be unlike the first."""
+        moments, own = self._moments(), self.own
+        if own.batches and not any(_differ(own, name, each) for name, each in moments.items()):
+            return
+        sample = blake3(b"".join(each.mean.tobytes() for each in moments.values())).digest(4)
+        site = own.site if own.site >= 0 else int.from_bytes(sample)
+        parts = {name: packed(each) for name, each in moments.items()}
+        self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE)
+        self._is_announced, self._quiet = False, 0
+        self._panel.add([self.own])
+        self._obey()
+
+    def _hear(self, encoded: bytes) -> Offer:
+        if self._panel.add((offer := decode(encoded, Offer)).profiles):
+            self._quiet = 0
+            self._obey()
+        return offer
+
+    @property
+    def _is_decided(self) -> bool:
+        """A site that finds too few others does not wait for ever."""
+        return len(self._panel.judges) >= LEAST_JUDGES or (self._progress >= LATE_SHARE and self.own.batches > 0)
+
+    def _obey(self) -> None:
+        far = self._panel.far_column(self.own)
+        self.refusal = (self.refusal or far_reason(column_name(self._model, *far[:2]), far[2])) if far else None
+        if far or not self._is_decided:
+            return
+        voters = self._panel.voters()
+        self.has_flags = None if not (votes := sum(voter.flags for voter in voters)) else votes > 0
+        for part in filter(lambda part: part.startswith("-"), self.own.parts):
+            self._screen.fleet_spreads[int(part)] = pooled(voters, part, self.own.table(part).shape[1]).spread
+        is_unscaled = 2 * sum(voter.unscaled for voter in voters) > len(voters)
+        for scaler in self._scalers:
+            self._is_new = scaler.follows_own = False
+            scaler.adopt(pooled([] if is_unscaled else voters, scaler.scaling.name, scaler.scaling.size))
+
+
+def _differ(profile: Profile, part: str, moments: Moments) -> bool:
+    if not profile.parts.get(part):
+        return part not in profile.parts or bool(packed(moments))
+    table: Floats = profile.table(part)
+    return table.shape[1] != len(moments.mean) or bool((moments.spread > 3 * table[1]).any())

@@ -1,13 +1,19 @@
-"""The align stage: a series of small fleet-wide sums between the cutoff and the commit.
+"""Aligning: cells take turns at passes over the fleet's average, and hand the model on.
 
-    stage         takes the rounds in turn, and answers peers
+    stage         takes a site from one baton to the next, and answers peers
+    course        says whose turn is next
+    steering      makes the next baton, which says that and what the turn starts from
+    batons        keeps the highest baton that the site has heard of, and passes it on
+    watch         skips a cell that is dark
+    rounds        takes the rounds of a turn, at its members
+    attendance    says what a member adds to a round
     slice_sum     adds up one slice of one round
     tree          says who sends a slice to whom
-    log           keeps the finished rounds, on which all sites agree
-    catch_up      copies rounds from peers that are further on
-    trainer_port  passes addends and totals between the log and the trainer
-    pacing        says how long to wait, and how many rounds are left
+    log           keeps a turn's finished rounds, on which its members agree
+    catch_up      copies rounds from members that are further on
+    trainer_port  passes hand-overs, addends and totals between the log and the trainer
+    pacing        says how long to wait, and how many passes a site can pay for
 
-Daemons only add and relay. `skerry.learning.align` says what the sums mean. The stage is best effort: no promise of the
-commit rests on it.
+Daemons only add and relay. `skerry.learning.align` says what the sums mean. Nothing here is consensus: sites may end on
+different models, and the seal picks one.
 """

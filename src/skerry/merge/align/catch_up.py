@@ -1,4 +1,4 @@
-"""Copying rounds from peers that are further on, and giving up rounds that the fleet did not keep.
+"""Copying rounds from members that are further on, and giving up rounds that the others did not keep.
 
 Two totals for one slice can exist, as when a paused root wakes up after a substitute has made one. Only a lineage that
 a majority follows can grow, so the longer log wins. If two are equally long and neither grows, the higher digest wins.
@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from skerry.cell.context import Context
-from skerry.formats.messages import AlignReply, PollTotal, SliceName, Total
+from skerry.formats.align_messages import AlignReply, PollTotal, SliceName, Total
 from skerry.merge.align.log import Log
 from skerry.waiting import Signal, now
 
@@ -18,13 +18,16 @@ class CatchUp:
         self,
         context: Context,
         log: Log,
-        slices: Callable[[int], int],
+        tag: int,
+        slices: int,
         ask: Callable[[int, PollTotal], Awaitable[AlignReply | None]],
     ) -> None:
-        self._context, self._log, self._slices, self._ask = context, log, slices, ask
+        self._context, self._log, self._tag, self._slices, self._ask = context, log, tag, slices, ask
         self._leader: int | None = None  # a peer whose log is to be copied
         self._target = 0  # the length of that log
         self._forked_at: int | None = None  # a round before which the leader's log differs from ours
+        self._retries = context.backoff(1 / 32)
+        self.missing: int | None = None  # the last round that no member gave
         self.round_began = 0.0
         self.changed = Signal()
 
@@ -48,6 +51,12 @@ class CatchUp:
             self._leader, self._target = peer, reply.rounds
         self.changed.fire()
 
+    def take_back(self, round: int, peer: int) -> None:
+        """Give up the log from this round on."""
+        if round < len(self._log) and not self.is_due:
+            self._leader, self._target, self._forked_at = peer, 0, round + 1
+            self.changed.fire()
+
     async def run(self) -> None:
         """Until the log is as long as the leader's, or the leader fails. The next round is fetched meanwhile."""
         log, following = self._log, None
@@ -55,26 +64,31 @@ class CatchUp:
             if self._forked_at is not None:
                 log.truncate(self._forked_at - 1)
                 self._forked_at, following = None, None
-            fetching = following or self._fetch_round(len(log), log.end.lineage)
+            slices = 1 if log.end.is_roll_call else self._slices
+            fetching = following or self._fetch_round(len(log), log.end.lineage, slices)
             is_settled = len(log) + 2 < self._target  # a round is rarely taken back once another follows it
-            following = self._fetch_round(len(log) + 1, None) if is_settled else None
-            fetched = await fetching
+            is_foreseen = is_settled and not log.end.is_roll_call
+            following = self._fetch_round(len(log) + 1, None, slices) if is_foreseen else None
+            fetched = (await fetching)[:slices]
             totals = [total for total in fetched if total and total.lineage == log.end.lineage]
             if len(totals) == len(fetched):
                 log.append(totals)
+                self._retries.reset()
             elif all(fetched):  # they were fetched ahead, and not all follow from our log
                 following = None
             elif self._forked_at is None:
+                self.missing = len(log)
+                await self._retries.sleep()
                 break
         self._leader = None
 
-    def _fetch_round(self, round: int, lineage: bytes | None) -> asyncio.Future[list[Total | None]]:
-        return asyncio.gather(*(self._fetch(SliceName(round, slice, lineage)) for slice in range(self._slices(round))))
+    def _fetch_round(self, round: int, lineage: bytes | None, slices: int) -> asyncio.Future[list[Total | None]]:
+        return asyncio.gather(*(self._fetch(SliceName(self._tag, round, slice, lineage)) for slice in range(slices)))
 
     async def _fetch(self, name: SliceName) -> Total | None:
         """From any member that is far enough, so that no one budget pays for it all."""
-        context, least_rounds = self._context, min(self._target, name.round + 2)
-        members = [site for site in context.members if site != context.me and site not in self._log.end.absent]
+        context, end, least_rounds = self._context, self._log.end, min(self._target, name.round + 2)
+        members = [site for site in context.members if site not in (context.me, *end.absent, *end.slow)]
         for peer in context.random.sample(members, min(1, len(members))):
             reply = await self._ask(peer, PollTotal(name, least_rounds)) if context.peers.is_up(peer) else None
             if reply and reply.total:

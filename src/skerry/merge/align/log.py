@@ -1,47 +1,66 @@
-"""The finished rounds of the align stage, in order.
+"""The finished rounds of one turn, in order.
+
+A round is a pass or a *roll call*, which carries no gradients. Roll calls begin a turn, and go on until most members'
+trainers are ready. More follow a pass that half of them missed, as after a power cut, or one that many dropped out of.
+After the last pass they gather what the trainers made of it, and the last of them holds the next baton.
 
 A round's totals depend on who answered in time, so they cannot be redone, only copied. Each prefix of the log is named
 by its *lineage*, a chained digest of its bytes. Sites add their addends only under one lineage, so they never add
-sketches of different bases. The log also says who is absent, so sites of one lineage lay out the same trees.
+sketches of different bases. The log also says who is absent or slow, so sites of one lineage lay out the same trees.
 
 Rounds reach the disk in the background. A site that loses some in a crash fetches them again.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 from blake3 import blake3
 
 from skerry.fleet.cells import majority
-from skerry.formats.messages import Total
+from skerry.formats.align_messages import Baton, Total
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, until
 
-SERIES = "align"
+LOGS_PREFIX = "align"
 LINEAGE_BYTES = 8
 ROUNDS_IN_MEMORY = 4  # besides those that are not yet on disk; peers and the trainer ask for little else
+SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but leave it when their bytes are gone
+MANY_SHARE = 0.25  # of the members: more absent ones are worth a wait
+MOST_SLOW_SHARE = 0.25  # if more links than these are slow, that is the usual speed
 
-_decoder = msgspec.msgpack.Decoder(tuple[bytes, list[Total]])
+_decoder = msgspec.msgpack.Decoder(list[Total])
 
 
 @dataclass(frozen=True)
 class Position:
-    """Where the stage stands after some rounds."""
+    """Where the turn stands after some rounds."""
 
     lineage: bytes = b""
     absent: frozenset[int] = frozenset()
+    slow: frozenset[int] = frozenset()
+    spent: frozenset[int] = frozenset()  # that have left for lack of bytes
+    adders: frozenset[int] = frozenset()  # to any slice of the last round
+    shapers: frozenset[int] = frozenset()  # to any pass
+    is_roll_call: bool = True  # the next round is one
+    waits: int = 0  # the roll calls that have just found too few ready
+    ready: int = 0  # at the last roll call
+    setbacks: int = 0  # passes that half of them missed
+    tries: int = 0  # passes that count against the turn's
+    was_empty: bool = False  # the last pass had no gradients
+    passes: int = 0  # with gradients, which are the only rounds that trainers see
+    applied: bytes = b""  # the lineage after the last of those
     progress: float = 0.0
-    elapsed_s: float = 0.0  # on the run's clock, when the last of the rounds was added up
-    was_empty: bool = False  # no site added anything to the last of them
+    baton: Baton | None = None
 
 
 class Log:
-    def __init__(self, store: PieceStore, sites: int) -> None:
-        self._store, self._sites = store, sites
-        self._recent: dict[int, bytes] = {}
+    def __init__(self, store: PieceStore, tag: int, sites: int) -> None:
+        self._store, self._sites, self.series = store, sites, f"{LOGS_PREFIX}/{tag}"
+        self._recent: dict[bytes, list[Total]] = {}  # by the lineage after them
         self._unsaved: dict[int, bytes] = {}
         self.positions = [Position()]  # before each round, and after the last
+        self.pass_rounds: list[int] = []
         self.changed = Signal()
 
     def __len__(self) -> int:
@@ -51,57 +70,107 @@ class Log:
     def end(self) -> Position:
         return self.positions[-1]
 
-    @property
-    def is_complete(self) -> bool:
-        return self.end.progress >= 1
-
     def has_lineage(self, round: int, lineage: bytes | None) -> bool:
         return round <= len(self) and lineage in (None, self.positions[round].lineage)
 
+    def has_applied(self, passes: int, lineage: bytes) -> bool:
+        return not passes or (passes <= self.end.passes and self.has_lineage(self.pass_rounds[passes - 1] + 1, lineage))
+
+    def has_many_absent(self, position: Position) -> bool:
+        return len(position.absent - position.spent) > max(1, MANY_SHARE * self._sites)
+
     async def open(self) -> None:
         while (entry := await self._entry(len(self))) is not None:
-            lineage, totals = _decoder.decode(entry)
-            if lineage != self.end.lineage:  # left over from a fork
+            if (totals := _decoder.decode(entry))[0].lineage != self.end.lineage:  # left over from a fork
                 return
             self._advance(entry, totals)
 
-    def append(self, totals: Sequence[Total]) -> None:
+    def append(self, totals: list[Total]) -> None:
         assert all(total.lineage == self.end.lineage for total in totals)
-        round = len(self)
-        entry = self._recent[round] = self._unsaved[round] = msgspec.msgpack.encode((self.end.lineage, totals))
-        self._recent.pop(round - ROUNDS_IN_MEMORY, None)
+        entry = self._unsaved[len(self)] = msgspec.msgpack.encode(totals)
         self._advance(entry, totals)
 
     def truncate(self, rounds: int) -> None:
         del self.positions[rounds + 1 :]
+        del self.pass_rounds[self.end.passes :]
         self.changed.fire()
 
     async def totals(self, round: int) -> list[Total] | None:
         """None if the disk has damaged them, or the round has meanwhile been taken back."""
+        if totals := self._recent.get(self.positions[round + 1].lineage):
+            return totals
         entry = await self._entry(round)
-        if entry is None or not self.has_lineage(round + 1, _lineage_after(entry)):
+        if entry is None or not self.has_lineage(round + 1, lineage := _lineage_after(entry)):
             return None
-        return _decoder.decode(entry)[1]
+        return self._remember(lineage, _decoder.decode(entry))
 
     async def keep_saving(self) -> None:
         while await until(lambda: self._unsaved, self.changed):
             saving = dict(self._unsaved)
-            await self._store.put(SERIES, saving)
+            await self._store.put(self.series, saving)
             self._unsaved = {round: entry for round, entry in self._unsaved.items() if saving.get(round) is not entry}
 
     async def _entry(self, round: int) -> bytes | None:
-        return (
-            self._recent.get(round) or self._unsaved.get(round) or (await self._store.get(SERIES, [round])).get(round)
-        )
+        return self._unsaved.get(round) or (await self._store.get(self.series, [round])).get(round)
 
-    def _advance(self, entry: bytes, totals: Sequence[Total]) -> None:
-        absent = self.end.absent.difference(*(total.back for total in totals)).union(*(each.missing for each in totals))
-        if self._sites - len(absent) < majority(self._sites):  # no round could finish without some of them
-            absent = frozenset()
-        progress, elapsed_s = max(each.progress for each in totals), max(each.elapsed_s for each in totals)
-        was_empty = not any(total.payload for total in totals)
-        self.positions.append(Position(_lineage_after(entry), absent, progress, elapsed_s, was_empty))
+    def _remember(self, lineage: bytes, totals: list[Total]) -> list[Total]:
+        self._recent[lineage] = totals
+        if len(self._recent) > ROUNDS_IN_MEMORY:
+            del self._recent[next(iter(self._recent))]
+        return totals
+
+    def _advance(self, entry: bytes, totals: list[Total]) -> None:
+        end, lineage = self.end, _lineage_after(entry)
+        absent = _changed(end.absent, [each.back for each in totals], [each.missing + each.leaving for each in totals])
+        toggled = {site for each in totals for site in each.slow}
+        slow = end.slow ^ toggled if toggled else end.slow
+        changes = {each.toggled for each in totals}
+        adders = frozenset[int]().union(*(end.adders.symmetric_difference(each) for each in changes))
+        end = replace(
+            end,
+            lineage=lineage,
+            absent=absent
+            if self._sites - len(absent) >= majority(self._sites)
+            else frozenset(),  # or none could finish
+            slow=slow if len(slow) <= MOST_SLOW_SHARE * self._sites else frozenset(),
+            spent=_changed(end.spent, [], [each.leaving for each in totals]),
+            adders=end.adders if adders == end.adders else adders,
+        )
+        end = _after_roll_call(end, totals[0]) if end.is_roll_call else _after_pass(end, totals)
+        if self.has_many_absent(end) and not self.has_many_absent(self.end):
+            end = replace(end, is_roll_call=True)
+        if len(end.spent) >= SHORT_SHARE * self._sites:
+            end = replace(end, is_roll_call=True, progress=1.0)
+        if end.passes > len(self.pass_rounds):
+            self.pass_rounds.append(len(self))
+        self.positions.append(end)
+        self._remember(lineage, totals)
         self.changed.fire()
+
+
+def _after_roll_call(end: Position, total: Total) -> Position:
+    is_over = end.progress >= 1 or not total.left
+    waits = end.waits + 1 if total.must_wait and not total.back else 0
+    end = replace(end, is_roll_call=is_over or total.must_wait, waits=waits, ready=len(end.adders), baton=total.baton)
+    return replace(end, progress=1.0) if is_over else end
+
+
+def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
+    """A pass without gradients counts only if the last one had none either, so that a turn always ends."""
+    left, is_empty = min(total.left for total in totals), not any(total.payload for total in totals)
+    is_thin = 2 * len(end.adders) < end.ready
+    if not is_empty or end.was_empty or not left:
+        end = replace(end, tries=end.tries + 1, progress=1.0 if left <= 1 else end.progress + (1 - end.progress) / left)
+    end = replace(end, is_roll_call=end.progress >= 1 or is_thin, setbacks=end.setbacks + is_thin, was_empty=is_empty)
+    if is_empty:
+        return end
+    shapers = end.shapers if end.adders <= end.shapers else end.shapers | end.adders
+    return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers)
+
+
+def _changed(sites: frozenset[int], out: Sequence[Sequence[int]], into: Sequence[Sequence[int]]) -> frozenset[int]:
+    """The same object if nothing changes, since a long turn has a thousand positions."""
+    return sites.difference(*out).union(*into) if any(out) or any(into) else sites
 
 
 def _lineage_after(entry: bytes) -> bytes:

@@ -1,62 +1,71 @@
-"""How long the align stage waits, and how many more rounds a site can afford. No I/O.
+"""How long a member waits, and how many more passes it can pay for. No I/O.
 
 Waits follow the rounds that the site has seen, so they suit a fleet whose machines or links are slower than planned.
+Time never shortens a turn: a slow or interrupted fleet is late, and makes all of its passes.
 """
 
 from collections import deque
-from statistics import median
+from collections.abc import Callable
+from statistics import median_high
 
+from skerry.formats.align import Turn
 from skerry.formats.plan import AlignSchedule
 
-ROUNDS_REMEMBERED = 9
+ROUNDS_REMEMBERED, FEWEST_ROUNDS = 9, 3
 OVERDUE = 1.5  # in typical rounds
-LISTENING_SHARE = 0.2  # of a pass's bytes: what it costs only to fetch the totals
-SPARE_ROUNDS = 2  # the stage aims to end with the bytes and the time for this many to spare
+SPARE_PASSES = 1  # a site aims to end with the bytes for this many, beyond what it may have to relay
 LEAST_PASSES_MEASURED, COSTLY = 16, 1.25  # a site's share of the relaying varies from one pass to the next
+UNEVEN = 1.25  # times the mean: what a site may have to relay where each has several slices
+FIRST_WAIT, LATER_WAITS, WAIT_GROWTH = 0.9, 1 / 16, 1.4  # of a hand-over's planned time
 
 
 class Pacing:
-    def __init__(self, plan: AlignSchedule, patience_s: float) -> None:
-        self._plan, self._patience_s = plan, patience_s
-        self._durations_s: deque[float] = deque(maxlen=ROUNDS_REMEMBERED)
-        self._pass_bytes: float = plan.pass_bytes
-        self._first: tuple[int, int] | None = None  # a round, and the bytes that were left after it
+    """Of one turn. `slowness` is how much longer than planned the site's last passes took, if it has made any."""
 
-    def note_bytes(self, round: int, left_bytes: int) -> None:
+    def __init__(
+        self, plan: AlignSchedule, turn: Turn, patience_s: Callable[[], float], slowness: float | None
+    ) -> None:
+        self._plan, self._turn, self._patience_s, self._slowness = plan, turn, patience_s, slowness
+        self._planned_s = plan.pass_s if len(turn.cells) <= plan.sums.width else plan.closing_pass_s
+        self._durations_s: deque[float] = deque(maxlen=ROUNDS_REMEMBERED)
+        self._first: tuple[int, int] | None = None  # a pass, and the bytes that were left after it
+        self._pass_bytes: float = plan.pass_bytes
+        size = plan.sums.each_pass
+        self.relaying_bytes = plan.pass_bytes * (1 + max(UNEVEN, size.fan_in / size.slices)) / 2  # in one round
+
+    @property
+    def slowness(self) -> float | None:
+        is_known = len(self._durations_s) >= FEWEST_ROUNDS
+        return median_high(self._durations_s) / self._planned_s if is_known else self._slowness
+
+    @property
+    def typical_s(self) -> float:
+        return self._planned_s * (self.slowness or 1)
+
+    def note(self, tries: int, duration_s: float, room_bytes: int) -> None:
         """Passes may cost far more than planned, as on a path that loses packets or takes only small ones."""
-        first_round, first_bytes = self._first = self._first or (round, left_bytes)
-        if round - first_round >= LEAST_PASSES_MEASURED:
-            mean_bytes = (first_bytes - left_bytes) / (round - first_round)
+        self._durations_s.append(duration_s)
+        first_try, first_bytes = self._first = self._first or (tries, room_bytes)
+        if tries - first_try >= LEAST_PASSES_MEASURED:
+            mean_bytes = (first_bytes - room_bytes) / (tries - first_try)
             self._pass_bytes = mean_bytes if mean_bytes > COSTLY * self._plan.pass_bytes else self._plan.pass_bytes
 
-    def note(self, round: int, duration_s: float) -> None:
-        if round:
-            self._durations_s.append(duration_s)
-
-    def typical_s(self, round: int) -> float:
-        if not round:
-            return self._plan.preview_s
-        return median(self._durations_s) if self._durations_s else self._plan.pass_s
-
-    def overdue_s(self, round: int) -> float:
+    def overdue_s(self) -> float:
         """After this long, a site asks those that it waits for whether they are still there."""
-        return max(OVERDUE * self.typical_s(round), self._patience_s / 8)
+        is_known = len(self._durations_s) >= FEWEST_ROUNDS
+        return max(OVERDUE * self.typical_s, self._patience_s() / (8 if is_known else 2))
 
-    def trainer_s(self, round: int) -> float:
-        """How long a site waits for its own trainer. Before the preview, a trainer also writes a checkpoint."""
-        if not round:
-            return 3 * self._patience_s + 8 * self._plan.gradient_s
-        return self.overdue_s(round) + self._plan.gradient_s + self._patience_s
+    def trainer_s(self, setbacks: int) -> float:
+        """How long a pass waits for a trainer that is at work on it: longer each time that most were late."""
+        return (self.overdue_s() + self._plan.gradient_s + self._patience_s()) * 2.0 ** min(setbacks, 8)
 
-    def spare_rounds(self, progress: float, left_bytes: int) -> float:
-        """How many passes the site could take full part in, and still fetch the totals of the rest."""
-        return left_bytes / self._plan.pass_bytes - LISTENING_SHARE * (1 - progress) * self._plan.sums.passes
+    def roll_call_s(self, round: int, waits: int, *, is_fetching: bool) -> float:
+        """How long a roll call waits for a site to be ready. The first does not, and so finds the dead early."""
+        if round == 1 and is_fetching:
+            return FIRST_WAIT * self._plan.handover_s
+        return max(self.typical_s, LATER_WAITS * self._plan.handover_s) * WAIT_GROWTH ** min(waits, 40) if round else 0
 
-    def planned_left(self, round: int) -> int:
-        return max(1, self._plan.sums.passes + 1 - round)
-
-    def rounds_left(self, round: int, left_s: float, left_bytes: int) -> int:
-        """Counting this one, and at least one."""
-        by_time = left_s / self.typical_s(max(round, 1)) - SPARE_ROUNDS
-        by_bytes = left_bytes / self._pass_bytes - SPARE_ROUNDS
-        return max(1, int(min(self.planned_left(round), by_time, by_bytes)))
+    def affordable(self, room_bytes: int) -> float:
+        """In passes, once the site has handed the model on, after this turn and for the closing."""
+        handovers = 0 if self._turn.is_closing else 2 * self._plan.sums.handover_passes * self._plan.pass_bytes
+        return max(0.0, (room_bytes - handovers - self.relaying_bytes) / self._pass_bytes - SPARE_PASSES)

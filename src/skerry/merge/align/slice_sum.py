@@ -7,19 +7,26 @@ Nobody is given up on for being slow, only for failing to answer. Once a round i
 waits for. A poll finds the dead, and also returns the total if the peer has it. So a substitute root adopts what a
 dead root had told some of its children, and does not make a second total.
 
-A root makes a total only from a majority of the fleet. The smaller side of a partition therefore waits.
+A broken connection loses only what was in the air: the parent keeps the addend a while, and the child calls again.
+It first asks a member that may have the total, and lets a parent with a lower index dial first.
+
+A root makes a total only from a majority of the turn's members. The smaller side of a partition therefore waits.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+import math
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
 from itertools import islice, takewhile
 
+from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
-from skerry.fleet.cells import majority
-from skerry.formats.messages import Addend, AlignReply, PollTotal, SliceName, Total
+from skerry.formats.align_messages import Addend, AlignReply, PollTotal, SliceName, Total
 from skerry.merge.align.tree import Tree
+from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
+from skerry.net.transport import Interrupted
 from skerry.waiting import Backoff, Signal, change, now, race, until
 
 CANDIDATES_POLLED = 4  # after a parent has failed, since its region may have gone with it
@@ -31,13 +38,15 @@ class Round:
     """What the slices of one round share."""
 
     context: Context
-    ask: Callable[[int, Addend | PollTotal], Awaitable[AlignReply | None]]
-    add: Callable[[list[bytes], bool], Awaitable[bytes]]  # the flag says that the sum is the total
+    ask: Callable[[int, Addend | PollTotal], Awaitable[AlignReply | None]]  # a held call may raise `Interrupted`
+    add: Callable[[SliceName, list[Addend], bool], Awaitable[Addend]]  # the flag says that the sum is the total
     finish: Callable[[Addend], Total]
-    returning: set[int]  # absent sites that have asked this one to count them in again
-    ahead: list[int]  # peers that were last seen in a later round
-    silent: set[int] = field(default_factory=set)  # peers that have left a poll unanswered
-    silence: Signal = field(default_factory=Signal)
+    quorum: int
+    ahead: list[int]  # the peer that was last seen in a later round, or with one of this round's totals
+
+
+def _sites_in(addend: Addend) -> int:
+    return len(addend.adders) + len(addend.idle)
 
 
 class SliceSum:
@@ -46,13 +55,19 @@ class SliceSum:
         self._me, self._peers = round.context.me, round.context.peers
         self._addends: dict[int, Addend] = {}  # by sender, this site included
         self._unwilling: set[int] = set()  # peers that are up, but do not work on this slice with us
-        self._lagging: set[int] = set()
-        self._has_news = self._resend = False
+        self._calls: dict[int, object] = {}  # the latest of each sender
+        self._lagging, self._polling = set[int](), set[int]()
+        self._has_news = self._resend = self._is_lost = False
         self._sent_to: int | None = None
         self._changed = Signal()
-        self._signals = self._changed, self._peers.changed, round.silence
+        self._signals = self._changed, self._peers.changed
         self.total: Total | None = None
         self.settled = Signal()
+
+    @property
+    def depth(self) -> int:
+        """The hops that this site's addend has ahead of it."""
+        return sum(1 for _ in self._tree.ancestors(self._me))
 
     def receive(self, sender: int, addend: Addend) -> None:
         """A sender's later addend replaces its earlier one. Nobody waits for the ancestors that it passed over."""
@@ -60,14 +75,24 @@ class SliceSum:
         if sender != self._me and self._me in (ancestors := list(self._tree.ancestors(sender))):
             self._unwilling.update(ancestors[: ancestors.index(self._me)])
         self._unwilling.discard(sender)
-        self._round.silent.discard(sender)
         self._changed.fire()
 
-    def withdraw(self, sender: int, addend: Addend) -> None:
-        """The sender has turned to another parent, so it must not count towards a majority here as well."""
-        if self._addends.get(sender) is addend:
-            del self._addends[sender]
-            self._unwilling.add(sender)
+    @contextmanager
+    def holding(self, sender: int) -> Iterator[None]:
+        """The sender's call, which is held until there is a total."""
+        call = self._calls[sender] = object()
+        try:
+            yield
+        finally:
+            if not self.total:
+                self._round.context.tasks.spawn(self._withdraw(sender, call))
+
+    def lacks(self, sender: int, sites: int) -> bool:
+        return sender not in self._addends or _sites_in(self._addends[sender]) < sites
+
+    def passed_over_by(self, sender: int) -> list[int]:
+        """The first few sites that the sender would rather have sent to."""
+        return list(takewhile(lambda site: site != self._me, islice(self._tree.candidates(sender), CANDIDATES_POLLED)))
 
     def sends_past(self, peer: int) -> bool:
         """Whether this site has passed over an ancestor, which then need not wait for it."""
@@ -84,15 +109,23 @@ class SliceSum:
         assert self.total
         return self.total
 
+    async def _withdraw(self, sender: int, call: object) -> None:
+        """Unless it calls again, the sender has another parent, and must not count towards a majority here too."""
+        await asyncio.sleep(self._round.context.patience_s / 2)
+        if self._calls[sender] is call and sender in self._addends:
+            del self._addends[sender]
+            self._unwilling.add(sender)
+            self._changed.fire()
+
     async def _climb(self) -> None:
         context, signals, was_stalled = self._round.context, self._signals, False
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
-            self._has_news = self._resend = False
+            self._has_news = self._resend = self._is_lost = False
             parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
-            addend = await self._combined(is_total=parent is None)
+            addend = await self._round.add(self._name, self._distinct(), parent is None)
             if parent is not None:
                 await race(self._send(parent, addend), until(partial(self._must_send_again, parent), *signals))
-            elif addend.sites < majority(len(context.plan.sites)):
+            elif _sites_in(addend) < self._round.quorum:
                 was_stalled = True
                 if not self._has_news:
                     await change(*signals)
@@ -108,38 +141,47 @@ class SliceSum:
         return self._resend or self._tree.parent(self._me, self._is_usable) != parent
 
     async def _send(self, parent: int, addend: Addend) -> None:
-        reply = await self._round.ask(parent, addend)
-        if reply and reply.total:
-            self._settle(reply.total)
-        else:
+        """A held call cannot judge the parent. One that is silent between two breaks gets a plain poll, which does."""
+        context, sites, broke_at = self._round.context, _sites_in(addend), -math.inf
+        retries = context.backoff(1 / 256, growth=1.3)
+        request: Addend | PollTotal = addend
+        while not self.total:
+            try:
+                reply = await self._round.ask(parent, request)
+            except Interrupted:
+                request = PollTotal(self._name, sites=sites, holds=self._peers.heard_at(parent, 0) > broke_at)
+                broke_at = now()
+                for peer in set(self._round.ahead) - {parent}:
+                    await self._poll(peer)
+                yielding_s = HANDSHAKE_ROUND_TRIPS * context.plan.link.round_trip_s * (parent < self._me)
+                await asyncio.sleep(broke_at + retries.delay_s() + yielding_s - now())
+                continue
+            if reply and reply.total:
+                self._round.ahead[:] = [parent]
+                return self._settle(reply.total)
+            if not (reply and reply.working and isinstance(request, PollTotal)):
+                break
+            if request.holds and not reply.lacks_addend:
+                break
+            request = addend if reply.lacks_addend else PollTotal(self._name, sites=sites, holds=True)
+        if self._peers.is_up(parent):  # one that is down is tried again as soon as it is back
             self._unwilling.add(parent)
 
-    async def _combined(self, *, is_total: bool) -> Addend:
-        addends = [addend for sender, addend in self._addends.items() if not self._is_counted_above(sender)]
-        missing = {site for site in self._tree.below(self._me, self._is_heard) if not self._is_heard(site)}
-        staying = (sender for sender, addend in self._addends.items() if sender not in addend.missing)
-        missing = missing.union(*(addend.missing for addend in addends)).difference(staying)
-        return Addend(
-            self._name,
-            await self._round.add([addend.payload for addend in addends if addend.payload], is_total),
-            sites=sum(addend.sites for addend in addends),
-            short=sum(addend.short for addend in addends),
-            rounds_left=sum(addend.rounds_left for addend in addends),
-            missing=tuple(sorted(missing)),
-            back=tuple(sorted(self._round.returning.union(*(addend.back for addend in addends)))),
-        )
-
-    def _is_counted_above(self, sender: int) -> bool:
+    def _distinct(self) -> list[Addend]:
         """A site whose parent died before answering sends again, though the parent may have passed its addend on."""
-        relayed = (self._addends.get(site) for site in self._tree.ancestors(sender) if site != self._me)
-        return sender != self._me and any(addend and sender not in addend.missing for addend in relayed)
+        heard, distinct = set[int](), []
+        for addend in sorted(self._addends.values(), key=_sites_in, reverse=True):
+            if heard.isdisjoint(sites := addend.adders + addend.idle):
+                heard.update(sites)
+                distinct.append(addend)
+        return distinct
 
     def _awaited_children(self) -> list[int]:
         below = self._tree.below(self._me, self._is_heard)
         return [site for site in below if site not in self._addends and self._is_usable(site)]
 
     def _is_usable(self, site: int) -> bool:
-        return self._peers.is_up(site) and site not in self._unwilling and site not in self._round.silent
+        return self._peers.is_up(site) and site not in self._unwilling
 
     def _is_heard(self, site: int) -> bool:
         return site in self._addends or self._is_usable(site)
@@ -147,49 +189,50 @@ class SliceSum:
     async def _poll_when_overdue(self, overdue_s: float) -> None:
         """Peers are polled again ever less often. One that is newly waited for is polled at once."""
         context = self._round.context
-        last_call = now() + 2 * overdue_s + LONGEST_WAIT_PATIENCES * context.patience_s
-        waits, timeout_s = Backoff(overdue_s, context.random), overdue_s + 2 * context.plan.link.round_trip_s
-        await waits.sleep()
+        give_up_at = now() + 2 * overdue_s
+        waits = Backoff(overdue_s, context.random)
+        await asyncio.sleep(overdue_s)
         polled, again_at = set[int](), now() + waits.delay_s()
         while True:
-            if not context.reaches_quorum():
-                await until(context.reaches_quorum, self._peers.changed)
-                waits.reset()
+            await until(context.reaches_quorum, self._peers.changed)
             suspects = self._suspects(polled)
             polled |= suspects
-            await asyncio.gather(*(self._poll(peer, timeout_s) for peer in sorted(suspects)))
-            if now() > last_call:
-                self._unwilling.update(self._awaited_children())
-            self._resend = self._has_news
-            self._changed.fire()
+            context.tasks.spawn(self._poll_all(suspects - self._polling, give_up_at))
             if not await until(partial(self._suspects, polled), *self._signals, timeout_s=again_at - now()):
                 polled.clear()
                 again_at = now() + waits.delay_s()
+
+    async def _poll_all(self, peers: set[int], give_up_at: float) -> None:
+        """Sites often go silent together. To find each one only once it is needed would cost a timeout each."""
+        context, polls = self._round.context, asyncio.gather(*map(self._poll, sorted(peers)))
+        self._polling |= peers
+        await asyncio.wait([polls], timeout=context.patience_s / 2)
+        if not polls.done():
+            self._peers.call_roll(context.patience_s / 2, Purpose.UPKEEP, context.members)
+        await polls
+        self._polling -= peers
+        if now() > give_up_at + LONGEST_WAIT_PATIENCES * context.patience_s:
+            self._unwilling.update(self._awaited_children())
+            self._has_news |= self._is_lost  # as when the parent has restarted, and the call has not noticed
+        self._resend = self._has_news
+        self._changed.fire()
 
     def _suspects(self, polled: set[int]) -> set[int]:
         peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
         if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
             peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
-        return set(filter(self._peers.is_up, peers - polled - self._round.silent))
+        return set(filter(self._peers.is_up, peers - polled))
 
-    async def _poll(self, peer: int, timeout_s: float) -> None:
-        """Passing over a live peer costs it a round or two, so this waits far less than the commit would."""
-        asking = self._round.context.tasks.spawn(self._hear_from(peer))
-        if not (await asyncio.wait([asking], timeout=timeout_s))[0]:
-            self._round.silent.add(peer)
-            self._round.silence.fire()
-
-    async def _hear_from(self, peer: int) -> None:
+    async def _poll(self, peer: int) -> None:
         reply = await self._round.ask(peer, PollTotal(self._name))
-        self._round.silent.discard(peer)  # it has answered, or now counts as down
-        self._round.silence.fire()
         if reply and reply.total:
             self._settle(reply.total)
         elif reply and reply.working and reply.rounds == self._name.round:
             self._unwilling.discard(peer)
+            self._is_lost = reply.lacks_addend if peer == self._sent_to else self._is_lost
         elif reply and reply.working and peer not in self._lagging:  # our poll shows it where to catch up
             self._lagging.add(peer)
-        else:
+        elif self._peers.is_up(peer):
             self._unwilling.add(peer)
         self._changed.fire()
 

@@ -1,41 +1,55 @@
-"""One site's way through the align stage, and its answers to peers.
+"""One site's way from baton to baton, and its answers to peers.
 
-The stage ends at a site when its log is complete, when the plan's time for it is up, or soon after its cell has begun
-the commit. The trainer then applies whatever rounds the site has.
+A site that has the turn fetches the hand-over while it answers the first roll calls, and then takes the passes. Any
+other only watches, and serves the chunks that it holds. All that a restart needs is on disk: the baton, the hand-over
+and the turn's log. Each new baton clears away the rest.
 """
 
 import asyncio
-from functools import partial
+from collections import deque
+from statistics import median_low
+
+from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
-from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
-from skerry.fleet.cells import rotated
-from skerry.formats.align import SumSize
-from skerry.formats.messages import Addend, AlignReply, Hello, PollTotal, SliceName, Total
+from skerry.formats.align import AlignStatus, Outcome, Turn
+from skerry.formats.align_messages import (
+    Addend,
+    AlignReply,
+    AlignRequest,
+    AskHeld,
+    Baton,
+    Handover,
+    Look,
+    Rank,
+    Sight,
+    SliceName,
+)
 from skerry.formats.plan import AlignSchedule
 from skerry.formats.status import Waiting
-from skerry.merge.align.catch_up import CatchUp
-from skerry.merge.align.log import Log
+from skerry.merge.align import steering
+from skerry.merge.align.attendance import Attendance, Part
+from skerry.merge.align.batons import Batons
+from skerry.merge.align.course import passes_left
+from skerry.merge.align.log import LOGS_PREFIX, Log, Position
 from skerry.merge.align.pacing import Pacing
-from skerry.merge.align.slice_sum import Round, SliceSum
-from skerry.merge.align.trainer_port import TrainerPort
-from skerry.merge.align.tree import Tree
+from skerry.merge.align.rounds import Rounds, Setting
+from skerry.merge.align.trainer_port import TrainerPort, Work
+from skerry.merge.align.watch import Watch
+from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.net.transport import Unreachable
-from skerry.tensors.addends import add
-from skerry.waiting import Signal, now, race, until
+from skerry.waiting import Background, Signal, now, race, until
 
-SHORT_SHARE = 0.25
-RELAYING_ROUNDS = 1.75  # a site that can afford fewer gives up relaying, while it can still finish the round
-ROUNDS_AHEAD = 2
-LAGGING_SHARE = 0.25  # of the first storing deadline
-INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
+LEAST_STARTING_S = 180.0  # a trainer may first have to read all of its data
+TURNS_REMEMBERED = 5
+UNHEEDED_TURNS = 3
+SLOW_HANDOVERS = 2.5  # a site that takes as long as this many has a slow link
 
 
-def purpose_of(name: SliceName) -> Purpose:
-    return Purpose.PASSES if name.round else Purpose.PREVIEW
+def has_payload(answer: object) -> bool:
+    return isinstance(answer, AlignReply) and bool(answer.total and answer.total.payload)
 
 
 class Align:
@@ -43,236 +57,280 @@ class Align:
         self,
         context: Context,
         schedule: AlignSchedule,
-        clock: RunClock,
         store: PieceStore,
+        chunks: Chunks,
         trainer: Learner,
         offload: Offload,
     ) -> None:
-        self._context, self._schedule, self._clock, self._offload = context, schedule, clock, offload
-        self.log = log = Log(store, len(context.plan.sites))
-        self.trainer = TrainerPort(context.me, log, trainer, lambda: not self._catch_up.is_due and self._can_work())
-        self._pacing = Pacing(schedule, context.patience_s)
-        self._catch_up = CatchUp(context, log, lambda round: self._size(round).slices, self._ask)
-        self._sums: list[SliceSum] = []  # of the round at the log's end
-        self._returning: set[int] = set()
-        self._ahead: list[int] = []
-        self._dialled = set(context.topology.neighbours(context.me))
-        self._absences = self._rounds_absent = 0
-        self._opened = self._ended = self._commit_began = False
-        self._opened_at = 0.0
+        self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
+        self._plan, self._cells = schedule.sums, len(context.topology.cells)
+        self._cell = context.topology.cell_of(context.me)
+        self._part = Part(context, schedule)
+        self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
+        self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
+        self._setting = Setting(context, schedule, offload, self._part, self.batons.left, self._next_baton)
+        self._watch = Watch(context, self.batons, self._part, lambda: self._blockers() is not None)
+        self.rounds: Rounds | None = None  # of the site's last turn
+        self._followed: Baton | None = None
+        self._slowness: float | None = None  # of its last passes, against the plan
+        self._turns_s: deque[float] = deque(maxlen=TURNS_REMEMBERED)
+        self._outcome: Outcome | None = None
+        self._tasks = Background(context.tasks)
+        self._has_joined = False
         self._changed = Signal()
 
-    async def open(self) -> None:
-        """Call once the site has caught up with its cell. Until then it takes no part."""
-        await self.log.open()
-        self._context.tasks.spawn(self.log.keep_saving())
-        self._opened, self._opened_at = True, now()
+    async def run(self) -> Outcome:
+        """Call once the average is on disk. Cancelling it ends the site's part."""
+        self._context.emit("aligning", turn=self.batons.current.handover.course.turns)
+        self._part.begin()
+        self._join()
+        try:
+            await race(until(lambda: self._outcome, self._changed), self._leave_early())
+        finally:
+            self.stop()
+        assert self._outcome
+        passes = self.batons.current.handover.course.passes
+        self._context.emit("aligned", passes=passes, cut_short=self._outcome.cut_short)
+        return self._outcome
 
-    @property
-    def _deadline_s(self) -> float:
-        return self._clock.cutoff_s + self._schedule.duration_s
+    def stop(self) -> None:
+        """Take no more part, whatever peers ask."""
+        self._tasks.stop()
+        self.trainer.give(None)
 
-    @property
-    def ended_s(self) -> float:
-        """When the stage ended for the fleet, on the run's clock, as far as this site knows."""
-        return self.log.end.elapsed_s + self._pacing.typical_s(1) if self.log.is_complete else self._deadline_s
+    def close(self) -> None:
+        """End the turn under way after its next pass, and take no more."""
+        self._part.is_closing = True
+        self._part.changed.fire()
 
-    async def run(self) -> None:
-        context, log = self._context, self.log
-        if not log.is_complete and self._clock.elapsed_s() < self._deadline_s:
-            context.emit("aligning", rounds=len(log))
-            await race(self._take_rounds(), self._clock.until(self._deadline_s), self._until_left_behind())
-            context.emit("aligned", rounds=len(log), complete=log.is_complete, lineage=log.end.lineage.hex())
-
-    def end(self) -> None:
-        """The site goes on serving its log to peers that lag."""
-        self._ended, self._sums = True, []
-        self.trainer.close()
-        self._changed.fire()
-
-    def hurry(self) -> None:
-        """Peers have begun the commit."""
-        if not self._commit_began:
-            self._commit_began = True
-            self._changed.fire()
+    def status(self) -> AlignStatus | None:
+        if not self._part.has_average:
+            return None
+        baton, own, report = self.batons.current, self._own_rounds(), self.trainer.report
+        course, turn, end = baton.handover.course, baton.turn, own.log.end if own else Position()
+        is_scored = report and report.average_loss is not None and (course.loss is None or (turn and turn.is_closing))
+        before, after = (report.average_loss, report.loss_out) if report and is_scored else (None, None)
+        before, after = (course.average_loss, course.loss) if after is None else (before, after)
+        progress = turn.start + end.progress * (turn.end - turn.start) if turn else 1.0
+        passes, turns = course.passes + end.passes, course.turns + (turn is not None)
+        return AlignStatus(
+            passes=passes,
+            best_pass=0 if before is not None and after is not None and after >= before else passes,
+            loss_before=before,
+            loss_after=after,
+            turn=turn.number if turn else course.turns,
+            turns=max(turns + 1, self._plan.turns(self._cells) + 1) if turn and not turn.is_closing else turns,
+            cells=turn.cells if turn else (),
+            progress=progress,
+            left_s=(1 - progress) * (self._schedule.expected_s - self._schedule.seal_s) * self._pace(),
+            cut_short=self._outcome.cut_short if self._outcome else None,
+        )
 
     def waiting(self) -> list[Waiting]:
-        round = len(self.log)
-        if not self._sums or now() - self._catch_up.round_began < self._pacing.overdue_s(round):
-            return []
-        awaited = sorted({site for each in self._sums if not each.total for site in each.awaited()})
-        what = f"pass {round}" if round else "the preview"
-        return [Waiting(what if awaited else f"a majority of the fleet, for {what}", self._context.names(awaited))]
-
-    async def answer(self, peer: int, request: Addend | PollTotal) -> AlignReply:
-        name, log = request.name, self.log
-        if name.round > len(log):
-            self._ahead[:] = [peer]
-        if isinstance(request, PollTotal):
-            return await self._reply(peer, name, len(log) >= request.least_rounds)
-        if peer in request.back and name.round + 1 >= len(log):
-            self._returning.add(peer)
-        if name.round + 1 >= len(log) >= name.round - 1 and self._is_working():
-            await until(
-                lambda: self._ended or len(log) > name.round or (len(log) == name.round and self._sums), self._changed
+        context, own, turn = self._context, self._own_rounds(), self.batons.current.turn
+        waiting = list(filter(None, [self._watch.waiting])) if turn else []
+        if not (own and turn):
+            return waiting
+        end, what = own.log.end, f"turn {turn.number + 1}"
+        if (blockers := self._blockers()) is not None:
+            waiting.append(Waiting(f"the hand-over for {what}", context.names(blockers)))
+        if own.is_behind():
+            waiting.append(Waiting(f"a member that has the passes of {what} that it missed", ()))
+        if (awaited := own.awaited()) is not None:
+            what = f"pass {end.tries + 1} of {what}" if not end.is_roll_call else f"the roll call of {what}"
+            waiting.append(Waiting(what if awaited else f"a majority of members, for {what}", context.names(awaited)))
+        elif end.waits > 1:
+            waiting.append(
+                Waiting(f"more members to be there and ready, for {what}", context.names(sorted(end.absent)))
             )
-            if each := self._sum_of(name):
-                each.receive(peer, request)
-                try:
-                    await until(lambda: each.total or each not in self._sums, each.settled, self._changed)
-                finally:
-                    each.withdraw(peer, request)
-        return await self._reply(peer, name, True)
+        return waiting
 
-    async def _reply(self, peer: int, name: SliceName, with_total: bool) -> AlignReply:
-        log, each = self.log, self._sum_of(name)
-        total = each.total if each else None
-        if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
-            totals = await log.totals(name.round) or []
-            total = totals[name.slice] if name.slice < len(totals) else None
-        needed_bytes = len(total.payload if total else b"") + self._schedule.pass_bytes // 8  # the rest is for refusals
-        can_pay = self._context.account.affords(needed_bytes, Purpose.PASSES, bulk=True)
-        if total and name.lineage in (None, total.lineage) and can_pay:
-            return AlignReply(len(log), total)
-        forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
-        working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
-        return AlignReply(len(log), None, working, forked, log.end.lineage if forked else b"")
+    async def answer(self, peer: int, request: AlignRequest) -> object:
+        self._join()
+        if isinstance(request, Look):
+            return self.batons.answer(request)
+        if isinstance(request, AskHeld):
+            return self._offered()
+        self.batons.left.discard(peer)
+        tag = request.name.tag
+        if tag != self.batons.rank.tag:
+            trading = self._context.tasks.spawn(self.batons.trade(peer))
+            if not (self.rounds and self.rounds.tag == tag):
+                await asyncio.shield(trading)
+        await until(lambda: self._followed is self.batons.current or self._tasks.stopped, self._changed)
+        is_ours = self.rounds and self.rounds.tag == tag and not self._tasks.stopped
+        return await self.rounds.answer(peer, request) if self.rounds and is_ours else AlignReply(0)
 
-    def _sum_of(self, name: SliceName) -> SliceSum | None:
-        is_current = (name.round, name.lineage) == (len(self.log), self.log.end.lineage)
-        return self._sums[name.slice] if is_current and name.slice < len(self._sums) else None
+    def purpose_of(self, answer: object) -> Purpose:
+        if not isinstance(answer, AlignReply):
+            return Purpose.UPKEEP
+        return self._part.purpose_of(answer.total.payload if answer.total else b"")
 
-    async def _until_left_behind(self) -> None:
-        """Only so long that the site can still store before its cell may exclude it for having frozen nothing."""
-        merge = self._context.plan.merge
-        await until(lambda: self._commit_began, self._changed)
-        await asyncio.sleep(min(merge.grace_s, LAGGING_SHARE * (merge.own_fault_deadline_s or merge.store_deadline_s)))
+    async def _leave_early(self) -> None:
+        """With the last hand-over, if it or too many others can pay for no more, or an order has gone unheeded."""
+        context, part = self._context, self._part
+        await until(lambda: part.is_leaving or part.is_closing, part.changed)
+        had_quorum = False
+        while not await until(lambda: part.is_leaving, part.changed, timeout_s=UNHEEDED_TURNS * self._usual_turn_s()):
+            if had_quorum and context.reaches_quorum():
+                break
+            had_quorum = context.reaches_quorum()
+        trouble = steering.SHORT_OF_BYTES if part.is_leaving else steering.ORDERED
+        trouble = steering.STUCK if self._watch.is_stuck and part.is_leaving else trouble
+        baton, own, result = self.batons.current, self._own_rounds(), self.trainer.result()
+        if own and own.turn.is_closing and result:  # its passes need not be lost
+            alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (context.me,), results=(result,))
+            baton = replace(baton, handover=steering.after_turn(self._plan, self._cells, baton, own.log.end, alone)[0])
+        self._outcome = steering.outcome_of(self._plan, self._cells, replace(baton, trouble=trouble))
 
-    async def _take_rounds(self) -> None:
-        log, catch_up = self.log, self._catch_up
-        if self._clock.elapsed_s() > self._clock.cutoff_s + self._context.patience_s:  # so the fleet is probably ahead
-            peers = [site for site in self._context.members if site != self._context.me]
-            for peer in self._context.random.sample(peers, 2):
-                self._context.tasks.spawn(self._ask(peer, PollTotal(SliceName(len(log), 0, log.end.lineage))))
-        while not log.is_complete and self._context.account.affords(1, Purpose.PASSES, bulk=False):
-            catch_up.round_began = now()
-            await race(self._take_round(), until(lambda: catch_up.is_due, catch_up.changed))
-            self._sums = []
-            if catch_up.is_due:
-                self._changed.fire()
-                self._context.emit("align_catching_up", rounds=len(log))
-                await catch_up.run()
-        if not log.is_complete:  # a site that began the commit alone would make its cell hurry
-            await until(lambda: self._commit_began, self._changed)
+    def _offered(self) -> Handover:
+        """The furthest hand-over that the site can send."""
+        held, room_bytes = self.batons.held, self._context.account.ledger.align_room
+        is_whole = all(map(self._chunks.holds, filter(None, _names(held))))
+        return held if is_whole and room_bytes >= self._plan.handover_bytes else Handover()
 
-    async def _take_round(self) -> None:
-        context, log = self._context, self.log
-        round, (lineage, absent) = len(log), (log.end.lineage, log.end.absent)
-        slices = self._size(round).slices
-        self._returning &= absent
-        self._ahead.clear()
-        shared = Round(context, self._ask, partial(self._add, round), self._finish, self._returning, self._ahead)
-        names = [SliceName(round, slice, lineage) for slice in range(slices)]
-        sums = [SliceSum(name, Tree(context.topology, absent, round, name.slice, slices), shared) for name in names]
-        self._sums = sums
-        self._changed.fire()
-        self._dial_ahead(round + ROUNDS_AHEAD)
-        contributing = asyncio.ensure_future(self._contribute(names, sums))
-        try:
-            totals = await asyncio.gather(*(each.run(self._pacing.overdue_s(round)) for each in sums))
-        finally:
-            contributing.cancel()
-        if not log.end.was_empty:  # or it waited for trainers, and says nothing of the next
-            self._pacing.note(round, now() - self._catch_up.round_began)
-        self._pacing.note_bytes(round, self._room_bytes())
-        self._sums = []
-        log.append(totals)
+    def _join(self) -> None:
+        """Peers that have the average first need this site to relay for them."""
+        if not self._has_joined:
+            self._has_joined = True
+            self._tasks.spawn(self._follow_batons()).add_done_callback(lambda _: self._changed.fire())
 
-    def _dial_ahead(self, round: int) -> None:
-        """A site that takes an absent one's seat sends to a stranger, and a handshake would hold up the whole fleet."""
-        context, absent, slices = self._context, self.log.end.absent, self._size(round).slices
-        if len(context.topology.cells) == 1 or absent.isdisjoint(context.members):
-            return
-        for slice in range(slices):
-            parent = next(Tree(context.topology, absent, round, slice, slices).ancestors(context.me), None)
-            if parent is not None and parent not in self._dialled:
-                self._dialled.add(parent)
-                context.tasks.spawn(
-                    context.peers.try_ask(parent, Hello(context.peers.standing), object, Purpose.PASSES)
-                )
+    async def _follow_batons(self) -> None:
+        self.trainer.give(None)
+        self.batons.look_at_fellows(1)  # in case the site has been away
+        while True:
+            baton, tag, began = self.batons.current, self.batons.rank.tag, now()
+            earlier, own = self.rounds, None
+            if baton.turn and self._cell in baton.turn.cells:
+                own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
+            self._followed = baton
+            self._changed.fire()
+            chores = [self._keep_watch(baton, own)] if baton.turn else []
+            chores += [self._take_turn(own), own.log.keep_saving()] if own else []
+            await race(self.batons.until_replaced(baton), self._prepare(baton, earlier, own), *chores)
+            if own and own.log.end.baton:
+                self.batons.announce(own.log.end.baton)
+            if own:
+                end = own.log.end
+                self._context.emit("turn_over", number=own.turn.number, passes=end.passes, absent=len(end.absent))
+                self._slowness = own.attendance.pacing.slowness
+            if self.batons.current.handover.course.turns == baton.handover.course.turns + 1:
+                self._turns_s.append(now() - began)
 
-    async def _contribute(self, names: list[SliceName], sums: list[SliceSum]) -> None:
-        context, round = self._context, len(self.log)
-        timeout_s = self._pacing.trainer_s(round)
-        # Daemons start sooner than trainers. After a power cut they would otherwise run through all rounds empty.
-        starting = self.log.end.was_empty if round else now() < self._opened_at + timeout_s
-        offer = await self.trainer.offer(timeout_s, may_be_starting=starting) if self._can_work() else None
-        payloads = offer.addends if offer and offer.addends else [b""] * len(sums)
-        left = 1 if offer and offer.done else self._rounds_left()
-        short = int(left < self._pacing.planned_left(round))
-        stays = self._can_work(RELAYING_ROUNDS) and (round or any(payloads))  # the log shows who is not in the preview
-        leaving = () if stays or context.me in self.log.end.absent else (context.me,)
-        back = (context.me,) if self._asks_to_return() else ()
-        first = context.members.index(context.me) * len(sums) // len(context.members)  # or all would send to one site
-        for slice in rotated(range(len(sums)), first):
-            name, each, payload = names[slice], sums[slice], payloads[slice]
-            each.receive(context.me, Addend(name, payload, 1, short, short * left, leaving, back))
+    async def _open_rounds(self, baton: Baton, tag: int, turn: Turn) -> Rounds:
+        context, plan = self._context, self._plan
+        log = Log(self._store, tag, sum(len(context.topology.cells[cell]) for cell in turn.cells))
+        await log.open()
+        owed = passes_left(plan, baton.handover.course, self._cell) - plan.handover_passes
+        pacing = Pacing(self._schedule, turn, lambda: context.patience_s, self._slowness)
+        owed = turn.passes if turn.is_closing else max(owed, turn.passes + plan.closing_passes)
+        attendance = Attendance(context, self._schedule, turn, owed, log, self.trainer, pacing, self._part)
+        attendance.is_fetching = True
+        context.emit("turn", number=turn.number, cells=turn.cells, passes=turn.passes, rounds=len(log))
+        return Rounds(self._setting, tag, turn, log, attendance)
 
-    def _asks_to_return(self) -> bool:
-        """A site that keeps dropping out stays away for longer each time, since each absence stalls the fleet."""
-        if self._context.me not in self.log.end.absent:
-            self._rounds_absent = 0
-            return False
-        self._absences += not self._rounds_absent
-        self._rounds_absent += 1
-        return self._can_work(2 * RELAYING_ROUNDS) and self._rounds_absent >= 1 << 2 * (self._absences - 1)
+    async def _take_turn(self, own: Rounds) -> None:
+        for cell in self.batons.current.dark:  # so that the turn's last root knows whether it is back
+            self._context.tasks.spawn(self.batons.look(self._counterpart(cell)))
+        await own.run()
 
-    def _rounds_left(self) -> int:
-        left_s = self._deadline_s - self._clock.elapsed_s()
-        return self._pacing.rounds_left(len(self.log), left_s, self._room_bytes())
+    async def _prepare(self, baton: Baton, earlier: Rounds | None, own: Rounds | None) -> None:
+        """Runs until cancelled. A member of the turn before has the hand-over already, or all but a few chunks."""
+        port, handover, model = self.trainer, baton.handover, baton.handover.model
+        is_maker = bool(earlier and model and earlier.log.end.progress >= 1 and model.turn == earlier.turn.number)
+        if is_maker:
+            await port.hand_over()
+        result = port.result()
+        port.give(None)
+        await self.batons.save()
+        if baton.turn is None:
+            self._outcome = steering.outcome_of(self._plan, self._cells, baton)
+            self._changed.fire()
+        elif own or (is_maker and result):
+            await until(lambda: self._part.has_average, self._part.changed)
+            began = now()
+            await self._fetch(handover, baton.turn)
+            if own:
+                own.attendance.fetched_slowly = now() - began > SLOW_HANDOVERS * self._schedule.handover_s
+        if own and baton.turn:
+            own.attendance.is_fetching = False
+            port.give(Work(own.tag, baton.turn, own.log, _names(handover), own.attendance.wants_addends))
+        if baton.turn and not (own and own.log.end.progress >= 1):  # or a restart would lose what the turn made
+            await self._clear_away(baton, own)
+        await asyncio.Future()
 
-    def _finish(self, whole: Addend) -> Total:
-        """The stage is cut short only for a good share of the fleet, so no one site's clock or budget ends it."""
-        is_short = whole.short >= SHORT_SHARE * whole.sites
-        left = whole.rounds_left / whole.short if is_short else self._pacing.planned_left(len(self.log))
-        progress = self.log.end.progress + (1 - self.log.end.progress) / left
-        progress = 1.0 if left < 1.5 or not (whole.payload or len(self.log)) else progress  # no preview, no passes
-        return Total(whole.payload, self.log.end.lineage, progress, self._clock.elapsed_s(), whole.missing, whole.back)
+    async def _fetch(self, handover: Handover, turn: Turn) -> None:
+        if model := handover.model:
+            for name in filter(None, _names(handover)):
+                await self._chunks.obtain(name, Purpose.HANDOVER, model.cells, turn.cells, maker=model.maker)
+        self.batons.held = handover
+        await self.batons.save()
 
-    async def _add(self, round: int, payloads: list[bytes], is_total: bool) -> bytes:
-        if len(payloads) == 1 and not is_total:
-            return payloads[0]
-        size = self._size(round)
-        room_bytes = (size.total_bytes if is_total else size.addend_bytes) // size.slices
-        work = partial(add, payloads, room_bytes, self._context.random.getrandbits(32))
-        try:
-            return work() if room_bytes < INLINE_BYTES else await self._offload(work)
-        except ValueError as error:
-            self._context.emit("addends_refused", round=round, problem=str(error))
-            return b""
+    async def _clear_away(self, baton: Baton, own: Rounds | None) -> None:
+        handovers = baton.handover, self.batons.held
+        best = [each.best.digest for each in handovers if each.best]
+        await self._chunks.drop_all_but([*best, *(name for each in handovers for name in _names(each))])
+        for series, held in list(self._store.held.items()):
+            if held and series.startswith(LOGS_PREFIX) and not (own and series == own.log.series):
+                await self._store.drop(series)
 
-    async def _ask(self, peer: int, request: Addend | PollTotal) -> AlignReply | None:
-        is_addend = isinstance(request, Addend)
-        bulk = isinstance(request, Addend) and bool(request.payload)
-        hold_s = self._schedule.duration_s if is_addend else 0
-        try:
-            reply = await self._context.peers.ask(
-                peer, request, AlignReply, purpose_of(request.name), bulk=bulk, hold_s=hold_s
-            )
-        except Unreachable:
-            return None
-        self._catch_up.note(peer, request.name, reply)
-        return reply
+    async def _keep_watch(self, baton: Baton, own: Rounds | None) -> None:
+        await until(lambda: self._part.has_average, self._part.changed)
+        finding = await self._watch.run(baton, own, self._usual_turn_s())
+        if finding.is_hopeless:
+            if own and own.turn.is_closing:
+                await self.trainer.hand_over()
+            self._part.leave()
+            await asyncio.Future()
+        trouble = "a hand-over was lost" if finding.handover != baton.handover else "a cell was dark"
+        self._context.emit("turn_skipped", dark=finding.dark, trouble=trouble)
+        self.batons.announce(self._following(baton, finding.handover, finding.dark, trouble))
 
-    def _is_working(self) -> bool:
-        return self._opened and not self._ended and not self._catch_up.is_due and self._can_work()
+    def _next_baton(self, end: Position, whole: Addend) -> Baton:
+        baton, peers = self._followed, self._context.peers
+        assert baton and baton.turn
+        handover, trouble = steering.after_turn(self._plan, self._cells, baton, end, whole)
+        if baton.turn.is_closing and end.tries >= baton.turn.passes:  # so an order came too late to cut anything
+            return Baton(baton.number + 1, handover, None, baton.dark, trouble)
+        dark = tuple(cell for cell in baton.dark if baton.turn.is_closing or not peers.is_up(self._counterpart(cell)))
+        return self._following(baton, handover, dark, trouble)
 
-    def _can_work(self, rounds: float = 1) -> bool:
-        """Whether the site can afford that many more rounds, and to listen to the rest."""
-        return self._pacing.spare_rounds(self.log.end.progress, self._room_bytes()) >= rounds
+    def _following(self, baton: Baton, handover: Handover, dark: tuple[int, ...], trouble: str | None) -> Baton:
+        trouble = steering.ORDERED if self._part.is_closing else trouble
+        return steering.following(self._plan, self._cells, baton, handover, dark, trouble)
 
-    def _room_bytes(self) -> int:
-        return self._context.account.ledger.align_room
+    def _sight(self, rank: Rank) -> Sight:
+        own, has_left = self._own_rounds(), self._tasks.stopped
+        is_stalled, rounds = (own.is_stalled(), len(own.log)) if own else (False, 0)
+        return Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds)
 
-    def _size(self, round: int) -> SumSize:
-        return self._schedule.sums.each_pass if round else self._schedule.sums.preview
+    def _own_rounds(self) -> Rounds | None:
+        return self.rounds if self.rounds and self.rounds.tag == self.batons.rank.tag else None
+
+    def _blockers(self) -> list[int] | None:
+        """None unless the site has the turn, and nobody supplies the hand-over."""
+        found = map(self._chunks.blockers, _names(self.batons.current.handover)) if self._own_rounds() else ()
+        return next((sites for sites in found if sites is not None), None)
+
+    def _counterpart(self, cell: int) -> int:
+        members = self._context.topology.cells[cell]
+        return members[self._context.topology.seat_of(self._context.me) % len(members)]
+
+    def _planned_turn_s(self) -> float:
+        schedule = self._schedule
+        if not self._plan.laps:
+            return self._plan.closing_passes * schedule.closing_pass_s
+        return self._plan.turn_passes * schedule.pass_s + schedule.handover_s
+
+    def _usual_turn_s(self) -> float:
+        return max(self._planned_turn_s() * self._pace(), 4 * self._context.patience_s)
+
+    def _pace(self) -> float:
+        """How many times as long as planned things have lately taken."""
+        if self._turns_s:
+            return median_low(self._turns_s) / self._planned_turn_s()
+        return (self.rounds and self.rounds.attendance.pacing.slowness) or 1.0
+
+
+def _names(handover: Handover) -> tuple[bytes, bytes]:
+    return handover.model.digest if handover.model else b"", handover.state

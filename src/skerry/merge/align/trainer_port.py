@@ -1,94 +1,234 @@
-"""The align stage's side of its dialogue with the site's trainer.
+"""The daemon's side of its dialogue with the site's trainer, from the average to the seal.
 
-The trainer follows the log at its own pace. It says where it stands and hands in its addends for that round, and the
-answer is the round's totals. A trainer that is restarted begins again at the preview, and one that is behind is asked
-for no gradients until it has caught up. The daemon relays whether or not it has a trainer.
+The trainer says where it stands, and the answer says what to do next. It follows a turn's log at its own pace. One that
+is restarted begins again from the hand-over, and one that is behind is asked for no gradients until it has caught up.
+The daemon relays whether or not it has a trainer.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
 from msgspec import Struct
 
-from skerry.formats.align import AlignReport
+from skerry.formats.align import Turn, TurnReport
+from skerry.formats.align_messages import Result
+from skerry.formats.withheld import Withheld
 from skerry.merge.align.log import Log
+from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner
-from skerry.waiting import Signal, now, until
+from skerry.waiting import Signal, change, now, until
 
 LOOK_EVERY_S = 0.25  # at whether the trainer is still there
+NEAR_PASSES = 3
+MOST_BEGINNINGS = 4  # of one turn: a trainer that keeps failing in it is waited for no longer
+ATTACHED_PATIENCE = 4  # a trainer that shows signs of life is given this many times as long as one that is not there
 
 
 class Offer(Struct, tag=True):
-    """The trainer has applied the rounds before this one. It is answered with `Totals`, `Replay` or `Aligned`."""
+    """The trainer has applied this many passes of the turn. Each field after `lineage` answers one order."""
 
-    round: int
-    lineage: bytes
+    tag: int | None = None  # of the turn's baton; None while it rests
+    passes: int = 0
+    lineage: bytes = b""
     addends: list[bytes] | None = None  # one for each slice
     done: bool = False  # it sees no gain in more passes
-    report: AlignReport | None = None
+    report: TurnReport | None = None
+    handover: tuple[list[bytes], list[bytes]] | None = None  # the correction's chunks, and the optimizer's
+    scores: Withheld | None = None
+
+
+class Begin(Struct, tag=True):
+    """Also when the trainer has applied a pass that the turn's members did not keep."""
+
+    tag: int
+    turn: Turn
+    correction: list[bytes]
+    state: list[bytes]
+    wanted: bool  # the turn is at the next pass, so addends for it are worth computing
 
 
 class Totals(Struct, tag=True):
     totals: list[bytes]
-    progress: float
-    lineage: bytes  # after this round
-    wanted: bool  # the fleet is at the next round, so addends for it are worth computing
-    in_preview: bool  # the preview holds this site's own model
+    progress: float  # of the turn
+    lineage: bytes
+    missed: list[int]  # the slices that lack this site's addend
+    wanted: bool
 
 
-class Replay(Struct, tag=True):
-    """The trainer has applied a round that the fleet did not keep. It starts again from its own model."""
+class End(Struct, tag=True):
+    """Hand the model over, and rest."""
 
 
-class Aligned(Struct, tag=True):
-    """There are no more rounds."""
+class Rest(Struct, tag=True):
+    pass
+
+
+class Score(Struct, tag=True):
+    """Score this correction and the average on the site's withheld rows, and rest."""
+
+    correction: list[bytes] | None
+    adjusts: bool
+
+
+Order = Begin | Totals | End | Rest | Score
+
+
+@dataclass
+class Work:
+    """A turn whose hand-over the site holds."""
+
+    tag: int
+    turn: Turn
+    log: Log
+    names: tuple[bytes, bytes]  # of the correction and the optimizer's state; empty for none
+    wants_addends: Callable[[], bool]
+    had_last_pass: bool = False
+    is_over: bool = False  # wherever its log ends
+    beginnings: int = 0
+    misses: int = 0
+    excused_until: int = 0  # no earlier pass waits for it
+    result: tuple[bytes, Result] | None = None  # with the lineage that it was made from
+
+    def wants(self, passes: int) -> bool:
+        """Whether addends are worth computing after so many passes."""
+        return passes == self.log.end.passes and self.log.end.progress < 1 and self.wants_addends()
 
 
 class TrainerPort:
-    def __init__(self, site: int, log: Log, trainer: Learner, wants_addends: Callable[[], bool]) -> None:
-        self._log, self._trainer, self._wants_addends = log, trainer, wants_addends
-        self._site = site
-        self._offer: Offer | None = None
-        self._asked_for = 0  # the round whose addends the trainer is computing
-        self._closed = False
-        self._changed = Signal()
-        self.report: AlignReport | None = None
+    def __init__(self, site: int, chunks: Chunks, trainer: Learner, starting_s: float) -> None:
+        """`starting_s` is how long a trainer may take to start, or to obey one order."""
+        self._site, self._chunks, self._trainer, self._starting_s = site, chunks, trainer, starting_s
+        self._work: Work | None = None
+        self._offer = Offer()
+        self._stirred_at: float | None = None
+        self._question: Score | None = None
+        self._scores: tuple[Score, Withheld] | None = None
+        self._asked: Score | None = None
+        self.mend_average: Callable[[], Awaitable[None]] | None = None  # which the trainer reads from the disk
+        self.changed = Signal()
 
-    async def exchange(self, offer: Offer) -> Totals | Replay | Aligned:
-        log = self._log
-        self._offer, self.report = offer, offer.report
-        self._changed.fire()
-        await until(lambda: self._closed or len(log) > offer.round, log.changed, self._changed)
-        if not log.has_lineage(offer.round, offer.lineage):
-            return Replay()
-        if offer.round == len(log) or (totals := await log.totals(offer.round)) is None:
-            return Aligned()
-        if not log.has_lineage(offer.round, offer.lineage):
-            return Replay()
-        after = log.positions[offer.round + 1]
-        wanted = offer.round + 1 == len(log) and not self._closed and self._wants_addends()
-        in_preview = self._site not in log.positions[1].absent
-        self._asked_for = offer.round + 1 if wanted else -1
-        return Totals([total.payload for total in totals], after.progress, after.lineage, wanted, in_preview)
+    @property
+    def report(self) -> TurnReport | None:
+        """Of the turn under way."""
+        return self._offer.report if self._work and self._offer.tag == self._work.tag else None
 
-    async def offer(self, timeout_s: float, *, may_be_starting: bool) -> Offer | None:
-        """For the round at the log's end. A trainer that missed the last round is not waited for, unless starting."""
-        round, deadline = len(self._log), now() + timeout_s
+    def give(self, work: Work | None) -> None:
+        self._work = work
+        if self._stirred_at is None or self._trainer.may_align:
+            self._stirred_at = now()
+        self.changed.fire()
 
-        def current() -> Offer | None:
-            offer = self._offer
-            return offer if offer and (offer.round, offer.lineage) == (round, self._log.end.lineage) else None
+    async def score(self, correction: list[bytes] | None, adjusts: bool) -> Withheld:
+        """Waits for a trainer for as long as it takes."""
+        question = self._question = Score(correction, adjusts)
+        self.give(None)
+        try:
+            await until(lambda: self._scores and self._scores[0] is question, self.changed)
+        finally:
+            self._question = None if self._question is question else self._question
+        assert self._scores
+        return self._scores[1]
 
-        def is_on_its_way() -> bool:
-            is_answered = self._offer is not None and self._offer.round == round - 1
-            is_following = self._trainer.may_align and (is_answered or self._asked_for == round)
-            return (is_following or may_be_starting) and now() < deadline
+    async def exchange(self, offer: Offer) -> Order:
+        """Cancel it if the trainer goes away."""
+        work = self._work
+        self._stirred_at = self._stirred_at if work and work.beginnings > MOST_BEGINNINGS else now()
+        if offer.scores and self._asked:
+            self._scores = self._asked, offer.scores
+            self._question = None if self._question is self._asked else self._question
+        if work and offer.tag == work.tag and offer.handover and offer.report:
+            correction, state = [await self._chunks.put(each) if each else b"" for each in offer.handover]
+            result = Result(correction, state, offer.report, self._site, 1, offer.done and not work.had_last_pass)
+            work.result = offer.lineage, result
+            offer.handover = [], []
+        self._offer = offer
+        self.changed.fire()
+        while True:
+            work = self._work
+            if order := await self._order(offer):
+                if self.mend_average and isinstance(order, Begin | End | Score):
+                    await self.mend_average()
+                return order
+            if work is self._work and not self._question:
+                await change(self.changed, *[work.log.changed] if work else [])
 
-        while not current() and is_on_its_way():
-            await until(current, self._changed, timeout_s=min(deadline - now(), max(LOOK_EVERY_S, timeout_s / 16)))
-        if not current():
-            self._offer = None
-        return current()
+    def current(self) -> Offer | None:
+        """For the pass at the log's end."""
+        work, offer = self._work, self._offer
+        is_current = work and (offer.tag, offer.passes) == (work.tag, work.log.end.passes)
+        return offer if work and is_current and offer.lineage == work.log.end.applied else None
 
-    def close(self) -> None:
-        self._closed = True
-        self._changed.fire()
+    def result(self) -> Result | None:
+        work = self._work
+        return work.result[1] if work and work.result and work.result[0] == work.log.end.applied else None
+
+    async def hand_over(self) -> None:
+        """Wait for the result of the passes so far, unless the trainer is gone."""
+        if work := self._work:
+            work.is_over = True
+            self.changed.fire()
+        while work and work.log.end.passes and self._trainer.may_align and self.may_come() and not self.result():
+            await until(self.result, self.changed, timeout_s=self._starting_s / 32)
+
+    def may_come(self) -> bool:
+        """Whether a trainer is at work, or may yet be starting."""
+        patience_s = self._starting_s * (ATTACHED_PATIENCE if self._trainer.may_align else 1)
+        return self._stirred_at is None or now() < self._stirred_at + patience_s
+
+    async def offer(self, timeout_s: float) -> Offer | None:
+        """Waits only for a trainer that is close behind, and ever more rarely if it is late."""
+        deadline, work = now() + timeout_s, self._work
+        if not work or (passes := work.log.end.passes) < work.excused_until:
+            return self.current()
+        while not self.current() and self._trainer.may_align and self._is_near(work):
+            if now() >= deadline:
+                work.misses += 1
+                work.excused_until = passes + 4**work.misses
+                break
+            await until(self.current, self.changed, timeout_s=min(deadline - now(), max(LOOK_EVERY_S, timeout_s / 16)))
+        return self.current()
+
+    async def _order(self, offer: Offer) -> Order | None:
+        """A site whose disk has damaged the hand-over or the log adds nothing more to this turn."""
+        self._asked = self._question
+        if self._question or not (work := self._work):
+            return self._question or (None if offer.tag is None or offer.handover else Rest())
+        log = work.log
+        if offer.tag != work.tag or not log.has_applied(offer.passes, offer.lineage):
+            return None if self.result() else await self._begin(work)
+        if offer.passes < log.end.passes:
+            return await (self._begin(work) if offer.handover else self._totals(work, offer))
+        return End() if (work.is_over or log.end.progress >= 1) and offer.passes and not offer.handover else None
+
+    async def _begin(self, work: Work) -> Order:
+        correction, state = [await self._chunks.read(name) if name else [] for name in work.names]
+        if correction is None or state is None:
+            return self._give_up(work)
+        work.beginnings += 1
+        return Begin(work.tag, work.turn, correction, state, work.wants(0))
+
+    async def _totals(self, work: Work, offer: Offer) -> Order:
+        round = work.log.pass_rounds[offer.passes]
+        before, after = work.log.positions[round : round + 2]
+        totals = await work.log.totals(round)
+        if not work.log.has_lineage(round + 1, after.lineage):
+            return Rest()
+        if totals is None:
+            return self._give_up(work)
+        was_in, work.had_last_pass = self._site in before.adders, after.progress >= 1
+        missed = [slice for slice, total in enumerate(totals) if (self._site in total.toggled) == was_in]
+        payloads = [total.payload for total in totals]
+        return Totals(payloads, after.progress, after.lineage, missed, work.wants(after.passes))
+
+    def forgive(self) -> None:
+        """When most trainers were late, none is to blame."""
+        if self._work:
+            self._work.misses = self._work.excused_until = 0
+
+    def _is_near(self, work: Work) -> bool:
+        return self._offer.tag == work.tag and self._offer.passes >= work.log.end.passes - NEAR_PASSES
+
+    def _give_up(self, work: Work) -> Rest:
+        if self._work is work:
+            self._work, self._stirred_at = None, -self._starting_s * ATTACHED_PATIENCE
+        return Rest()

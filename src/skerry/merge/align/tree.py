@@ -1,43 +1,49 @@
 """The tree along which one slice of one round is added up. No I/O.
 
-Each cell adds up its own members first, and the cells' heads then add across the fleet. The heads share a seat, so they
-are neighbours. The slices of a round start at different seats, so a site relays about one slice of each round. Seats
-and cells rotate from round to round, which evens out the bytes.
+Each of the turn's cells adds up its own members first, and the cells' heads then add across. The heads share a seat, so
+they are neighbours. The slices of a round start at different seats, so a site relays about one slice of each round.
+Seats and cells rotate from round to round, which evens out the bytes.
 
-A site that cannot reach its parent turns to its next ancestor, and then to the members of the root's cell in order.
-Each of those ranks above the site, so no choice of parents makes a cycle. A site that reaches none of them is the root.
+A site that cannot reach its parent turns to its next ancestor, and then to the members of the root's cell and the other
+heads by turns. Each of those ranks above the site, so no choice of parents makes a cycle. A site that reaches none of
+them is the root.
 """
 
 from collections.abc import Callable, Container, Iterator
+from itertools import chain, takewhile, zip_longest
 
 from skerry.fleet.cells import Topology, rotated
 
 SUBSTITUTES = 4
-LEAST_FAN_IN = 6  # a narrower tree would spend more time on hops than it saves on bytes
-
-
-def fan_in(slices: int) -> int:
-    """With as many children as there are slices, a relay receives as much as it sends."""
-    return max(slices, LEAST_FAN_IN)
+MOST_EXTRA, SITES_AN_EXTRA = 3, 10  # children of a root, which it serves while its relays are busy with theirs
 
 
 class Tree:
-    """Sites that are `absent` relay nothing, and nobody waits for them. They send to the head of their cell."""
+    """`guests` send to the head of their cell, which does not wait for them. `slow` sites are leaves."""
 
-    def __init__(self, topology: Topology, absent: Container[int], round: int, slice: int, slices: int) -> None:
-        self._topology, self._absent, self._fan_in = topology, absent, fan_in(slices)
+    def __init__(
+        self,
+        topology: Topology,
+        guests: Container[int],
+        slow: Container[int],
+        round: int,
+        slice: int,
+        slices: int,
+        fan_in: int,
+    ) -> None:
+        self._topology, self._guests, self._slow, self._fan_in = topology, guests, slow, fan_in
         self._seat = (round + slice * topology.columns // slices) % topology.columns
         self._round, self._slice, self._slices = round, slice, slices
         self._orders: dict[int, list[int]] = {}
         cells = [topology.cells[cell] for cell in rotated(range(len(topology.cells)), round + slice)]
         seated = [cell[self._seat] for cell in cells]
-        self._heads = [site for site in seated if site not in absent] if len(cells) > 1 else []
+        self._heads = [site for site in seated if site not in guests and site not in slow] if len(cells) > 1 else []
         self._heads += [head for site in seated if site not in self._heads for head in self._order(site)[:1]]
 
     def ancestors(self, site: int) -> Iterator[int]:
         """From the site's parent up to the root."""
         order = self._order(site)
-        if site in self._absent:
+        if site in self._guests:
             yield from order[:1]
         else:
             yield from self._above(order, order.index(site))
@@ -49,14 +55,13 @@ class Tree:
     def candidates(self, site: int) -> Iterator[int]:
         """The sites to which this one may send, best first. One may come twice."""
         yield from self.ancestors(site)
-        for member in self._order(self._heads[0]):
-            if member == site:
-                return
-            yield member
+        first = chain.from_iterable(zip_longest(self._order(self._heads[0]), self._heads))
+        rest = (member for head in self._heads[1:] for member in self._order(head))
+        yield from (other for other in takewhile(lambda other: other != site, chain(first, rest)) if other is not None)
 
     def below(self, site: int, is_usable: Callable[[int], bool]) -> Iterator[int]:
         """The sites that send to this one, and those that it passes over to reach their children."""
-        if site in self._absent:
+        if site in self._guests:
             return
         tops = self._children(site)
         if site != self._heads[0] and self.parent(site, is_usable) is None:
@@ -74,27 +79,34 @@ class Tree:
 
     def _above(self, heap: list[int], place: int) -> Iterator[int]:
         while place:
-            place = (place - 1) // self._fan_in
+            place = max(0, place - 1 - _extra(heap)) // self._fan_in
             yield heap[place]
 
     def _under(self, heap: list[int], place: int) -> list[int]:
-        return heap[place * self._fan_in + 1 : (place + 1) * self._fan_in + 1]
+        first = place * self._fan_in + 1 + _extra(heap)
+        return heap[first if place else 1 : first + self._fan_in]
 
     def _order(self, site: int) -> list[int]:
-        """The present members of the site's cell, from its head on."""
+        """The members of the site's cell that are no guests, from its head on."""
         cell = self._topology.cell_of(site)
         if cell not in self._orders:
-            self._orders[cell] = self._arranged(self._topology.cells[cell])
+            members = [member for member in self._topology.cells[cell] if member not in self._guests]
+            slow = [member for member in members if member in self._slow]
+            self._orders[cell] = self._arranged(cell, [member for member in members if member not in slow]) + slow
         return self._orders[cell]
 
-    def _arranged(self, members: tuple[int, ...]) -> list[int]:
+    def _arranged(self, cell: int, relays: list[int]) -> list[int]:
         """An absent site's work is spread over its cell. Few members take its seat, as each must dial other cells."""
-        present = [member for member in members if member not in self._absent]
-        order = rotated(present, self._round + self._slice * len(present) // self._slices)
-        if len(order) <= self._fan_in + 1:  # a star: should its head die, each of its slices gets another substitute
+        order, members = rotated(relays, self._round + self._slice * len(relays) // self._slices), self._topology.cells
+        if len(order) <= self._fan_in + 1 + _extra(order):
+            # A star: should its head die, each of its slices gets another substitute.
             order[1:] = rotated(order[1:], self._slice)
-        if len(self._topology.cells) == 1 or not present:
+        if len(members) == 1 or not relays:
             return order
-        heirs = [member for member in rotated(members, self._seat) if member not in self._absent][:SUBSTITUTES]
-        head = heirs[0] if heirs[0] == members[self._seat] else heirs[self._slice % len(heirs)]
+        heirs = [member for member in rotated(members[cell], self._seat) if member in relays][:SUBSTITUTES]
+        head = heirs[0] if heirs[0] == members[cell][self._seat] else heirs[self._slice % len(heirs)]
         return [head, *(site for site in order if site != head)]
+
+
+def _extra(heap: list[int]) -> int:
+    return min(MOST_EXTRA, len(heap) // SITES_AN_EXTRA)

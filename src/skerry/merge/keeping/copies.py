@@ -3,7 +3,7 @@
 A keeper takes on only what it can afford to serve, and reports a decision only once that is on its disk.
 """
 
-import math
+import asyncio
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
@@ -12,19 +12,13 @@ from skerry.errors import RunFailed
 from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.messages import Keep, Kept
-from skerry.formats.plan import Plan
 from skerry.formats.series import copy_series
 from skerry.merge.keeping.copy import Copy
 from skerry.merge.keeping.sender import Sender
 from skerry.merge.learner import Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.net.packets import Packets
-from skerry.waiting import Signal, change, now, until
-
-
-def nearly_whole(plan: Plan) -> int:
-    """With this many pieces, a copy is about three round trips from whole."""
-    return math.floor(plan.merge.pieces * (1 - 3 * plan.link.round_trip_s / plan.merge.store_s))
+from skerry.waiting import Signal, until
 
 
 class Copies:
@@ -59,7 +53,7 @@ class Copies:
         if winner and isinstance(decision, Record):
             winner.record = decision
             winner.set_keepers(decision.keepers)
-            if self._context.me in decision.keepers and not self._context.peers.finished and self._has_room_for(winner):
+            if self._context.me in decision.keepers and not self._context.peers.averaged and self._has_room_for(winner):
                 self._keep(winner)
 
     async def answer(self, request: Keep) -> Kept:
@@ -80,15 +74,8 @@ class Copies:
         copy.announced |= request.announced
         copy.set_keepers(request.keepers)
         self._keep(copy)
-        held, nearly = self._piece_store.held[copy.sum_fetcher.series], nearly_whole(context.plan)
-        if len(held) < nearly:
-            await until(
-                lambda: len(held) >= nearly,
-                self._piece_store.changed[copy.sum_fetcher.series],
-                timeout_s=request.hold_s,
-            )
-        else:
-            await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
+        await until(copy.is_whole, self.changed, timeout_s=request.hold_s)
+        held = self._piece_store.held[copy.sum_fetcher.series]
         decision = voter.decided(record.site)
         cannot_pull = self._piece_store.failure or context.account.ledger.bulk_room <= 0
         if (decision and not await voter.write(record.site)) or (cannot_pull and len(held) < context.plan.merge.pieces):
@@ -102,7 +89,7 @@ class Copies:
         if self._piece_store.failure:
             return False
         needed_bytes = merge.contribution_bytes + merge.total_bytes  # to serve it, and to do our part in the spread
-        if context.peers.standing.finished:
+        if context.peers.standing.averaged:
             needed_bytes = Packets(context.plan.link.packet_overhead_bytes).ack_bytes(merge.contribution_bytes, 1)
         return context.account.affords(needed_bytes, Purpose.STORE, bulk=True)
 
@@ -131,10 +118,17 @@ class Copies:
         self._context.emit("holding", of=self._context.name(copy.record.site), digest=copy.record.digest.hex())
 
     async def _watch_relays(self, copy: Copy) -> None:
-        merge, arrived = self._context.plan.merge, self._piece_store.changed[copy.keep_fetcher.series]
+        """Until a keeper has it all, its site's death would lose the contribution, and cost the fleet a grace period.
+
+        So where bytes allow, a late relay is not given the time that it takes to find out whether it is dead.
+        """
+        context, store_s = self._context, self._context.plan.merge.store_s
+        looks = context.backoff(0.125, growth=1.2)
+        await asyncio.sleep(store_s)
         while not copy.is_decided():
-            if not await change(arrived, deadline=now() + merge.store_s + merge.grace_s) and not copy.is_decided():
-                copy.bypass_silent_relays()
+            quiet_s = context.slowness * store_s / 2 if context.has_ample_bytes() else context.stalled_s
+            copy.bypass_silent_relays(quiet_s)
+            await looks.sleep()
 
     def _release(self, copy: Copy) -> None:
         if copy.keeping:

@@ -105,9 +105,9 @@ class Copy:
                 pieces.difference_update(sent)
         return pieces
 
-    def bypass_silent_relays(self) -> None:
+    def bypass_silent_relays(self, quiet_s: float) -> None:
         """Turn to the contribution's site, unless that is silent too. A relay cannot tell that its downlink crawls."""
-        silent, site = self.keep_fetcher.silent_sources(), self.record.site
+        silent, site = self.keep_fetcher.silent_sources(quiet_s), self.record.site
         if silent and site not in silent and self._context.health.is_working(site):
             self._bypassed.update(silent)
             self.keep_fetcher.move_from(silent)
@@ -125,13 +125,16 @@ class Copy:
 
     def _keeping_route(self, piece: int, owed: bool) -> Iterator[int]:
         context, substitutes = self._context, rotated(self._substitutes(), piece)
-        first = [] if owed else [self._relay(piece)]
+        turn = piece + piece // context.topology.columns * self.is_decided()  # or one holder has all of a dead seat's
+        first = [] if owed else [self._relay(turn)]
         if context.me in substitutes and not owed:  # or each would pull all of it from what may be its last holder
             first.insert(0, substitutes[0])
         first = [keeper for keeper in first if keeper not in self._bypassed]
         holders = [*first, self.record.site, *rotated(self._original_keepers(), piece), *substitutes]
         if (self.announced or self.is_decided()) and not owed:
             holders.insert(0 if self.comes_from_cell() else len(holders), first_worker(context, piece))
+        if self.is_decided() and not owed:  # another member may have added it, and its holders be out of bytes
+            holders += context.topology.workers(context.topology.cell_of(context.me), piece)[: KEEPERS + 1]
         return self._with_spares(holders)
 
     def _keeping_rank(self, _: int, owed: bool) -> Urgency:

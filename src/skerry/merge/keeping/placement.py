@@ -19,7 +19,7 @@ from skerry.cell.voter import Voter
 from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Announce, Keep, Kept
-from skerry.merge.keeping.copies import Copies, nearly_whole
+from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.send_policy import Claim
 from skerry.merge.learner import NothingToContribute
 from skerry.merge.pieces.routes import eligible_keepers
@@ -49,13 +49,27 @@ class Placement:
 
     async def run(self) -> tuple[int, ...]:
         """The keepers. Before the decision two will do, if the cell has had no third for the grace period."""
+        listening = self._context.tasks.spawn(self._forgive_at_news())
+        try:
+            return await self._place()
+        finally:
+            listening.cancel()
+
+    async def _forgive_at_news(self) -> None:
+        """A decision shows that the cell works again, however long the waits have grown while it did not."""
+        while await change(self._voter.changed):
+            if self._unwilling and len(self._choose()) < self._copies_wanted:
+                self._unwilling.clear()
+                self._changed.fire()
+
+    async def _place(self) -> tuple[int, ...]:
         context = self._context
-        retries, wait_s = context.backoff(1), context.plan.merge.grace_s
+        retries, wait_s = context.backoff(1), context.grace_s
         asked: tuple[int, ...] = ()
         waits_until = -math.inf
         pauses = context.backoff(0.05, growth=1.5)
         while True:
-            if context.peers.standing.finished:  # there is no hurry, and a keeper that flaps must not drain the site
+            if context.peers.standing.averaged:  # there is no hurry, and a keeper that flaps must not drain the site
                 await pauses.sleep()
             if self._decided:
                 await context.account.until_room()
@@ -81,16 +95,16 @@ class Placement:
                 await until(context.reaches_quorum, context.peers.changed)
                 retries.reset()
             else:
-                self._free_until = now() + context.plan.merge.grace_s
+                self._free_until = now() + context.grace_s
                 if self._choose() == keepers and len(keepers) == KEEPERS - 1 and not self._decided:
                     return keepers
-            wait_s = max(context.plan.merge.grace_s, retries.delay_s())
+            wait_s = max(context.grace_s, retries.delay_s())
             self._unwilling.clear()
 
     async def _forgive(self, keepers: tuple[int, ...], retries: Backoff) -> None:
         """While keepers are lacking, ask the unwilling again: they may only have been catching up. Never returns."""
         while len(keepers) < self._copies_wanted and self._unwilling:
-            await asyncio.sleep(max(self._context.plan.merge.grace_s, retries.delay_s()))
+            await asyncio.sleep(max(self._context.grace_s, retries.delay_s()))
             self._unwilling.clear()
             self._changed.fire()
         await asyncio.Event().wait()
@@ -115,7 +129,7 @@ class Placement:
     def _is_starved(self) -> bool:
         """Whether this site's own contribution has stopped moving, with no bytes left to send it."""
         context, merge = self._context, self._context.plan.merge
-        if self._decided or self._record.site != context.me or now() - self._moved_at < merge.grace_s:
+        if self._decided or self._record.site != context.me or now() - self._moved_at < context.grace_s:
             return False
         self._sender.review()
         is_unkept = context.peers.standing.short and len(self._choose()) < KEEPERS - 1 and self._sender.is_cell_short()
@@ -123,8 +137,8 @@ class Placement:
 
     def _may_replace(self) -> bool:
         context = self._context
-        if context.peers.standing.finished:
-            return True
+        if context.peers.standing.averaged and now() > self._moved_at + context.plan.merge.store_deadline_s:
+            return True  # a cell may stay degraded for good
         if not (context.cell_state() is CellState.STEADY or now() < self._free_until):
             return False
         if self._record.site != context.me or self._decided:  # the whole cell pays for a decided one
@@ -139,10 +153,9 @@ class Placement:
         return [k for k in keepers if (self._decided and k in self._done) or (is_up(k) and k not in self._unwilling)]
 
     def _announce(self, keepers: tuple[int, ...]) -> None:
-        """Let the cell start pulling just before the keepers are done, or are due to be, so that no link idles."""
+        """If the decision is late, let the cell start pulling without it, so that no link idles."""
         context = self._context
-        behind = sum(self._progress(keeper) < nearly_whole(context.plan) for keeper in keepers)
-        if not self._announced and (behind <= self._replaced or now() >= self._due):
+        if not self._announced and now() >= self._due + context.patience_s / 2:
             self._announced = True
             context.peers.tell(context.members, Announce(self._record, keepers), Purpose.STORE)
 
@@ -152,7 +165,7 @@ class Placement:
             self._copies_wanted = KEEPERS - 1  # for good, since a copy that is begun and dropped is wasted
         may_replace = self._may_replace()
         candidates = self._candidates
-        if self._context.peers.standing.finished:  # nobody will look for the copy now, so any member can keep it
+        if self._context.peers.standing.averaged:  # nobody will look for the copy now, so any member can keep it
             candidates = list(dict.fromkeys([*candidates, *self._context.topology.keepers(self._record.site)]))
         usable = self._able(keeper for keeper in candidates if may_replace or keeper in self._asked)
         ranked = sorted(usable, key=self._rank)
@@ -183,24 +196,26 @@ class Placement:
 
     async def _ask(self, keeper: int, keepers: tuple[int, ...]) -> None:
         context, record = self._context, self._record
-        stuck_after_s = context.plan.merge.grace_s + context.plan.merge.store_s  # one pull can take as long as the sum
-        while self._can_wait(keeper, keepers) and (wait_s := self._moved_at + stuck_after_s - now()) > 0:
+        while self._can_wait(keeper, keepers) and (wait_s := self._moved_at + context.stalled_s - now()) > 0:
             await asyncio.sleep(max(wait_s, context.patience_s))
         holds, moved_at = context.backoff(0.5, growth=1.3), now()
         while True:
             request = Keep(record, self._decided, keepers, round(holds.delay_s(), 3), self._announced)
-            kept = await context.peers.try_ask(keeper, request, Kept, Purpose.STORE, hold_s=request.hold_s)
+            asking = context.peers.try_ask(keeper, request, Kept, Purpose.STORE, hold_s=request.hold_s)
+            kept = await asyncio.shield(context.tasks.spawn(asking))  # or each new choice would restart its timeout
             if kept and kept.decided:
                 self._voter.learn(kept.decided)
             if kept and kept.pieces_held > self._progress(keeper):
                 holds.reset()
                 self._moved_at = moved_at = now()
             # Its disk may be full, say. That another keeper is done shows that the fault is not the source's.
-            is_stuck = kept and not kept.whole and self._done and now() - moved_at > stuck_after_s
+            is_stuck = kept and not kept.whole and self._done and now() - moved_at > context.stalled_s
             if not kept or not kept.willing or is_stuck:
                 if context.peers.is_up(keeper):
                     self._unwilling.add(keeper)
-                break
+                self._changed.fire()
+                await asyncio.sleep(context.grace_s)  # `run` chooses again, unless the keeper is back before it looks
+                continue
             self._copy.progress[keeper] = kept.pieces_held
             self._announce(keepers)
             if kept.whole and (kept.decided == record or not self._decided):
@@ -212,5 +227,3 @@ class Placement:
                 self._changed.fire()
                 return
             self._changed.fire()
-        self._changed.fire()
-        await asyncio.Event().wait()  # for `run` to choose again

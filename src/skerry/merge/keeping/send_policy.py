@@ -65,8 +65,3 @@ def held_back_bytes(claim: Claim, debts: Debts, contribution_bytes: int, *, cell
             return debts.total + ((SHORT_CELL_SHARE - 1) * debts.share if cell_is_short else 0)
         case Claim.RELAY | Claim.RESTORE:
             return debts.total + debts.restarts + SPARE_WORK_RESERVE * contribution_bytes
-
-
-def should_collect(room_bytes: float, sending_bytes: float, collecting_bytes: float, reserve_bytes: float) -> bool:
-    """Whether the last holder of several contributions should make the cell's sums itself, and send only those."""
-    return collecting_bytes < sending_bytes and collecting_bytes < room_bytes < sending_bytes + reserve_bytes

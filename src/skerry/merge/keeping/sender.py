@@ -1,9 +1,6 @@
-"""Applies `send_policy` to this site: it works out each answer's claim and the site's debts, and counts what is sent.
+"""Applies `send_policy` to this site: each answer's claim, the site's debts, and what has been sent."""
 
-The last holder of several contributions may be unable to afford sending them all. It then *collects*: it pulls the
-cell's other contributions and makes the cell's sums itself, so that it sends one sum in place of each of its orphans.
-"""
-
+import math
 from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
@@ -14,9 +11,7 @@ from skerry.cell.voter import Voter
 from skerry.fleet.cells import KEEPERS
 from skerry.formats.plan import Plan
 from skerry.merge.keeping.copy import Copy
-from skerry.merge.keeping.send_policy import ORPHAN_RESERVE, Claim, Debts, held_back_bytes, should_collect
-from skerry.merge.pieces import routes
-from skerry.net.health import CellState
+from skerry.merge.keeping.send_policy import Claim, Debts, held_back_bytes
 from skerry.net.packets import Packets
 from skerry.waiting import now
 
@@ -38,6 +33,7 @@ class Sender:
         self._sum_bytes = billed_bytes(plan, plan.merge.total_bytes)
         self._restart_bytes = plan.budget.margin_bytes + plan.budget.tranche_bytes
         self._sent_by = 0.0  # when the answers given so far should have left, and so have been charged
+        self._latecomer = context.me, -math.inf  # the last that it served alone, and when
         self._unclaimed_since: float | None = None  # bytes are being held back, and nobody has come for them
 
     def take(self, peer: int, series: str, answer: Mapping[int, bytes], purpose: Purpose) -> bool:
@@ -50,7 +46,6 @@ class Sender:
         queued_bytes = max(0, self._sent_by - now()) * self._rate_bytes_s
         if copy and copy.is_decided():
             self._infer_losses(peer, copy)
-            self._consider_collecting(copy, account.ledger.bulk_room - queued_bytes)
         if not account.affords(int(cost + queued_bytes), purpose, bulk=True):
             return False
         self.review()
@@ -67,7 +62,7 @@ class Sender:
     def review(self) -> None:
         """A site that cannot pay for both its own copies and its share says so, and its peers take over the share."""
         context, peers = self._context, self._context.peers
-        if not peers.standing.short and not self._voter.decided(context.me):
+        if not (peers.standing.short or self._voter.decided(context.me) or context.has_ample_bytes()):
             debts = self._debts()
             if context.account.ledger.bulk_room < debts.total - debts.rescues:
                 context.emit("short")
@@ -87,18 +82,35 @@ class Sender:
         members = list(filter(peers.is_up, self._context.members))
         return 2 * sum(member in peers.short for member in members) > len(members)
 
+    def has_the_turn(self, peer: int) -> bool:
+        """The only site with the result may have bytes for one download. Shared out, they would finish nobody's."""
+        context, peers = self._context, self._context.peers
+        own = peers.standing
+        is_past_the_spread = own.sealed or (own.averaged and own.slow)  # as a site is that has restarted since
+        rivals = peers.sealed if own.sealed else peers.averaged
+        if not (context.plan.align and is_past_the_spread) or any(map(peers.is_up, rivals)):
+            return True
+        first, served_at = self._latecomer
+        is_short = context.account.ledger.bulk_room < 2 * context.plan.budget.seal_bytes
+        if is_short and first != peer and peers.is_up(first) and now() < served_at + context.stalled_s:
+            return False
+        self._latecomer = peer, now()
+        return True
+
     def _held_back_bytes(self, peer: int, copy: Copy | None, pieces: list[int], purpose: Purpose) -> float:
         context = self._context
-        if context.peers.standing.finished:  # a peer that lacks the result, or will lose it, has the better claim
-            finished = sum(member in context.peers.finished for member in context.members) + 1
-            downloads = LATE_DOWNLOADS * (len(context.members) - finished + 1) / finished
-            return min(downloads, LATE_DOWNLOADS) * self._sum_bytes if purpose is Purpose.STORE else 0
+        if context.peers.standing.averaged:  # a peer that lacks the result, or will lose it, has the better claim
+            averaged = sum(member in context.peers.averaged for member in context.members) + 1
+            downloads = LATE_DOWNLOADS * (len(context.members) - averaged + 1) / averaged
+            is_shared = context.peers.standing.sealed and any(map(context.peers.is_up, context.peers.sealed))
+            seal_bytes = 0 if is_shared else context.plan.budget.seal_bytes
+            return max(min(downloads, LATE_DOWNLOADS) * self._sum_bytes, seal_bytes) if purpose is Purpose.STORE else 0
+        if context.has_ample_bytes():
+            return 0
         claim = self._claim(peer, copy, pieces, purpose)
-        if context.peers.standing.collecting and (copy or purpose is not Purpose.SUM):
-            return context.account.ledger.bulk_room
         debts = self._debts(rescues_up_to=copy if claim is Claim.RESCUE else None)
-        may_collect = purpose is Purpose.SPREAD and (debts.last_copies or debts.rescues)  # more may turn into orphans
-        return self._by_policy(claim, debts) + (self._sum_bytes if may_collect else 0)
+        expects_orphans = purpose is Purpose.SPREAD and (debts.last_copies or debts.rescues)
+        return self._by_policy(claim, debts) + (self._sum_bytes if expects_orphans else 0)
 
     def _by_policy(self, claim: Claim, debts: Debts) -> float:
         contribution_bytes = self._context.plan.merge.contribution_bytes
@@ -149,24 +161,6 @@ class Sender:
                 copy.note_loss(peer)
         elif peer in asked_for.other_holders():
             asked_for.note_loss(peer)
-
-    def _consider_collecting(self, asked_for: Copy, room_bytes: float) -> None:
-        """A site does not collect while failures look brief, and one that is cut off sees orphans everywhere."""
-        context, merge = self._context, self._context.plan.merge
-        is_lasting = asked_for.lost_by or context.cell_state() is not CellState.FLAPPING
-        if not (asked_for.is_orphan() and context.reaches_quorum() and is_lasting):
-            return
-        if context.peers.standing.finished or routes.collectors(context, context.topology.cell_of(context.me)):
-            return
-        orphans = [copy for copy in self._copies.values() if copy.is_decided() and copy.is_orphan()]
-        pulled_bytes = (len(context.members) - len(orphans)) * merge.contribution_bytes
-        acks_bytes = pulled_bytes * Packets(context.plan.link.packet_overhead_bytes).two_way_share
-        share = len(set().union(*map(Copy.only_here, orphans))) / merge.pieces
-        reserve_bytes = ORPHAN_RESERVE * merge.contribution_bytes if asked_for.lost_by else 0  # the down may be back
-        sending_bytes, collecting_bytes = self._only_here_bytes(orphans), share * (self._sum_bytes + acks_bytes)
-        if should_collect(room_bytes, sending_bytes, collecting_bytes, reserve_bytes):
-            context.emit("collecting")
-            context.peers.share_standing(replace(context.peers.standing, collecting=True), Purpose.SUM)
 
     def _has_held_back_in_vain(self) -> bool:
         """The pieces that the site saves its bytes for may have been added already, from another holder."""

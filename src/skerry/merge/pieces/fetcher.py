@@ -12,15 +12,17 @@ one in a fixed order, so sites never wait for each other in a circle.
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from skerry.budget.meter import Purpose
+from skerry.budget.meter import COMMIT_PURPOSES, Purpose
 from skerry.cell.context import Context
 from skerry.formats.messages import Pieces, Pull, Urgency
 from skerry.merge.pieces import resume
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.net.packets import is_long
 from skerry.net.transport import Interrupted, Unreachable
 from skerry.waiting import Background, Backoff, Signal, change, now, until
 
@@ -28,7 +30,7 @@ Route = Callable[[int, bool], Iterable[int]]  # takes a piece, and whether it is
 Rank = Callable[[int, bool], Urgency]  # takes the same
 Make = Callable[[list[int]], Coroutine[None, None, None]]  # puts the pieces in the piece store
 
-PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip
+PULLS_PER_SOURCE = 2  # one flowing, and one that hides the round trip. A long link's pace takes one more
 LONG_HOLD_PATIENCES = 4
 TROUBLED_BATCH_SHARE = 0.125
 
@@ -64,11 +66,14 @@ class PieceFetcher:
         self._transfers: list[_Transfer] = []
         self._stuck: list[int] = []  # pieces that had no source at the last look
         self._refused_until: dict[int, float] = {}
-        stalled_s = context.plan.merge.store_s + context.plan.merge.grace_s
+        stalled_s = context.stalled_s
         self._refusals: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, stalled_s=stalled_s))
         self._recovered_at = context.peers.recovered_at
         self._holds: dict[int, Backoff] = defaultdict(lambda: context.backoff(0.5, 1.3, stalled_s))
         self._idle: set[int] = set()  # sources that have turned us down, or had nothing yet: one pull is enough
+        self._pulls = PULLS_PER_SOURCE + is_long(
+            context.plan.sites[context.me].down_bytes_s, context.plan.link.round_trip_s
+        )
         self._running = False
         self._moved_at = 0.0  # when a piece last arrived, or was first wanted
         self._changed = Signal()
@@ -136,6 +141,23 @@ class PieceFetcher:
                 transfer.task.cancel()
         self.reroute()
 
+    def turn_to_averaged(self) -> None:
+        """Why wait to learn whether a quiet source is dead, if a peer has everything?"""
+        averaged = self._context.peers.averaged
+        for transfer in self._transfers if any(map(self.can_use, averaged)) else ():
+            if transfer.source not in (self._context.me, *averaged):
+                self._pass_over(transfer.source)
+                transfer.task.cancel()
+
+    async def glean(self, sources: Iterable[int]) -> None:
+        """Take what these sites happen to hold, on the route or not. They neither wait for a piece nor make it."""
+        for source in sources:
+            with suppress(Unreachable):
+                for batch in self._batches([piece for piece in self._wanted if piece not in self._held]):
+                    if found := (await self._ask(source, Urgency.SPREADING, batch, 0)).pieces:
+                        await self._piece_store.put(self.series, found)
+        self.reroute()
+
     def expects(self, piece: int) -> bool:
         return piece in self._held or (piece in self._wanted and self._source(piece) is not None)
 
@@ -145,9 +167,9 @@ class PieceFetcher:
         routes = (site for piece in stuck for site in self._route(piece, self._wanted[piece]))
         return [site for site in dict.fromkeys(routes) if not self._context.peers.is_up(site)] if stuck else None
 
-    def silent_sources(self) -> list[int]:
-        """The peers that have been asked for pieces, if none has arrived for as long as a call may take."""
-        if now() - self._moved_at < self._context.patience_s:
+    def silent_sources(self, quiet_s: float) -> list[int]:
+        """The peers that have been asked for pieces, if none has arrived for so long."""
+        if now() - self._moved_at < quiet_s:
             return []
         return sorted({transfer.source for transfer in self._transfers} - {self._context.me})
 
@@ -200,7 +222,7 @@ class PieceFetcher:
                 self._launch(source, urgency, queue, self._make(queue))
             else:
                 busy = sum(transfer.source == source and transfer.urgency <= urgency for transfer in self._transfers)
-                free = (1 if source in self._idle else PULLS_PER_SOURCE) - busy
+                free = (1 if source in self._idle else self._pulls) - busy
                 for _, batch in zip(range(free), self._batches(queue), strict=False):
                     hold_s = round(self._holds[source].delay_s(), 3)
                     self._launch(source, urgency, batch, self._pull(source, urgency, batch, hold_s), hold_s)
@@ -260,8 +282,8 @@ class PieceFetcher:
             self._holds[source].reset()
             self._refusals[source].reset()
             await self._piece_store.put(self.series, answer.pieces)
-        elif not answer.coming or any(map(self.can_use, peers.finished)):  # why wait, if a peer has everything?
-            self._pass_over(source)
+        elif not answer.coming or (self.purpose in COMMIT_PURPOSES and any(map(self.can_use, peers.averaged))):
+            self._pass_over(source)  # why wait, if a peer has everything?
         else:
             self._idle.add(source)
 

@@ -1,12 +1,14 @@
 """The pieces that this site holds. A piece counts as held only once it is on disk."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 
 from skerry.cell.context import Context
 from skerry.formats.series import piece_key
 from skerry.storage.disk import Disk
-from skerry.waiting import Signal
+from skerry.waiting import Signal, now, until
 
 
 class PieceStore:
@@ -16,6 +18,7 @@ class PieceStore:
         self.begun: dict[str, dict[int, bytes]] = defaultdict(dict)  # in memory only: see `resume`
         self.changed: dict[str, Signal] = defaultdict(Signal)
         self.recovered = Signal()
+        self.grew_at = 0.0
         self.failure: str | None = None  # why the latest write failed, if it did
 
     async def open(self) -> None:
@@ -30,9 +33,29 @@ class PieceStore:
         while not await self._write({piece_key(series, piece): data for piece, data in pieces.items()}):
             await retries.sleep()
         self.held[series].update(pieces)
+        self.grew_at = now()
         for piece in self.begun[series].keys() & pieces:
             del self.begun[series][piece]
         self.changed[series].fire()
+
+    async def keep_whole(self, series: str, count: int, remake: Callable[[], Awaitable[Sequence[bytes]]]) -> None:
+        """Write all of a series again whenever some of it is missing, for as long as `remake` has it."""
+        while await until(lambda: len(self.held[series]) < count, self.changed[series]) and (pieces := await remake()):
+            await self.put(series, dict(enumerate(pieces)))
+            self._context.emit("mended", series=series)
+
+    def remember(self, series: str, pieces: Sequence[bytes]) -> None:
+        """Keep a series whole from memory, until the daemon ends."""
+        self._context.tasks.spawn(self.keep_whole(series, len(pieces), lambda: asyncio.sleep(0, pieces)))
+
+    async def drop(self, series: str, pieces: list[int] | None = None) -> None:
+        """By default, the whole series. A disk that is too full even for this keeps them until the next start."""
+        self.held[series].difference_update(list(self.held[series] if pieces is None else pieces))
+        self.begun.pop(series, None)
+        with suppress(OSError):  # the disk also knows the pieces whose `put` was cancelled
+            keys = await self._disk.keys(f"{series}#") if pieces is None else [piece_key(series, n) for n in pieces]
+            kept = {piece_key(series, piece) for piece in self.held[series]}  # put meanwhile
+            await self._disk.drop([key for key in keys if key not in kept])
 
     async def _write(self, entries: Mapping[str, bytes]) -> bool:
         try:

@@ -7,7 +7,7 @@ from skerry.cell.context import Context
 from skerry.fleet.cells import KEEPERS, rotated
 from skerry.formats.manifest import Record
 
-FEWEST_SLICE_BATCHES = 3
+FEWEST_SLICE_BATCHES, LEAST_SLICE_BYTES = 3, 8_000
 FEWEST_KEEPING_BATCHES = 16
 LEAST_BATCH_BYTES = 24_000  # below this, the calls themselves cost over 3%
 
@@ -20,10 +20,8 @@ def workers(context: Context, cell: int, piece: int, owed: bool) -> list[int]:
     return context.health.full_pace_first(ranked)
 
 
-def collectors(context: Context, cell: int) -> list[int]:
-    """The members that have offered to make all of a cell's sums. Only their own cell acts on that."""
-    is_own = context.peers.collecting and cell == context.topology.cell_of(context.me)
-    return [site for site in context.members if site in context.peers.collecting] if is_own else []
+def home(context: Context, piece: int) -> int:
+    return context.topology.home(piece, context.plan.merge.pieces)
 
 
 def first_worker(context: Context, piece: int) -> int:
@@ -36,7 +34,8 @@ def slice_batch(context: Context) -> int:
     """How many pieces a worker pulls and adds at a time. The first can then spread while the last are still to come."""
     merge = context.plan.merge
     most = merge.batch_bytes * merge.pieces // merge.contribution_bytes
-    return max(1, min(most, math.ceil(merge.pieces / context.topology.columns / FEWEST_SLICE_BATCHES)))
+    least = LEAST_SLICE_BYTES * merge.pieces // merge.contribution_bytes
+    return max(1, min(most, max(least, math.ceil(merge.pieces / context.topology.columns / FEWEST_SLICE_BATCHES))))
 
 
 def keeping_batch(context: Context) -> int:
@@ -46,13 +45,13 @@ def keeping_batch(context: Context) -> int:
     return max(1, batch_bytes * merge.pieces // merge.contribution_bytes)
 
 
-def via_finished(context: Context, piece: int, route: Iterable[int]) -> Iterator[int]:
+def via_averaged(context: Context, piece: int, route: Iterable[int]) -> Iterator[int]:
     """Ask the piece's usual source, and then any finished peer, before anybody does work over again."""
     rest = iter(route)
     usual = next(rest)
     if usual != context.me:
         yield usual
-    yield from context.health.full_pace_first(rotated(context.peers.finished, piece))
+    yield from context.health.full_pace_first(rotated(context.peers.averaged, piece))
     if usual == context.me:
         yield usual
     yield from rest

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from skerry.formats.messages import Urgency
-from skerry.net.packets import SEGMENT_BYTES
+from skerry.net.packets import is_long
 
 SLOW_SHARE = 0.5  # of its planned rate: a link that carries less is slow
 _BACKOFF, _LEAST_SPEED, _DOUBLING_S = 0.7, 1 / 32, 6.0
@@ -16,12 +16,6 @@ _HEADROOM = 0.995  # lets the modem's queue drain after a burst
 _BURST_S = 0.3  # how much lost time may be made up for, as after a stall of the event loop
 _TIGHT_BURST_S = 0.02  # the same on a long link that has lost packets: its queue may be short, and each loss is dear
 _PART_S, _LONG_PART_S = 0.03, 0.01  # of the uplink, for one bulk frame
-_LONG_ROUND_TRIP_S, _LONG_PACKETS = 0.3, 64
-
-
-def is_long(rate_bytes_s: float, round_trip_s: float) -> bool:
-    """Whether a link has so many packets in flight that it is filled by paces: see `skerry.net.flow.shares`."""
-    return round_trip_s >= _LONG_ROUND_TRIP_S and rate_bytes_s * round_trip_s >= _LONG_PACKETS * SEGMENT_BYTES
 
 
 class TokenBucket:
@@ -66,7 +60,7 @@ class Priority(NamedTuple):
 
     urgency: Urgency
     keepalive: Callable[[], None]  # tells the peer that the bytes are still to come
-    granted: bool = False  # only granted answers keep to the pace that the peer has set
+    granted: bool = False  # only granted answers keep to their stream's pace
 
 
 class _Waiter(NamedTuple):
@@ -134,22 +128,22 @@ class Uplink:
     """Control messages wait only for each other. Bulk gets what they and the kernel's own packets leave."""
 
     def __init__(self, rate_bytes_s: float, round_trip_s: float) -> None:
-        self._is_long, self._is_tight = is_long(rate_bytes_s, round_trip_s), False
-        self.most_part_bytes = int(rate_bytes_s * _HEADROOM * (_LONG_PART_S if self._is_long else _PART_S))
+        self.is_long, self._is_tight = is_long(rate_bytes_s, round_trip_s), False
+        self.most_part_bytes = int(rate_bytes_s * _HEADROOM * (_LONG_PART_S if self.is_long else _PART_S))
         self.shared, self._control = TokenBucket(rate_bytes_s, self._burst_s), TokenBucket(rate_bytes_s)
         self._bulk_queue = PacedQueue(self.shared)
 
     def paced_queue(self, rate_bytes_s: float) -> PacedQueue:
-        """For the bulk of one stream, whose peer has set it a pace."""
+        """For the bulk of one stream, which has a pace of its own."""
         return PacedQueue(TokenBucket(rate_bytes_s, self._burst_s))
 
     def note_losses(self) -> None:
-        self._is_tight = self._is_long
+        self._is_tight = self.is_long
 
     async def turn(self, amount: int, priority: Priority | None) -> None:
         """Bytes without a priority are control messages."""
         if priority:
-            if self._is_long and self._bulk_queue.is_idle:  # or each pass would begin by flooding the modem's queue
+            if self.is_long and self._bulk_queue.is_idle:  # or each pass would begin by flooding the modem's queue
                 self.shared.drop_credit(_TIGHT_BURST_S)
             await self._bulk_queue.take(amount, priority)
         else:

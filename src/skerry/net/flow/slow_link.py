@@ -24,7 +24,7 @@ class SlowLinkDetector:
         self._samples: deque[tuple[float, int, bool]] = deque(
             maxlen=max(_FEWEST_SAMPLES, math.ceil(period_s / sample_s))
         )
-        self._slow_until_s = 0.0
+        self._slow_until_s, self._share = 0.0, 1.0
 
     def sample(self, took_s: float, carried_bytes: int, strained: int) -> None:
         self._samples.append((took_s, carried_bytes, strained >= _FEWEST_STRAINED))
@@ -35,6 +35,7 @@ class SlowLinkDetector:
             self._slow_until_s = 0.0
         elif blocked >= _STRAINED_SHARE * len(self._samples):
             self._slow_until_s = time.monotonic() + _REMEMBERED_PERIODS * self._period_s
+            self._share = carried / seconds / self._planned_bytes_s
 
-    def is_slow(self) -> bool:
-        return time.monotonic() < self._slow_until_s
+    def is_slow(self, share: float = SLOW_SHARE) -> bool:
+        return time.monotonic() < self._slow_until_s and self._share < share

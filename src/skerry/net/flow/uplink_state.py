@@ -7,10 +7,11 @@ from typing import NamedTuple, Protocol
 
 from skerry.budget.meter import Meter, Purpose
 from skerry.formats.plan import LinkPlan
-from skerry.net.flow.inflow import Scheduler
+from skerry.net.flow.downlink import Downlink
 from skerry.net.flow.pacing import Priority, Uplink
 from skerry.net.flow.slow_link import SlowLinkDetector
 from skerry.net.packets import SEGMENT_BYTES
+from skerry.net.patience import Patience
 
 _FLOOD_SHARE = 0.1  # of what was sent, what was sent again; of what arrived, what came behind a gap
 _LOSS_SHARE = 0.005
@@ -39,11 +40,12 @@ class UplinkState:
         self,
         plan: LinkPlan,
         up_bytes_s: float,
-        downlink: Scheduler,
+        downlink: Downlink,
         meter: Meter,
+        patience: Patience,
         after_settling: Callable[[], None],
     ) -> None:
-        self.plan, self.meter = plan, meter
+        self.plan, self.meter, self.patience = plan, meter, patience
         self.uplink, self._downlink = Uplink(up_bytes_s, plan.round_trip_s), downlink
         self._sample_s = 0.5 + 1.5 * plan.round_trip_s  # a healthy link delivers what it is handed well within this
         self.slow_link = SlowLinkDetector(
@@ -73,6 +75,7 @@ class UplinkState:
             self._timer = asyncio.get_running_loop().call_later(self._sample_s, self._settle, time.monotonic())
 
     def _settle(self, since_s: float) -> None:
+        self.patience.note_lag(time.monotonic() - since_s - self._sample_s)
         readings = {stream: stream.read_counters() for stream in self._busy}
         self._busy, self._timer = set(), None
         for stream, reading in readings.items():

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from skerry.budget.meter import OverBudget
 from skerry.formats.plan import OBSERVER
-from skerry.net.frames import WHOLE_CONNECTION, Frame, Kind, Malformed, pack_sizes, unpack_sizes
+from skerry.net.frames import Frame, Kind, Malformed, pack_sizes, unpack_sizes
 from skerry.net.rpc.channel import MOST_REASON_BYTES, Channel, cut
 from skerry.net.transport import Parcel, Refusal
 
@@ -20,6 +20,7 @@ class _Answer:
     request: bytearray = field(default_factory=bytearray)
     task: asyncio.Task[None] | None = None
     granted_bytes: int = 0
+    sent_bytes: int = 0
     granted: asyncio.Event | None = None
 
 
@@ -50,10 +51,9 @@ class Answers:
 
     def receive_grant(self, frame: Frame) -> None:
         (amount,) = unpack_sizes(frame, 1)
-        if frame.call == WHOLE_CONNECTION:
-            self._stream.set_pace(max(1, amount))
-        elif (answer := self._answers.get(frame.call)) and answer.granted:
+        if (answer := self._answers.get(frame.call)) and answer.granted:
             answer.granted_bytes = max(answer.granted_bytes, amount)
+            self._stream.pace_debt(sum(max(0, each.granted_bytes - each.sent_bytes) for each in self._answers.values()))
             answer.granted.set()
 
     def cancel(self, number: int) -> None:
@@ -92,3 +92,4 @@ class Answers:
                 answer.granted.clear()
                 await answer.granted.wait()
             await self._stream.send(frame, priority)
+            answer.sent_bytes += len(frame.body)

@@ -7,8 +7,8 @@ from functools import partial
 
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.messages import Urgency
-from skerry.net.flow.inflow import Inflow
-from skerry.net.frames import MOST_BODY_BYTES, WHOLE_CONNECTION, Frame, Kind, Malformed, pack_sizes, unpack_sizes
+from skerry.net.flow.downlink import Inflow
+from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, Malformed, pack_sizes, unpack_sizes
 from skerry.net.rpc.channel import MOST_REASON_BYTES, Channel, cut
 from skerry.net.transport import Parcel, Unreachable
 
@@ -87,9 +87,7 @@ class Calls:
             if call.inflow or size_bytes > self._settings.most_payload_bytes or not 0 < part_bytes <= MOST_BODY_BYTES:
                 raise Malformed(f"an offer of {size_bytes} bytes in parts of {part_bytes}")
             cost_bytes, grant = self._stream.part_cost_bytes(part_bytes), partial(self._grant, frame.call)
-            call.inflow = Inflow(
-                self._channel.peer, call.urgency, size_bytes, part_bytes, cost_bytes, grant, self._set_pace
-            )
+            call.inflow = Inflow(self._channel.peer, call.urgency, size_bytes, part_bytes, cost_bytes, grant)
             self._settings.downlink.add(call.inflow)
         else:
             call.answer += frame.body
@@ -101,8 +99,8 @@ class Calls:
                 call.answered = True
                 call.outcome.set_result(bytes(call.answer))
                 return
-        if call.patience_s > self._settings.patience_s:
-            call.patience_s = self._settings.patience_s
+        if call.patience_s > self._settings.patience.planned_s:  # the time for which it may be held is over
+            call.patience_s = self._settings.patience.planned_s
             self._watch(call)
 
     async def _request(self, kind: Kind, number: int, request: Parcel) -> None:
@@ -121,27 +119,25 @@ class Calls:
         is_our_move = (call.sending and not self._stream.is_blocked) or (call.inflow and not call.inflow.owed_bytes)
         if is_our_move:
             call.since_s = now_s
-        left_s = max(call.since_s, self._stream.heard_s) + call.patience_s - now_s
+        patience_s = call.patience_s + self._settings.patience.extra_s(self._channel.peer)
+        left_s = max(call.since_s, self._stream.heard_s) + patience_s - now_s
         if call.timer:
             call.timer.cancel()
         if left_s > 0:
             call.timer = asyncio.get_running_loop().call_later(left_s, self._watch_after_reading, call, now_s + left_s)
         else:
-            call.fail(Unreachable(f"{self._name}: it sent nothing for {call.patience_s:.3g} s"))
+            call.fail(Unreachable(f"{self._name}: it sent nothing for {patience_s:.3g} s"))
 
     def _watch_after_reading(self, call: _Call, due_s: float) -> None:
         """After a stall of our own, timers fire before the sockets are read. The stall is not the peer's fault."""
-        stall_s = min(time.monotonic() - due_s, self._settings.patience_s)
+        self._settings.patience.note_lag(stall_s := time.monotonic() - due_s)
+        stall_s = min(stall_s, self._settings.patience.planned_s)
         call.timer = asyncio.get_running_loop().call_later(max(0.01, stall_s), self._watch, call)
 
     def _grant(self, number: int, granted_bytes: int) -> None:
         call = self._calls[number]
         call.since_s = time.monotonic()
         self._channel.tasks.spawn(self._send_grant(call, number, granted_bytes))
-
-    def _set_pace(self, rate_bytes_s: int) -> None:
-        call = next(call for call in self._calls.values() if call.inflow)
-        self._channel.tasks.spawn(self._send_grant(call, WHOLE_CONNECTION, rate_bytes_s))
 
     async def _send_grant(self, call: _Call, number: int, amount: int) -> None:
         try:

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 
 from skerry.budget.meter import OverBudget, Purpose
 from skerry.formats.plan import OBSERVER
-from skerry.net.flow.inflow import Scheduler
+from skerry.net.flow.downlink import Downlink
 from skerry.net.flow.pacing import Priority
 from skerry.net.frames import Frame, Kind
+from skerry.net.patience import Patience
 from skerry.net.rpc.tasks import Tasks
 from skerry.net.tls.stream import Stream
 from skerry.net.transport import Handler, Parcel
@@ -23,9 +24,9 @@ class CallSettings:
     """What all of a site's connections have in common."""
 
     handler: Handler
-    downlink: Scheduler
+    downlink: Downlink
     most_payload_bytes: int
-    patience_s: float  # once an answer has begun, the time for which it may be held is over
+    patience: Patience
 
 
 class Channel:
@@ -51,7 +52,7 @@ class Channel:
 
     def _keepalive(self) -> None:
         """While more urgent transfers keep this one from the link, an occasional probe shows that the site is up."""
-        if time.monotonic() - self.stream.wrote_s > _QUIET_PATIENCES * self.settings.patience_s:
+        if time.monotonic() - self.stream.wrote_s > _QUIET_PATIENCES * self.settings.patience.planned_s:
             self.stream.wrote_s = time.monotonic()
             self.notify(Kind.PROBE)
 

@@ -5,7 +5,7 @@
                  <-------------    ANSWER ...  or  REFUSAL
 
     PULL         ------------->
-                 <-------------    OFFER                       (see `skerry.net.flow.inflow`)
+                 <-------------    OFFER                       (see `skerry.net.flow.downlink`)
     GRANT ...    <------------>    ANSWER ...
 
 Either may end early with the caller's CANCEL. Frames of a call that has ended are ignored.
@@ -61,7 +61,7 @@ class Connection:
     async def confirm(self) -> None:
         """Probe a quiet connection, and wait until the peer's kernel has answered or the connection is closed."""
         self.probe()
-        began_s, patience_s = time.monotonic(), self._channel.settings.patience_s
+        began_s, patience_s = time.monotonic(), self._channel.settings.patience.with_s(self.peer)
         while self.stream.is_quiet:
             if (waited_s := time.monotonic() - began_s) > patience_s:
                 raise Unreachable(f"{self.name}: it sent nothing for {patience_s:.3g} s")

@@ -71,12 +71,17 @@ def new_socket(family: int, link: LinkPlan, mss_bytes: int = ETHERNET_MSS) -> so
         (socket.TCP_NODELAY, 1),
         (socket.TCP_MAXSEG, mss_bytes),
         (_TCP_NOTSENT_LOWAT, _UNSENT_BYTES),
-        (socket.TCP_USER_TIMEOUT, round(1000 * max(_LEAST_GIVE_UP_S, 2 * link.patience_s))),
     ):
         sock.setsockopt(socket.IPPROTO_TCP, option, value)
+    give_up_after(sock, link.patience_s)
     with suppress(PermissionError, FileNotFoundError):  # a kernel that lacks or forbids it keeps its default
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, link.congestion.encode())
     return sock
+
+
+def give_up_after(sock: socket.socket, patience_s: float) -> None:
+    """The kernel ends a dial that gets no answer, and a connection whose bytes the other end does not take."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * max(_LEAST_GIVE_UP_S, 2 * patience_s)))
 
 
 def space_packets(sock: socket.socket, rate_bytes_s: float) -> None:

@@ -123,18 +123,24 @@ class Listener:
             self._loop.remove_reader(self._sock.fileno())
 
     def _accept(self) -> None:
+        """Takes all that wait. A busy event loop comes round too seldom to take them one by one."""
+        while self._accept_one() and (self._can_filter or self._program == [_PASS]):
+            pass
+
+    def _accept_one(self) -> bool:
         try:
             sock, (host, *_) = self._sock.accept()
-        except OSError as error:  # unless we are short of something, the dialler has already given up
+        except OSError as error:  # unless we are short of something, nobody waits
             if error.errno in _SHORTAGES:
                 self._loop.remove_reader(self._sock.fileno())  # or the dialler, who still waits, would wake us at once
                 self._loop.call_later(_REST_S, self._watch)
-            return
+            return False
         sock.setblocking(False)
         with suppress(FileNotFoundError):  # it inherits the listener's filter, if there is one
             sock.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
         self._admit(sock, host)
         self.review()
+        return True
 
 
 def _listen(address: Address, link: LinkPlan) -> socket.socket:

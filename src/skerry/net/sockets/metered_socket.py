@@ -13,7 +13,7 @@ from skerry.budget.meter import Purpose
 from skerry.net.flow.pacing import PacedQueue, Priority
 from skerry.net.flow.uplink_state import Reading, UplinkState
 from skerry.net.frames import Malformed
-from skerry.net.sockets.kernel import Address, acknowledge_lazily, counters, dial, space_packets
+from skerry.net.sockets.kernel import Address, acknowledge_lazily, counters, dial, give_up_after, space_packets
 from skerry.net.sockets.socket_meter import SocketMeter
 
 _READ_BYTES = 2**14
@@ -29,6 +29,7 @@ class Stall(NamedTuple):
 
     timeouts: int = 0
     size_bytes: int = 0  # at most
+    lasted_s: float = 0.0  # at least
 
 
 class MeteredSocket:
@@ -41,7 +42,7 @@ class MeteredSocket:
         self._space_packets()
         self.meter = SocketMeter(sock, link_state.plan.packet_overhead_bytes, link_state.record)
         self.proven = False
-        self.heard_s = self.wrote_s = time.monotonic()
+        self.opened_s = self.heard_s = self.wrote_s = time.monotonic()
         self._failure: str | None = None
 
         self._arrived: deque[bytes | str] = deque()  # ends with the reason why nothing more will
@@ -56,7 +57,8 @@ class MeteredSocket:
         self._flowing.set()
         self._pace: PacedQueue | None = None
         self._counted = (0, 0, 0, 0, 0)  # at the last reading
-        self._delivered_s = 0.0
+        self._delivered_s = self._stalled_s = 0.0
+        self._patience_s = link_state.plan.patience_s  # as the kernel was last told
         self.stall = Stall()
 
     async def connect(self, address: Address, first_bytes: bytes, purpose: Purpose) -> None:
@@ -89,7 +91,7 @@ class MeteredSocket:
     @property
     def is_quiet(self) -> bool:
         """Whether no packet has come for so long that a firewall may have forgotten the connection."""
-        patience_s = self._link_state.plan.patience_s
+        patience_s = self._link_state.patience.usual_s
         if self._failure is not None or time.monotonic() - self.heard_s < patience_s:
             return False
         return counters(self._sock).acked_ms_ago > 1000 * patience_s
@@ -109,10 +111,12 @@ class MeteredSocket:
             has_tried = now.timeouts > before.timeouts
         return False
 
-    def set_pace(self, rate_bytes_s: int) -> None:
-        """The most that the peer wants of the answers that it grants."""
-        self._pace = self._pace or self._link_state.uplink.paced_queue(rate_bytes_s)
-        self._pace.set_rate(rate_bytes_s)
+    def pace_debt(self, owed_bytes: int) -> None:
+        """On a long link, spread what the peer has granted over a round trip: see `skerry.net.flow.downlink`."""
+        if self._link_state.uplink.is_long:
+            rate_bytes_s = max(1, owed_bytes) / self._link_state.plan.round_trip_s
+            self._pace = self._pace or self._link_state.uplink.paced_queue(rate_bytes_s)
+            self._pace.set_rate(rate_bytes_s)
 
     def send_keepalives(self) -> None:
         for priority in self._pace.priorities() if self._pace else ():
@@ -132,7 +136,12 @@ class MeteredSocket:
         written, delivered, resent, received, out_of_order = map(operator.sub, counts, self._counted)
         self._counted = counts
         now_s, unacked = time.monotonic(), self._written_bytes - kernel.bytes_acked
-        self.stall = Stall(kernel.timeouts, min(unacked, kernel.segment_bytes))
+        if delivered or not self.stall.timeouts:
+            self._stalled_s = now_s
+        self.stall = Stall(kernel.timeouts, min(unacked, kernel.segment_bytes), now_s - self._stalled_s)
+        if self._patience_s != (patience_s := self._link_state.patience.usual_s):
+            self._patience_s = patience_s
+            give_up_after(self._sock, patience_s)
         if delivered:
             self._delivered_s = now_s
         is_alive = now_s - self._delivered_s < self._link_state.plan.patience_s / 2

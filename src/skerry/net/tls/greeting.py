@@ -12,8 +12,9 @@ from msgspec import Struct
 from skerry.formats.plan import Plan
 from skerry.net.frames import Malformed
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 _DIGEST_BYTES = 8
+_OTHER_RUN = ", as when one has moved on to a later run; give both bundles from one `provision`"
 
 
 class Mismatch(Exception):
@@ -67,10 +68,10 @@ class Greeting(Struct, frozen=True, array_like=True):
             raise Malformed(f"a greeting that cannot be read ({error})") from None
         if theirs.retired:
             raise OwnKeyRetired(
-                "this site's key was retired when its machine was replaced; use the site's newest bundle"
+                "this site's key was retired when its machine was replaced or left the roster; use its newest bundle"
             )
         if theirs.model != self.model:
-            raise Mismatch("it has another model or other initial weights; give both bundles from one `provision`")
+            raise Mismatch(f"it has another model or other initial weights{_OTHER_RUN}")
         if theirs.plan != self.plan:
-            raise Mismatch("it has another plan; give both bundles from one `provision`")
+            raise Mismatch(f"it has another plan{_OTHER_RUN}")
         return theirs

@@ -9,7 +9,6 @@
 The listener greets back even when it will refuse, so that both ends can name the cause.
 """
 
-import asyncio
 import hmac
 import ssl
 from collections.abc import Iterable
@@ -29,7 +28,7 @@ from skerry.net.tls.stream import Stream
 
 _UNKNOWN_AUTHORITY_ALERT = bytes([21, 3, 3, 0, 2, 2, 48])  # RFC 8446, section 6
 _OTHER_FLEET = "it belongs to another fleet; provision both with the same authority"
-_RETIRED = "its key was retired when the site's machine was replaced; stop the old machine"
+_RETIRED = "its key was retired when its machine was replaced or left the roster; stop the old machine"
 
 
 class PeerInfo(NamedTuple):
@@ -43,7 +42,7 @@ class Handshakes:
     """The methods raise `Mismatch`, `Malformed`, `OverBudget` or `OSError`."""
 
     def __init__(self, plan: Plan, index: int, identity: Identity, generations: Generations, listening: bool) -> None:
-        self._plan, self._index, self._identity, self._generations = plan, index, identity, generations
+        self._plan, self.index, self._identity, self._generations = plan, index, identity, generations
         self._greeting = Greeting.of(plan, listening=listening)
         self.token = fleet_token(identity.knock_key)
 
@@ -53,8 +52,7 @@ class Handshakes:
         return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
 
     async def dial(self, stream: Stream, peer: int, address: Address) -> PeerInfo:
-        async with asyncio.timeout(self._plan.link.patience_s + self._plan.link.round_trip_s):
-            await stream.connect(address, PREAMBLE.pack(self.token, self._index), Purpose.UPKEEP)
+        await stream.connect(address, PREAMBLE.pack(self.token, self.index), Purpose.UPKEEP)
         name, generation = await _handshake(stream, self._identity.dialling, Purpose.UPKEEP, listening=False)
         if name != self.name_of(peer):
             raise Mismatch(f"{name} answers at its address; correct the roster, or give that machine its own bundle")
@@ -76,8 +74,10 @@ class Handshakes:
     async def accept(self, stream: Stream, peer: int, purpose: Purpose, earlier_plans: Iterable[str]) -> PeerInfo:
         name, generation = await _handshake(stream, self._identity.listening, purpose, listening=True)
         greeting, frames = await _greeting(stream)
-        retired = generation < self._generations.least(name)
         earlier_plan, own = self._greeting.for_earlier_run(greeting, earlier_plans) or (None, self._greeting)
+        # A name that this run lacks has left only if it calls from an earlier run. It may be new in a later one.
+        has_left = bool(earlier_plan) and name not in (OBSERVER_NAME, *(site.name for site in self._plan.sites))
+        retired = has_left or generation < self._generations.least(name)
         await stream.send(Frame(Kind.GREETING, purpose, body=replace(own, retired=retired).encode()))
         stream.flush()
         if retired:
@@ -88,7 +88,7 @@ class Handshakes:
             return PeerInfo(None, 0, frames, earlier_plan)
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
-        return PeerInfo(None if peer in (*OBSERVERS, self._index) else process, generation, frames)
+        return PeerInfo(None if peer in (*OBSERVERS, self.index) else process, generation, frames)
 
 
 async def _handshake(stream: Stream, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> tuple[str, int]:

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 
 import numpy as np
-import torch
 from torch import Tensor
 
 from skerry.tensors.scales import Floats
@@ -11,11 +10,13 @@ from skerry.tensors.scales import Floats
 # A layer is scaled in part once any of its features is past these limits, and in full from twice as far.
 WIDEST_SPREAD, NARROWEST_SPREAD, FURTHEST_MEAN = 4.0, 1 / 16, 4.0
 FINEST_SPREAD = 2.0**-14  # of the mean: float32 keeps too few digits of anything finer
+SPARSE_SHARE, SPARSE_VARIANCE = 0.8, (2 * NARROWEST_SPREAD) ** 2  # a column with more zeros counts as that wide
+ROUNDING = 2.0**-23  # of the mean: a column that varies less is constant
 
 
 @dataclass(frozen=True)
 class Moments:
-    """Of each feature. One that has no `mass` has not been seen."""
+    """Of each column. One that has no `mass` has not been seen."""
 
     mass: Floats
     mean: Floats
@@ -26,40 +27,47 @@ class Moments:
         return Moments(np.zeros(size), np.zeros(size), np.zeros(size))
 
     @staticmethod
-    def of(values: Tensor, features: Tensor, size: int, mass: float) -> "Moments":
-        """`features` says which feature each value belongs to.
+    def of(values: Tensor, columns: Tensor, size: int) -> "Moments":
+        """`columns` says which one each value belongs to. Values that are not finite are left out.
 
         Dividing a flag that is rarely set by its deviation would give huge values. So a spread below 1 counts as what
-        the fourth moment suggests, which is the same for a normal distribution, and a constant's spread as 1.
+        the fourth moment suggests, which is the same for a normal distribution. And the few values seen of a column
+        that is mostly zero, such as a pixel at the edge, are no reason to magnify it.
         """
         finite = values.isfinite()
-        values, features = values[finite].double().cpu(), features[finite].cpu()
-        counts = torch.bincount(features, minlength=size)
+        numbers, places = values[finite].double().cpu().numpy(), columns.expand_as(values)[finite].cpu().numpy()
+        counts = np.bincount(places, minlength=size).astype(np.float64)
 
-        def mean_of(terms: Tensor) -> Tensor:
-            return torch.bincount(features, terms, size) / counts.clamp_min(1)
+        def mean_of(terms: Floats) -> Floats:
+            return np.bincount(places, terms, size) / np.maximum(counts, 1)
 
-        mean = mean_of(values)
-        squares = (values - mean[features]).square()
-        variance = mean_of(squares)
-        guarded = (mean_of(squares.square()) / variance / 3).clamp_max(1).maximum(variance)
-        is_constant = variance <= (mean * torch.finfo(torch.float32).eps).square()
-        return Moments(mass * (counts > 0).numpy(), mean.numpy(), guarded.masked_fill(is_constant, 1).numpy())
+        mean = mean_of(numbers)
+        variance = mean_of(squares := (numbers - mean[places]) ** 2)
+        guarded = np.maximum(variance, np.minimum(1, mean_of(squares**2) / np.maximum(3 * variance, 1e-300)))
+        is_sparse = (mean_of((numbers == 0).astype(np.float64)) > SPARSE_SHARE) & (variance > 0)
+        return Moments(counts, mean, np.maximum(guarded, is_sparse * SPARSE_VARIANCE))
 
-    def pooled(self, other: "Moments", mass_share: float = 1.0) -> "Moments":
+    def pooled(self, other: "Moments") -> "Moments":
+        """Where one side is constant, as a stuck sensor is, only the other says how the column varies."""
         mass = self.mass + other.mass
         share, gap = other.mass / np.maximum(mass, 1e-30), other.mean - self.mean
-        variance = self.variance + share * (other.variance - self.variance) + share * (1 - share) * gap**2
-        return Moments(mass * mass_share, self.mean + share * gap, variance)
+        ours, theirs = (np.where(a.spread > 0, a.variance, b.variance) for a, b in ((self, other), (other, self)))
+        variance = ours + share * (theirs - ours) + share * (1 - share) * gap**2
+        return Moments(mass, self.mean + share * gap, variance)
+
+    @property
+    def spread(self) -> Floats:
+        """0 for a constant."""
+        spread = np.sqrt(self.variance)
+        return np.where(spread > ROUNDING * np.abs(self.mean), spread, 0)
 
     def scales(self) -> Floats:
-        """The means and spreads to use. They leave features alone that are about standard already.
+        """The means and spreads to use. They leave columns alone that are about standard already.
 
         They change smoothly with the moments, so sites that nearly agree on those never take different sides.
         """
-        seen = self.mass > 0
-        mean = np.where(seen, self.mean, 0)
-        spread = np.where(seen, np.maximum(np.sqrt(self.variance), FINEST_SPREAD * np.abs(mean)), 1).clip(1e-20)
+        mean = self.mean
+        spread = np.maximum(np.where(self.spread > 0, self.spread, 1), FINEST_SPREAD * np.abs(mean)).clip(1e-20)
         rawness = np.max([spread / WIDEST_SPREAD, NARROWEST_SPREAD / spread, np.abs(mean) / spread / FURTHEST_MEAN])
         strength = np.clip(np.log2(rawness), 0, 1)
         return np.stack([strength * mean + 0.0, spread**strength])

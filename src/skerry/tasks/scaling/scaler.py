@@ -11,17 +11,20 @@ from torch.nn.utils.rnn import PackedSequence
 
 from skerry.formats.structure import Scaling
 from skerry.tasks.scaling.moments import Moments
+from skerry.tasks.scaling.standardized import Units
 from skerry.tasks.scaling.targets import Nesting, Output
 from skerry.tensors.scales import is_identity, shrinking
 
 MOST_MEASURED_VALUES = 2**18  # of one batch
+STALE_WIDER, STALE_NARROWER = 8.0, 64.0  # past these a column is in other units than its parent knew
+COARSEST_STEP = 0.25  # of a spread, between the neighbouring values of a type
 WATCHED_BATCHES = 2  # an output that no loss has compared with a target by then holds no quantities
 
 
 class Scaler:
     """`values` holds the means and the spreads in use, and is one of the layout's tensors.
 
-    While `batch_mass` is above zero, each training batch adds that much to the `moments`, and the values follow them.
+    While it is `measuring`, each training batch adds to its own `moments`, which it uses while it `follows_own`.
     """
 
     _means: Tensor  # on the model's device, like the next three
@@ -30,15 +33,36 @@ class Scaler:
     _lost: Tensor
 
     def __init__(self, scaling: Scaling) -> None:
-        self.scaling, self.moments, self.batch_mass = scaling, Moments.none(scaling.size), 0.0
+        self.scaling, self.moments = scaling, Moments.none(scaling.size)
+        self.measuring = self.follows_own = False
+        self._autocast: torch.dtype | None = None  # the type that its layer has computed in
         self.values = torch.stack([torch.zeros(scaling.size), torch.ones(scaling.size)]).float()
         self._cached_version, self._is_identity = self.values._version, True
 
+    @property
+    def is_too_coarse(self) -> bool:
+        """Whether the layer's autocast will lose the readings once it meets them raw, as bfloat16 does 50 ± 0.05."""
+        if self._autocast is None or is_identity(self.values.numpy()):
+            return False
+        limits, size, spread = torch.finfo(self._autocast), np.abs(self.moments.mean), self.moments.spread
+        is_blurred = (spread > 0) & (size * limits.eps > COARSEST_STEP * spread)
+        return bool(is_blurred.any() or (size + 4 * spread).max() > limits.max)
+
+    def _note_autocast(self, module: nn.Module, device: str) -> None:
+        if torch.is_autocast_enabled(device) and not isinstance(module, Units):
+            self._autocast = torch.get_autocast_dtype(device)
+
     def adopt(self, moments: Moments) -> None:
-        self.moments, scales = moments, moments.scales()
+        scales = moments.scales()
         if self.scaling.outputs and not self.scaling.shifts:
             scales = np.stack([np.zeros_like(scales[0]), np.hypot(*scales)])
-        self.values.copy_(torch.from_numpy(scales))
+        if self.scaling.given:
+            given = np.array(self.scaling.given)
+            is_wider = np.hypot(scales[0] - given[0], scales[1]) > STALE_WIDER * given[1]
+            is_stale = (moments.spread > 0) & (is_wider | (STALE_NARROWER * scales[1] < given[1]))
+            scales = np.where(is_stale, scales, given)
+        if not self.scaling.fixed:
+            self.values.copy_(torch.from_numpy(scales))
 
     def refresh(self, device: torch.device) -> None:
         """Loading a state writes to `values`, so what is derived from them is made anew when they have changed."""
@@ -53,8 +77,10 @@ class Scaler:
             self._lost = torch.from_numpy(directions * (1 - kept)).float().to(device)
 
     def _measure(self, values: Tensor, features: Tensor) -> None:
-        self.adopt(self.moments.pooled(Moments.of(values, features, self.scaling.size, self.batch_mass)))
-        self.refresh(values.device)
+        self.moments = self.moments.pooled(Moments.of(values, features, self.scaling.size))
+        if self.follows_own:
+            self.adopt(self.moments)
+            self.refresh(values.device)
 
 
 class InputScaler(Scaler):
@@ -74,7 +100,8 @@ class InputScaler(Scaler):
     def _standardised(self, module: nn.Module, raw: Tensor) -> Tensor:
         axis = _channel_axis(module)
         if not torch.compiler.is_compiling():
-            if self.batch_mass and module.training and torch.is_grad_enabled():
+            self._note_autocast(module, raw.device.type)
+            if self.measuring and _is_training(module) and torch.is_grad_enabled():
                 self._measure_readings(raw.detach().movedim(axis, -1).reshape(-1, self.scaling.size))
             self.refresh(raw.device)
         if self._is_identity:
@@ -107,7 +134,7 @@ class InputScaler(Scaler):
         rows = rows[:: rows.numel() // MOST_MEASURED_VALUES | 1].clone()
         for start, end in self.scaling.learned:
             rows[:, start:end] = torch.nan
-        self._measure(rows, torch.arange(self.scaling.size, device=rows.device).expand_as(rows))
+        self._measure(rows, torch.arange(self.scaling.size, device=rows.device))
 
 
 class OutputScaler(Scaler):
@@ -118,13 +145,20 @@ class OutputScaler(Scaler):
 
     def attach(self, module: nn.Module, nesting: Nesting) -> None:
         self.slopes: tuple[float, float] | None = None
-        self._nesting, self._trained_batches, self._has_target = nesting, 0, False
+        self._nesting, self.trained_batches, self._has_target = nesting, 0, False
         module.register_forward_hook(self._after)
+
+    def standardised(self, units: Units, targets: Tensor) -> Tensor:
+        """For a loss that is given the model inside a `Standardized`."""
+        if self.measuring and torch.is_grad_enabled():
+            self._measure(targets, torch.arange(self.scaling.size, device=targets.device).view(units.shape))
+        scales = self.values.to(targets.device).view(2, *units.shape)
+        return (targets - scales[0]) / scales[1]
 
     def see_targets(self, targets: Tensor, units: Tensor, outputs: Tensor) -> Tensor:
         """Returns the outputs as they are under the scales that follow, so that not even the first step is huge."""
         self._has_target = True
-        if not self.batch_mass:
+        if not self.measuring:
             return outputs
         before = self.values.to(outputs.device, copy=True)[:, units]
         self._measure(targets, units)
@@ -135,12 +169,13 @@ class OutputScaler(Scaler):
         shape = (-1, *[1] * (-1 - _channel_axis(module)))
         if not (is_compiling := torch.compiler.is_compiling()):
             self.refresh(scaled.device)
+            self._note_autocast(module, scaled.device.type)
         raw = scaled if self._is_identity else scaled * self._spreads.view(shape) + self._means.view(shape)
-        if not (raw.requires_grad and module.training):
+        if not (raw.requires_grad and _is_training(module)):
             return raw
         if is_compiling:  # where no hook can be registered
             return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
-        is_watched = self._trained_batches < WATCHED_BATCHES or (self._has_target and self.batch_mass > 0)
+        is_watched = self.trained_batches < WATCHED_BATCHES or (self._has_target and self.measuring)
         if is_watched or not self._is_identity:
             raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
         if not is_watched:
@@ -151,7 +186,7 @@ class OutputScaler(Scaler):
 
     def _count_batch(self, _: Tensor) -> None:
         """A forward pass alone, as in a check before training, shows nothing of the loss's slopes."""
-        self._trained_batches += 1
+        self.trained_batches += 1
 
     def _balanced(self, shape: tuple[int, ...], gradient: Tensor) -> Tensor:
         """A gradient that the loss itself takes, and goes on computing with, must stay in raw units."""
@@ -160,5 +195,12 @@ class OutputScaler(Scaler):
         return (gradient / (self._spreads * self._spreads.clamp(*self.slopes)).view(shape)).to(gradient.dtype)
 
 
+def _is_training(module: nn.Module) -> bool:
+    """Aligning keeps each module with buffers in eval mode."""
+    return module.training or isinstance(module, Units)
+
+
 def _channel_axis(module: nn.Module) -> int:
+    if isinstance(module, Units):
+        return module.axis
     return -1 - len(module.kernel_size) if isinstance(module, nn.modules.conv._ConvNd) else -1

@@ -59,8 +59,12 @@ def changing_tensors(model: nn.Module, calls: Iterable[Call], batch: Any) -> set
         )
     changed = {name for name, old in before.items() if not after[name].equal(old)}
     for name in sorted(name for name in changed if before[name].isinf().any()):
-        raise BadInput(
-            f"The model's {name} starts with infinities and training changes it, so it cannot be averaged. "
-            "Start it from finite values, or register it with persistent=False."
-        )
+        raise infinite_start(name)
     return changed
+
+
+def infinite_start(name: str) -> BadInput:
+    return BadInput(
+        f"The model's {name} starts with infinities and training changes it, so it cannot be averaged. "
+        "Start it from finite values, or register it with persistent=False."
+    )

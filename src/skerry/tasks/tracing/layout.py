@@ -1,19 +1,21 @@
 """The layout that a plan is made for: a model's tensors, and all that tracing can add to them."""
 
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import torch
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.layout import Layout
 from skerry.formats.structure import Example, Structure
+from skerry.tasks.objective import Loss
+from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.buffers import changing_tensors, frozen_copies, may_differ_by_choice
 from skerry.tasks.tracing.examples import example_of, labels_for, search
-from skerry.tasks.tracing.passes import MODES, Call, Loss, calls_of, first_weight, made_up, trial_pass
+from skerry.tasks.tracing.passes import MODES, Call, calls_of, first_weight, made_up, trial_pass
 from skerry.tasks.tracing.probe import make_probe
 from skerry.tasks.tracing.recorder import Recorder
-from skerry.tasks.tracing.scalings import scalings
+from skerry.tasks.tracing.scalings import scalings, stated_scalings
 from skerry.tasks.tracing.wiring import Wiring
 
 ReadBatch = Callable[[], object]
@@ -22,17 +24,8 @@ INTEGERS = ((0, 1), (1,), (0,))  # a length may not be 0, and a table of one row
 LONGEST_REASON = 120
 
 
-def traced(
-    layout: Layout,
-    model: nn.Module,
-    loss: Loss | None = None,
-    readers: Iterable[ReadBatch] = (),
-    only_scales: Container[str] | None = None,
-) -> Layout:
-    """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be.
-
-    Weights that were trained before must keep their units, so `only_scales` names the scales that they come with.
-    """
+def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: Iterable[ReadBatch] = ()) -> Layout:
+    """`readers` give real batches, of which only the shapes are used. They may fail, and are called only if need be."""
     copies, reason = frozen_copies(model), "no batch was found that it takes"
     changing = {frozen for frozen, _ in copies}
     layout = replace(layout, untraced=reason)
@@ -42,8 +35,6 @@ def traced(
                 calls, passes = _record(model, loss, example, integers, needs_loss)
                 wiring = Wiring(model, passes)
                 scaled = scalings(model, wiring, dict(copies))
-                if only_scales is not None:
-                    scaled = tuple(replace(each, fixed=True) for each in scaled if each.name in only_scales)
                 structure = Structure(wiring.cuts(), wiring.norms(), copies, scalings=scaled)
             except Exception as error:
                 cause = str(error).strip().partition("\n")[0][:LONGEST_REASON]
@@ -54,13 +45,14 @@ def traced(
             structure = replace(structure, held=tuple(spec.name for spec in layout.tensors if spec.name in held))
             probe = make_probe(model, loss, example, integers)
             return _marked(replace(layout, structure=structure, untraced="", probe=probe), changing)
+    if isinstance(model, Standardized):  # which needs no trace
+        layout = replace(layout, structure=Structure(scalings=stated_scalings(model)))
     return _marked(layout, changing)
 
 
 def _marked(layout: Layout, changing: set[str]) -> Layout:
     tensors = (replace(spec, changes=not changing.isdisjoint((spec.name, *spec.aliases))) for spec in layout.tensors)
-    scales = (TensorSpec(each.name, (2, each.size), "float32", False, changes=True) for each in layout.scalings)
-    return replace(layout, tensors=(*tensors, *scales))
+    return replace(layout, tensors=tuple(tensors)).with_scalings(layout.scalings)
 
 
 def _examples(model: nn.Module, loss: Loss | None, readers: Iterable[ReadBatch]) -> Iterator[tuple[Example, bool]]:

@@ -12,8 +12,8 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
 from skerry.formats.structure import Example
+from skerry.tasks.objective import Loss
 
-Loss = Callable[[nn.Module, Any], Tensor]
 Call = Callable[[nn.Module, Any], object]
 
 ROWS = 7  # of a made-up batch; no layer is likely to take that for its channels
@@ -83,4 +83,6 @@ def trial_pass(model: nn.Module, *, training: bool) -> Iterator[None]:
                 vars(module).update(attributes)
                 module._buffers.update(buffers)
             for tensor, values in kept:
+                if tensor.grad_fn:  # it was updated from a batch that was being traced
+                    tensor.detach_()
                 tensor.data = tensor.data.copy_(values) if tensor.shape == values.shape else values

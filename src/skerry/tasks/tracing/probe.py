@@ -16,9 +16,11 @@ from torch.nn import functional as F
 from torch.overrides import TorchFunctionMode
 
 from skerry.formats.structure import PROBE_TOLERANCE, Example, Probe
+from skerry.tasks.objective import Loss
 from skerry.tasks.portable import PortableArithmetic
-from skerry.tasks.tracing.passes import MODES, Call, Loss, calls_of, first_weight, floats_in, made_up, trial_pass
+from skerry.tasks.tracing.passes import MODES, Call, calls_of, first_weight, floats_in, made_up, trial_pass
 from skerry.tasks.tracing.recorder import DENSE
+from skerry.tasks.undo import random_state_kept
 
 VALUES = 32  # that are kept of each way of calling the model
 ROUGH_TOLERANCE = 0.05  # in half precision, or on a GPU, which may multiply with 10 bits
@@ -65,25 +67,16 @@ def _results(
     model: nn.Module, call: Call, training: bool, example: Example, integers: Sequence[int], seed: int
 ) -> np.typing.NDArray[np.float64]:
     """Values of the call's first result. A loss is too blunt, so there they are of all that layers computed."""
-    batch, steady, states = made_up(example, integers, first_weight(model)), _Steady(), _other_generators(seed)
-    try:
-        with trial_pass(model, training=training), torch.no_grad():
-            torch.default_generator.manual_seed(seed)
-            with PortableArithmetic(0), steady:
-                returned = floats_in(call(model, batch))
-    finally:
-        random.setstate(states[0])
-        np.random.set_state(states[1])
+    batch, steady = made_up(example, integers, first_weight(model)), _Steady()
+    with random_state_kept(), trial_pass(model, training=training), torch.no_grad():
+        random.seed(seed)
+        np.random.seed(seed)
+        torch.default_generator.manual_seed(seed)
+        with PortableArithmetic(0), steady:
+            returned = floats_in(call(model, batch))
     tensors = returned[:1] if returned and returned[0].numel() > 1 else steady.computed[1:]
     values = torch.cat([tensor.detach().flatten().cpu().double() for tensor in tensors]).numpy()
     return values[np.random.Generator(np.random.PCG64(0)).permutation(len(values))[:VALUES]]
-
-
-def _other_generators(seed: int) -> tuple[Any, Any]:
-    states = random.getstate(), np.random.get_state()
-    random.seed(seed)
-    np.random.seed(seed)
-    return states
 
 
 class _Steady(TorchFunctionMode):

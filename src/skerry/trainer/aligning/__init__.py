@@ -1,5 +1,9 @@
-"""A trainer's part in the align stage.
+"""A trainer's part in aligning and the seal.
 
-follower        applies the daemon's totals, and answers each with addends for the next round
-loop_gradients  borrows a user's own loop to compute a pass's gradient
+follower        does what the daemon says: takes the site's turns, and scores the fleet's models
+judging         scores them on the site's withheld rows
+source          says where gradients come from: the task, or a user's own loop
+loop_gradients  borrows such a loop to compute a pass's gradient
+loop_losses     reads its loss
+loop_rows       withholds rows from its loader
 """

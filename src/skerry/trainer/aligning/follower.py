@@ -1,107 +1,107 @@
-"""Follows the daemon's log of totals, and leaves the site's corrected model for the daemon to contribute.
+"""Does what the daemon says from the average to the seal: takes the site's turns, and scores the fleet's models.
 
-The corrected model is written beside the checkpoints, so a restart still finds the site's own model.
+Between turns it only waits, and holds nothing but the model.
 """
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from typing import Any
 
-import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle
-from skerry.formats.events import Emit
-from skerry.formats.manifest import Correction
 from skerry.formats.plan import AlignSchedule
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.task_gradients import TaskGradients
-from skerry.merge.align.trainer_port import Aligned, Offer, Replay, Totals
-from skerry.tasks.model import load_state
-from skerry.tensors.addends import decode
+from skerry.linux import release_freed_memory
+from skerry.merge.align.trainer_port import Begin, End, Offer, Order, Rest, Score, Totals
+from skerry.tensors import correction
+from skerry.tensors.files import StoredState
+from skerry.tensors.state import State
+from skerry.trainer.aligning.judging import Gradients, judge
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
 
 
 class Follower:
-    """`exchange` sends an offer to the daemon, and waits for the answer."""
+    """`exchange` sends an offer to the daemon, and waits for its order. It gives None once there is a final model."""
 
-    def __init__(
-        self, bundle: Bundle, trainee: Trainee, exchange: Callable[[Offer], Totals | Replay | Aligned], emit: Emit
-    ) -> None:
-        self._bundle, self._trainee, self._exchange, self._emit = bundle, trainee, exchange, emit
-        folder = StateFolder(bundle.state_dir)
-        self._own, self._corrected = Checkpoints(folder.checkpoints, emit), Checkpoints(folder.corrected, emit)
-        sits_out = not bundle.plan.training.hides(trainee.rows) or self._corrected.last(weights_only=True)
-        self._schedule = None if sits_out else bundle.plan.align
+    def __init__(self, bundle: Bundle, trainee: Trainee, exchange: Callable[[Offer], Order | None]) -> None:
+        self._bundle, self._trainee, self._exchange = bundle, trainee, exchange
+        self._schedule = bundle.plan.align
         self._aligner: Aligner | None = None
-        self._label: Label | None = None  # of the site's own last model, if that is fit to contribute
-        self._round, self._lineage, self._wanted = 0, b"", True
-        self._in_preview = False
 
     @property
     def is_due(self) -> bool:
-        """Whether the site has yet to align."""
+        """Whether the daemon may yet have work for it."""
         return self._schedule is not None
 
-    def follow(self, gradients: TaskGradients | LoopGradients | None) -> Iterator[Any]:
-        """Until there are no more rounds. Yields the batches of a user's loop, and goes on where it was left."""
-        while schedule := self._schedule:
-            aligner = self._aligner = self._aligner or self._start(schedule)
-            addends = None
-            if self._wanted and not aligner.done:
-                if gradients and aligner.wanted_rows:
-                    yield from gradients.add_to(aligner, _timer(schedule.gradient_s)) or ()
-                addends = aligner.addends(gradients.withheld_loss if gradients else None)
-            report = aligner.report() if self._round else None
-            match self._exchange(Offer(self._round, self._lineage, addends, aligner.done, report)):
-                case Totals(totals, progress, lineage, wanted, in_preview):
-                    aligner.apply(totals, progress)
-                    self._in_preview = in_preview
-                    if self._label and not self._round and (preview := decode(totals[-1])):
-                        # Sites that agree on the typical weight round onto one grid, which keeps their sum small.
-                        self._label = replace(self._label, typical_weight=preview.weight / len(self._bundle.plan.sites))
-                    self._round, self._lineage, self._wanted = self._round + 1, lineage, wanted
-                case Replay():
-                    del aligner  # a large model's memory has no room for two
-                    self._aligner, self._round, self._lineage, self._wanted = None, 0, b"", False
-                case Aligned():
-                    return
+    def follow(self, gradients: Gradients | None) -> Iterator[Any]:
+        """Yields the batches of a user's loop. If that leaves early, a second call starts the turn anew."""
+        offer = Offer()
+        gradients = gradients if self._bundle.plan.training.hides(self._trainee.rows) else None
+        while (schedule := self._schedule) and (order := self._exchange(offer)):
+            offer = yield from self._obey(order, offer, schedule, gradients)
+            del order
+            if offer.tag is None or offer.handover:
+                self._rest()
 
     def finish(self) -> None:
-        """Write the corrected model, unless the site has nothing sound to add to its own."""
-        aligner, self._aligner, self._schedule = self._aligner, None, None
-        if not (aligner and self._label and self._round):
-            return
-        state, report = aligner.corrected(in_preview=self._in_preview), aligner.report()
-        if all(
-            np.isfinite(state[tensor.name]).all() for tensor in self._bundle.plan.layout.tensors if tensor.trainable
-        ):
-            label = replace(self._label, correction=Correction(self._lineage.hex(), **asdict(report)))
-            try:
-                self._corrected.write(Checkpoint(label, state, {}))
-            except OSError as error:
-                self._emit("checkpoint_failed", problem=str(error))
+        self._aligner = self._schedule = None
+
+    def _rest(self) -> None:
+        if self._aligner:
+            self._aligner.rest()
+        release_freed_memory()
+
+    def _obey(
+        self, order: Order, offer: Offer, schedule: AlignSchedule, gradients: Gradients | None
+    ) -> Generator[Any, None, Offer]:
+        plan, trainee = self._bundle.plan, self._trainee
+        if isinstance(order, Rest):
+            return Offer()
+        if isinstance(order, Score):
+            model = average = self._average()
+            model = average if order.correction is None else correction.apply(average, order.correction, plan.layout)
+            judging = judge(self._bundle, trainee.model, trainee.rows, gradients, average, model, adjusts=order.adjusts)
+            return Offer(scores=(yield from judging))
+        aligner = self._aligner = self._aligner or self._start(schedule)
+        match order:
+            case Begin():
+                trainee.model.zero_grad()
+                aligner.begin(order.turn, order.correction, order.state)
+                offer = Offer(order.tag)
+            case Totals():
+                aligner.apply(order.totals, order.progress, order.missed)
+                offer = Offer(offer.tag, offer.passes + 1, order.lineage)
+            case End():
+                aligner.stop()
+                yield from gradients.settle() if isinstance(gradients, LoopGradients) else ()
+                handover = aligner.end()
+                return replace(
+                    offer, addends=None, report=handover.report, handover=(handover.correction, handover.state)
+                )
+        if order.wanted and gradients and not aligner.done:
+            yield from gradients.add_to(aligner, _timer(schedule.gradient_s)) or ()
+            offer.addends = aligner.addends(gradients.withheld_loss)
+        return replace(offer, done=aligner.done, report=aligner.report())
 
     def _start(self, schedule: AlignSchedule) -> Aligner:
-        """At first the model holds the site's own last weights. Only a replay has to load them."""
-        plan, model, own = self._bundle.plan, self._trainee.model, self._own.last(weights_only=True)
-        self._label = own.label if own and own.label.steps and not own.label.behind else None
-        if own and not self._wanted:
-            load_state(model, own.weights)
-        model.zero_grad()
+        plan, trainee = self._bundle.plan, self._trainee
         return Aligner(
             schedule.sums,
-            model,
+            trainee.model,
+            self._average(),
             initial_weights(self._bundle),
-            rows=self._trainee.rows,
+            rows=trainee.rows,
             seed=plan.seed,
-            sound=self._label is not None,
+            sites=len(plan.sites),
             pretrained=plan.parent is not None,
         )
+
+    def _average(self) -> State:
+        return StoredState(StateFolder(self._bundle.state_dir).average)
 
 
 def _timer(seconds: float) -> Callable[[], bool]:

@@ -1,34 +1,39 @@
-"""Gradients for passes, from a user's own training loop, which does not know that training is over.
+"""Gradients and withheld losses for the passes, from a user's own training loop.
 
-The loop is given more batches, and runs its body as before. But just before an optimizer steps, its gradients are taken
-away, so that the step changes neither the weights nor the optimizer. By then a `GradScaler` has unscaled them. The
-schedulers do not step either, and modules that the aligner keeps in eval mode stay there. Withheld rows go through the
-loop in the same way, and only their loss is kept.
+With a loss from `join`, they are computed here. Otherwise the loop is given more batches, and runs its body as before,
+while its optimizers' gradients are taken away and its schedulers stand still. So each method here is a generator of the
+batches that the loop must be handed.
+
+The loop's constraints, such as clamps, never change the weights that sites share, which must follow from the totals
+alone. They act on the weights at which a gradient or a loss is taken, and on those that are handed on.
 """
 
+import copy
 import itertools
 import math
 from collections.abc import Callable, Generator, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 
+from skerry.data.nested import rows_in
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.sample import BatchSample
+from skerry.tasks.conversion import screened
+from skerry.tasks.objective import Loss
+from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
-from skerry.trainer.effort import rows_in
-from skerry.trainer.graphs import GraphWatch
-from skerry.trainer.rivalry import Rivalry
+from skerry.trainer.feed import one_epoch
+from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.schedules import Schedules
 
-MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then never will
+LARGEST_BREACH = 0.01  # of a tensor's norm: how far rounding may take it past the loop's constraints
 
 
 class _Step(NamedTuple):
@@ -37,114 +42,179 @@ class _Step(NamedTuple):
     loss: float  # summed over the batches
 
 
+@dataclass
+class Loop:
+    """What the run knows of a user's loop."""
+
+    model: nn.Module
+    watch: OptimizerWatch
+    loss: Loss | None = None
+    is_running: bool = True  # until it leaves `run.batches`
+
+
 class LoopGradients:
-    withheld_loss = None  # only the loop can compute it, so `add_to` hands it in
+    withheld_loss = None  # only a generator can get it, so `add_to` hands it in
 
     def __init__(
         self,
-        model: nn.Module,
+        loop: Loop,
         batches: Iterator[Any],
-        schedulers: Iterable[LRScheduler],
-        graphs: GraphWatch,
+        withheld: Iterable[Any],
+        schedules: Schedules,
         shift: ClassShift,
-        withheld: Iterable[Any] = (),
-        rivalry: Rivalry | None = None,
+        on_error: Callable[[Exception | str], None],
     ) -> None:
-        self._graphs, self._shift, self._withheld, self._losses = graphs, shift, withheld, LossWatch()
-        self._rivalry, self._is_sampled = rivalry, isinstance(withheld, BatchSample)
-        batches = (withheld.others() if isinstance(withheld, BatchSample) else None) or batches
-        self._model, self._schedulers = model, set(schedulers)
-        self._batches = (batch for batch in batches if not isinstance(batch, Exception))
-        self._parameters = set(model.parameters())
-        self._taken: dict[Tensor, Tensor] = {}
-        self._has_stepped, self._accumulates = False, True
+        self.is_sampled = isinstance(withheld, BatchSample)  # so the site has trained on the withheld batches
+        self._loop, self._model, self._constraints = loop, loop.model, loop.watch.constraints
+        self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
+        self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
+        self._losses = LossWatch()
+        self._first_breach: float | None = None
+        self._is_unseen = not self._constraints.batches  # after a restart, nothing is known of the loop's habits
+        loop.watch.forget_gradients()
 
-    def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
-        """This round's gradients, and then the losses on withheld rows that the aligner wants."""
-        if self._rivalry:
-            return
-        wanted_rows = aligner.wanted_rows
-        is_stale = self._graphs.allow_abandoned()  # a forward pass from before the weights moved is still open
-        self._shift.tell(aligner)
-        with self._diverted():
-            while (step := (yield from self._step(self._batches))).batches:
-                if not is_stale:
-                    aligner.add_gradient(step.rows, math.nan if self._is_sampled else step.loss / step.batches)
-                    wanted_rows -= step.rows
-                self._model.zero_grad()
-                is_stale = False
-                if wanted_rows <= 0 or not has_time():
-                    break
-        if self._withheld_count and math.isfinite(step.loss) and not self._graphs.is_pending():
-            for each in aligner.unscored_passes():
-                aligner.add_withheld_loss(each, *(yield from self._withheld_loss()))
-        self._graphs.abandon()
-
-    def _step(self, batches: Iterator[Any]) -> Generator[Any, None, _Step]:
-        """Follows the loop to its next step, however many batches it adds up, and leaves the gradient in `.grad`."""
-        rows, count, self._has_stepped = 0, 0, False
-        for batch in batches:
-            yield batch
-            rows, count = rows + rows_in(batch), count + 1
-            self._accumulates &= count < MOST_ACCUMULATED
-            if self._has_stepped or not self._accumulates:
-                break
-        if self._has_stepped:
-            for parameter in self._parameters:
-                parameter.grad = self._taken.pop(parameter, None)
-        return _Step(count, rows, self._losses.take())
-
-    def _withheld_loss(self) -> Generator[Any, None, tuple[float, int]]:
-        """Summed over the withheld batches, with their number. The loop's last step may take some a second time."""
-        set_modes(self._model, dropout=False)
-        batches, total, count = itertools.cycle(_readable(self._withheld)), 0.0, 0
-        with self._diverted():
-            while count < self._withheld_count and (step := (yield from self._step(batches))).batches:
-                self._model.zero_grad()
-                total, count = total + step.loss, count + step.batches
-        return total, count
+    @property
+    def absence(self) -> str | None:
+        """Why the site can take no part in the passes."""
+        loop = self._loop
+        if loop.loss:
+            return "its loop constrains weights, and left early" if self._constraints and not loop.is_running else None
+        if loop.watch.rivalry:
+            return "its loop's optimizers follow different losses, and skerry.join was given no loss"
+        return None if loop.is_running else "its loop left early, and its loss is unknown: give skerry.join a loss"
 
     @cached_property
-    def _withheld_count(self) -> int:
-        return sum(1 for _ in _readable(self._withheld))
+    def withheld(self) -> list[Any]:
+        return [screened(self._model, batch) for batch in self._readable(one_epoch(self._withheld))]
+
+    def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
+        """This pass's gradients, and then the losses on withheld rows that the aligner wants."""
+        if self.absence:
+            return
+        wanted_rows = aligner.wanted_rows
+        self.shift.tell(aligner)
+        if self._constraints or self._is_unseen:
+            yield from self.settle()
+        while (step := (yield from self._step(self.batches))).batches and not self.absence:
+            if not aligner.add_gradient(step.rows, math.nan if self.is_sampled else step.loss / step.batches):
+                self._on_error("its gradient is missing, NaN or infinite")
+            wanted_rows -= step.rows
+            if wanted_rows <= 0 or not has_time():
+                break
+        if math.isfinite(step.loss):
+            for each in aligner.unscored_passes() if self.withheld else ():
+                if self._constraints:
+                    yield from self.settle()
+                losses = yield from self._withheld_losses()
+                aligner.add_withheld_loss(each, sum(losses), len(losses))
+
+    def score(self, watching: AbstractContextManager[Any] | None = None) -> Generator[Any, None, list[float]]:
+        """The loss of each withheld batch, with all of a step's given to its first. Score the average first.
+
+        The loss is infinite for weights that break the loop's constraints, and by more than the average does.
+        `watching` is entered while the withheld batches pass, in order.
+        """
+        if self.absence or not self.withheld:
+            return []
+        with self._weights_kept():
+            breach = yield from self.settle()
+        self._first_breach = breach if self._first_breach is None else self._first_breach
+        losses = yield from self._withheld_losses(watching)
+        return [math.inf] * len(losses) if breach > self._first_breach + LARGEST_BREACH else losses
+
+    def settle(self) -> Generator[Any, None, float]:
+        """Let the loop constrain the model's weights. Returns the largest share by which that moved a tensor.
+
+        A constraint does the same to the same weights every time. Any other change is undone, such as Lookahead's.
+        """
+        is_plain = self._loop.loss and not (self._constraints or self._is_unseen)
+        if is_plain or self.absence or not self._loop.is_running:
+            return 0.0
+        weights, breach = self._constraints.weights, 0.0
+        with self._weights_kept() as before:
+            yield from self._loop_step(self.batches)
+            first = [weight.detach().clone() for weight in weights]
+        yield from self._loop_step(self.batches)
+        for weight, old, new in zip(weights, before, first, strict=True):
+            if not torch.allclose(weight, new):
+                weight.data.copy_(old)
+            breach = max(breach, float(torch.dist(weight.data, old) / (old.norm() + 1e-12)))
+        self._is_unseen = False
+        return breach
+
+    def _withheld_losses(
+        self, watching: AbstractContextManager[Any] | None = None
+    ) -> Generator[Any, None, list[float]]:
+        """Every model meets the same batches and the same random numbers. The last step may take some batches twice."""
+        set_modes(self._model, dropout=False)
+        losses: list[float] = []
+        with random_state_kept():
+            seed_random_state([0])
+            if not self._loop.loss:  # the loop may be a batch behind
+                yield from self._step(map(copy.deepcopy, itertools.cycle(self.withheld)))
+            batches = map(copy.deepcopy, itertools.cycle(self.withheld))
+            with watching or ExitStack():
+                while len(losses) < len(self.withheld):
+                    step = yield from self._step(batches)
+                    losses += [step.loss, *[0.0] * (step.batches - 1)]
+        if not self._loop.loss:
+            yield from self._step(self.batches)
+        self._model.zero_grad()
+        return losses
+
+    def _step(self, batches: Iterator[Any]) -> Generator[Any, None, _Step]:
+        """Leaves the gradient in `.grad`."""
+        if (loss := self._loop.loss) is None:
+            with self._weights_kept() if self._constraints else ExitStack():
+                return (yield from self._loop_step(batches))
+        self._model.zero_grad()
+        for batch in itertools.islice(batches, 1):
+            try:
+                with self.shift.applied(), torch.enable_grad():
+                    torch.autograd.backward(value := loss(self._model, batch))
+            except Exception as error:
+                self._on_error(error)
+                return _Step(0, 0, math.nan)
+            return _Step(1, rows_in(batch), value.item())
+        return _Step(0, 0, math.nan)
+
+    def _loop_step(self, batches: Iterator[Any]) -> Generator[Any, None, _Step]:
+        """Follows the loop to its next step, however many batches it adds up."""
+        rows, count, watch = 0, 0, self._loop.watch
+        self._model.zero_grad()
+        for batch in batches:
+            with self._diverted():
+                yield batch
+            rows, count = rows + rows_in(batch), count + 1
+            if not watch.is_accumulating:
+                break
+        watch.release_gradients()
+        return _Step(count, rows, self._losses.take())
 
     @contextmanager
     def _diverted(self) -> Iterator[None]:
-        with ExitStack() as undo:
-            undo.enter_context(self._shift.applied())
-            undo.enter_context(self._losses.watching())
-            undo.enter_context(register_optimizer_step_pre_hook(self._take_gradients))
+        with self.shift.applied(), self._schedules.still(), ExitStack() as undo:
             for module in self._model.modules():
                 if not module.training:
                     undo.enter_context(module.register_forward_pre_hook(_stay_in_eval_mode, prepend=True))
-            for scheduler in self._schedulers:
-                vars(scheduler)["step"] = lambda *_, **__: None
-                undo.callback(vars(scheduler).pop, "step", None)
-            yield
+            self._loop.watch.begin_batch()
+            undo.callback(self._loop.watch.end_batch)
+            with self._losses:
+                yield
 
-    def _take_gradients(
-        self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
-        held = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        if self._parameters.isdisjoint(held):
-            return None
-        if closure := kwargs.get("closure", args[1] if len(args) > 1 else None):
-            with torch.enable_grad():
-                loss = closure()
-            args, kwargs = args[:1], kwargs | {"closure": lambda: loss}
-        scale = getattr(optimizer, "grad_scale", None)  # a fused optimizer unscales for itself
-        for parameter in held:
-            if parameter.grad is not None and parameter in self._parameters:
-                self._taken[parameter] = parameter.grad if scale is None else parameter.grad / scale
-            parameter.grad = None
-        self._has_stepped = True
-        self._graphs.note_idle(held)
-        return args, kwargs
+    @contextmanager
+    def _weights_kept(self) -> Iterator[list[Tensor]]:
+        before = [weight.detach().clone() for weight in self._constraints.weights]
+        yield before
+        for weight, values in zip(self._constraints.weights, before, strict=True):
+            weight.data.copy_(values)
 
-
-def _readable(batches: Iterable[Any]) -> Iterator[Any]:
-    with suppress(Exception):
-        yield from batches
+    def _readable(self, batches: Iterable[Any]) -> Iterator[Any]:
+        for batch in batches:
+            if isinstance(batch, Exception):
+                self._on_error(batch)
+            else:
+                yield batch
 
 
 def _stay_in_eval_mode(module: nn.Module, _: object) -> None:

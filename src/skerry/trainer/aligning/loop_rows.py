@@ -1,15 +1,14 @@
 """Withholds rows from a user's `DataLoader`, as a task's are withheld, so that the fleet can judge its passes."""
 
-import copy
 import itertools
 from collections.abc import Iterable, Iterator
-from typing import Any
 
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
+from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
 
 from skerry.data.batches import row_count
-from skerry.learning.align.withheld import window_of, withheld_rows
-from skerry.trainer.feed import Batch, Loader
+from skerry.learning.align.withheld import withheld_rows
+from skerry.tasks.undo import random_state_kept
+from skerry.trainer.feed import Batch, Loader, is_plain, rebuilt
 
 
 def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], Iterable[Batch] | None]:
@@ -17,24 +16,19 @@ def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loade
 
     Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
     """
-    if not isinstance(loader, DataLoader) or type(loader).__iter__ is not DataLoader.__iter__:
+    if not is_plain(loader):
         return loader, None
     data, batches = loader.dataset, loader.batch_sampler
     if type(batches) is not BatchSampler or isinstance(data, IterableDataset) or not hasattr(data, "__len__"):
         return loader, None
-    rows, window, size = row_count(data), window_of(data), batches.batch_size
+    rows, size = row_count(data), batches.batch_size
     # Without shuffling, one batch may carry on from the last, row by row. So only whole batches go.
-    group = size if isinstance(batches.sampler, SequentialSampler) and window == 1 else 1
-    withheld, untrained = withheld_rows(rows, site=0, sites=sites, seed=seed, window=window, group=group)
+    together = size if isinstance(batches.sampler, SequentialSampler) else 1
+    with random_state_kept():  # reading a row may draw on it
+        withheld, untrained = withheld_rows(data, site=0, sites=sites, seed=seed, together=together)
     training = BatchSampler(_Without(batches.sampler, set(untrained), size), size, batches.drop_last)
     judged = _Only(batches.sampler, set(withheld), min(size, rows), rows)
-    return _changed(loader, batch_sampler=training), _changed(loader, batch_sampler=judged, num_workers=0)
-
-
-def _changed(loader: DataLoader[Any], **changes: object) -> DataLoader[Any]:
-    changed = copy.copy(loader)
-    vars(changed).update(changes, _iterator=None)
-    return changed
+    return rebuilt(loader, batch_sampler=training), rebuilt(loader, batch_sampler=judged, persistent_workers=False)
 
 
 class _Without:

@@ -1,0 +1,93 @@
+"""Asking sites questions outside the protocols, as the observer and `doctor` do, and a site that `doctor` calls."""
+
+import asyncio
+import errno
+import os
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+import msgspec
+
+from skerry.budget.meter import Meter, OverBudget, Purpose
+from skerry.daemon.inspection import PULSE, read_answer
+from skerry.daemon.snapshot import Snapshot
+from skerry.fleet.bundle import Bundle
+from skerry.formats.events import unheard
+from skerry.formats.messages import Inspect, Request
+from skerry.formats.plan import OBSERVER
+from skerry.net.tcp import TcpTransport
+from skerry.net.tls.identity import Identity
+from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachable
+
+CALL_BACK = Inspect("call_back")
+T = TypeVar("T")
+Answers = tuple[dict[str, Snapshot], dict[str, str]]  # by name: the snapshots, and why the other sites gave none
+
+
+class Caller:
+    def __init__(self, bundle: Bundle, transport: Transport) -> None:
+        self.plan = bundle.plan
+        self._transport = transport
+        self._purpose = Purpose.OBSERVER if bundle.index == OBSERVER else Purpose.UPKEEP
+
+    async def ask(self, site: int, request: Request, form: type[T], expect_bytes: int = 0, hold_s: float = 0) -> T:
+        """Raises `Unreachable`, with the reason. `hold_s` is how long the site may take to start its answer."""
+        parcel = Parcel(msgspec.msgpack.encode(request), self._purpose)
+        patience_s = self.plan.link.patience_s + hold_s
+        try:
+            answer = await self._transport.call(site, parcel, patience_s=patience_s, expect_bytes=expect_bytes)
+            return msgspec.msgpack.decode(answer, type=form)
+        except Unreachable as error:
+            reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
+            if self._purpose is Purpose.OBSERVER and reason == os.strerror(errno.ECONNRESET):
+                reason = "it hung up, as a site does once it has sent the observer all that the plan allows"
+            raise Unreachable(reason) from None
+        except msgspec.DecodeError:
+            raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
+
+    async def inspect(self, question: Inspect, sites: Iterable[int]) -> Answers:
+        async def ask_one(site: int) -> Snapshot | str:
+            try:
+                return read_answer(await self.ask(site, question, bytes))
+            except Unreachable as error:
+                return str(error)
+
+        sites = list(sites)
+        names = [self.plan.sites[site].name for site in sites]
+        answers = dict(zip(names, await asyncio.gather(*map(ask_one, sites)), strict=True))
+        return (
+            {name: answer for name, answer in answers.items() if not isinstance(answer, str)},
+            {name: answer for name, answer in answers.items() if isinstance(answer, str)},
+        )
+
+
+@asynccontextmanager
+async def calling(
+    bundle: Bundle, meter: Meter, handler: Handler | None = None, index: int | None = None
+) -> AsyncIterator[Caller]:
+    """With a handler, also listens on the bundle's own address. `index` is claimed in place of the bundle's."""
+    index = bundle.index if index is None else index
+    identity = Identity.load(bundle.identity_dir)
+    transport = TcpTransport(bundle.plan, index, bundle.addresses, identity, unheard, listen=handler is not None)
+    await transport.start(meter, handler or _refuse)
+    try:
+        yield Caller(bundle, transport)
+    finally:
+        await transport.close()
+
+
+async def call_back(bundle: Bundle, meter: Meter, peer: int) -> bytes:
+    """Dials a peer afresh, which shows its `doctor` whether it can accept connections. Returns why not, or nothing."""
+    async with calling(bundle, meter) as caller:
+        try:
+            await caller.ask(peer, PULSE, bytes)
+        except Unreachable as error:
+            return str(error).encode()
+        except OverBudget as error:
+            raise Refusal(str(error)) from error
+    return b""
+
+
+async def _refuse(peer: int, request: bytes) -> Parcel:
+    raise Refusal("a visitor answers no questions")

@@ -1,0 +1,279 @@
+"""Turns one column of a file into numbers or times, with NaN for each gap, or says which cell is in the way.
+
+A message names the cell's place and never its text, because messages leave the site and rows must not.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import datetime
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Self, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from skerry.data.options import Options, column_key
+from skerry.errors import BadInput, QuotingError
+from skerry.fleet.units import list_names
+
+Column: TypeAlias = NDArray[Any] | pa.Array
+
+GAPS = ("", "-", "--", "?", "na", "n/a", "nan", "null", "none", "nat", "#n/a", "#div/0!", "#value!", "#num!")
+BOOLEANS = {"true": "1", "false": "0", "yes": "1", "no": "0", "on": "1", "off": "0"}
+_SURE_POINT = r"^\s*[-+]?(\d*\.(\d{0,2}|\d{4,})|(0?|\d{4,})\.\d{3}|\d*\.\d+[eE][-+]?\d+)\s*$"
+_DATE = re.compile(
+    r"(\d{1,4})([-./ ])(\d{1,2}|[A-Za-z]{3,9})[-./ ](\d{1,4})"
+    r"(?:(,? |T)\d{1,2}:\d\d(:\d\d)?([.,]\d+)?( [AP]M)?)?"
+)
+_COMPACT_ENDS = "%m%d%H%M%S", "%m%d%H%M", "%m%d%H", "%m%d"  # of stamps in digits, after the year
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Some rows of a file."""
+
+    file: Path
+    columns: list[tuple[str, Column]]  # with the names as the file spells them
+    delimiter: str | None
+
+    @classmethod
+    def of(cls, file: Path, columns: Iterable[tuple[str, Column]], delimiter: str | None = None) -> Self:
+        """Leaves out a table's row numbers, which pandas saves unnamed or under a name of its own."""
+        named = [each for each in columns if not re.fullmatch("|__index_level_.*|unnamed: .*", column_key(each[0]))]
+        return cls(file, named, delimiter)
+
+    def __len__(self) -> int:
+        return len(self.columns[0][1]) if self.columns else 0
+
+    def __getitem__(self, name: str) -> Column:
+        """Letter case counts only where it tells two columns apart."""
+        if not (found := self._by_key.get(column_key(name))):
+            problem = f'{self.file}: there is no column "{name}".'
+            raise QuotingError(f"{problem} It has: {list_names([each for each, _ in self.columns])}.", problem)
+        exact = [column for spelling, column in found if spelling.strip() == name.strip()]
+        if len(found) > 1 and len(exact) != 1:
+            raise BadInput(f'{self.file}: the column "{name}" appears twice. Keep one.')
+        return exact[0] if exact else found[0][1]
+
+    @cached_property
+    def _by_key(self) -> dict[str, list[tuple[str, Column]]]:
+        found: dict[str, list[tuple[str, Column]]] = {}
+        for name, column in self.columns:
+            found.setdefault(column_key(name), []).append((name, column))
+        return found
+
+
+class BadField(Exception):
+    def __init__(self, row: int, problem: str) -> None:
+        self.row, self.problem = row, problem
+
+
+class NotANumber(BadField):
+    """The cell holds a word or a time. What helps depends on what the column is for."""
+
+
+def require(sound: Any, problem: str) -> None:
+    sound = np.asarray(sound)
+    if not sound.all():
+        raise BadField(int(np.argwhere(~sound)[0, 0]), problem)
+
+
+def numbers(column: Column, options: Options) -> NDArray[Any]:
+    """Of shape (rows, ...) for a column of arrays."""
+    values = column if isinstance(column, np.ndarray) and column.dtype.kind in "biuf" else _parse(column, options)
+    sentinels = []
+    for text in options.missing_values:
+        with suppress(ValueError):
+            sentinels.append(float(text.replace(",", ".") if options.decimal == "," else text))
+    if sentinels:
+        stored = np.array(sentinels, values.dtype if values.dtype.kind == "f" else None)
+        return np.where(np.isin(values, stored), np.nan, values)
+    return values
+
+
+def _parse(given: Column, options: Options) -> NDArray[Any]:
+    column = _arrow(given)
+    if hasattr(column, "flatten") and not pa.types.is_struct(column.type):
+        lengths = pc.list_value_length(column).fill_null(-1).to_numpy()
+        require(lengths == max(lengths[0], 1), "has another length. Give all rows one shape")
+        inner = _parse(column.flatten(), options)
+        return inner.reshape(len(column), -1, *inner.shape[1:])
+    if pa.types.is_temporal(column.type):
+        raise NotANumber(0, "is a time")
+    if pa.types.is_floating(column.type):
+        return _numpy(column)
+    if is_text(column) and options.missing_values:  # as the file writes them
+        column = _present(pc.utf8_trim_whitespace(column), options)
+    if is_text(column) and options.decimal == ",":
+        column = pc.replace_substring(pc.replace_substring(_ungrouped(column, "."), ".", "!"), ",", ".")
+    try:
+        return _numpy(column.cast(pa.float64(), safe=False))
+    except pa.ArrowException:
+        if not is_text(column):
+            raise NotANumber(0, "is not a number") from None
+    return _numpy(_from_words(column, options))
+
+
+def _from_words(column: Any, options: Options) -> Any:
+    """The slower way, for a column with more in it than plain numbers."""
+    words = _present(pc.ascii_lower(pc.utf8_trim_whitespace(column)), options)
+    try:
+        return words.cast(pa.float64())
+    except pa.ArrowInvalid:
+        words = pc.coalesce(pc.take(list(BOOLEANS.values()), pc.index_in(words, pa.array(BOOLEANS.keys()))), words)
+        words = pc.replace_substring(_ungrouped(words, ",") if options.decimal == "." else words, "\u2212", "-")
+    try:
+        return words.cast(pa.float64())
+    except pa.ArrowInvalid:
+        row = _first_failure(words, pa.float64())
+    if re.fullmatch(r"[-+]?[\d.,!'\s]+(e[-+]?\d+)?", str(words[row])):
+        if options.decimal:
+            raise BadField(
+                row, f'is not a plain number with decimal="{options.decimal}". Mend it, or pass the other mark'
+            )
+        raise BadField(
+            row, 'is not a plain number. Pass decimal="," or decimal="." to say which mark is the decimal one'
+        )
+    raise NotANumber(row, "is not a number")
+
+
+def _ungrouped(column: Any, mark: str) -> Any:
+    """From 1.500,5 to 1500,5, once the caller has said which mark is the decimal one."""
+    marks = f"[{mark}' \u00a0\u202f]"
+    grouped = pc.match_substring_regex(column, rf"^\s*[-+]?[1-9]\d{{0,2}}({marks}\d{{3}})+([^{mark}\d]\d*)?\s*$")
+    if not pc.any(grouped).as_py():
+        return column
+    return pc.if_else(grouped, pc.replace_substring_regex(column, marks, ""), column)
+
+
+def doubtful_point(columns: Sequence[Any]) -> tuple[int, int] | bool:
+    """The column and row of a 1.500 that may mean 1500. Otherwise whether a cell proves that points are decimal."""
+    if any(pc.any(pc.match_substring_regex(column, _SURE_POINT)).as_py() for column in columns):
+        return True
+    rows = (pc.index(pc.match_substring_regex(column, r"^\s*[-+]?\d+\.\d{3}\s*$"), True).as_py() for column in columns)
+    return next(((place, row) for place, row in enumerate(rows) if row >= 0), False)
+
+
+def positions(column: Column, known: Sequence[str], problem: str, options: Options) -> NDArray[np.float64]:
+    """Each cell's position among the `known` names."""
+    words = _folded(_arrow(column))
+    found = pc.index_in(words, _folded(pa.array(known, pa.string())))
+    require(pc.or_(found.is_valid(), _present(words, options).is_null()), problem)
+    return _numpy(found.cast(pa.float64()))
+
+
+def distinct_names(column: Column) -> tuple[list[str], NDArray[np.float64]]:
+    """The names that occur, and each cell's position among them."""
+    words = pc.utf8_trim_whitespace(_arrow(column).cast(pa.string()))
+    encoded = pc.if_else(pc.equal(words, ""), None, words).dictionary_encode()
+    return encoded.dictionary.to_pylist(), _numpy(encoded.indices.cast(pa.float64()))
+
+
+def seconds(given: Column, options: Options) -> NDArray[np.float64]:
+    """Seconds since 1970, with UTC for times that name no zone. Plain numbers, such as cycles, stay as they are."""
+    column = _arrow(given)
+    if not is_text(column) and not pa.types.is_temporal(column.type) and not options.time_format:
+        column = pa.array(numbers(column, options).astype(np.float64))
+    elif not pa.types.is_temporal(column.type):
+        column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options.time_format)
+    if pa.types.is_temporal(column.type):
+        require([not pa.types.is_time(column.type)], "is a time of day. Name a column that has the date too")
+        kind = pa.duration("us") if pa.types.is_duration(column.type) else pa.timestamp("us")
+        column = column.cast(kind, safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
+        column = pc.divide(column, 1e6)
+    elif options.window and (form := _compact_format(_numpy(column))):
+        raise BadField(0, f'is a date in digits, so each new day would look like a gap. Pass time_format="{form}"')
+    return _numpy(column)
+
+
+def _times(words: Any, time_format: str | None) -> Any:
+    if time_format:
+        times = pc.strptime(words, time_format, "s", error_is_null=True)
+        if times.null_count == words.null_count:
+            return times
+        distinct = words.dictionary_encode()  # Python knows more, such as %f, and is far slower
+        parsed = (_strptime(word, time_format) for word in distinct.dictionary.to_pylist())
+        times = pa.array(parsed, pa.timestamp("us")).take(distinct.indices)
+        require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{time_format}". Change that')
+        return times
+    kinds = (pa.timestamp("ns"), pa.timestamp("ns", "UTC"), pa.float64())
+    for kind in kinds:
+        try:
+            return words.cast(kind)
+        except pa.ArrowInvalid:
+            continue
+    row = max(_first_failure(words, kind) for kind in kinds)
+    raise BadField(row, f"is not an ISO 8601 time. Say how it is written, as in {_likely_formats(str(words[row]))}")
+
+
+def _strptime(word: str, time_format: str) -> datetime | None:
+    try:
+        return datetime.strptime(word, time_format)
+    except (ValueError, re.error):
+        return None
+
+
+def _compact_format(stamps: NDArray[np.float64]) -> str | None:
+    """The format of numbers that are all dates, such as 2026030114. A year of two digits takes many to be sure of."""
+    words = [f"{stamp:.0f}" for stamp in np.unique(stamps[np.isfinite(stamps)])[:200]]
+    for year, fewest, opening in (("%Y", 1, "19|20"), ("%y", 100, "")):
+        for form in (year + end for end in _COMPACT_ENDS if len(words) >= fewest):
+            digits = len(form) + 2 * (year == "%Y")
+            if all(len(word) == digits and re.match(opening, word) and _strptime(word, form) for word in words):
+                return form
+    return None
+
+
+def _likely_formats(cell: str) -> str:
+    if not (found := _DATE.fullmatch(cell)):
+        return 'time_format="%d/%m/%Y %H:%M"'
+    first, mark, month, last, space, with_seconds, fraction, half_day = found.groups()
+    rest = ":%S" * bool(with_seconds) + (f"{fraction[0]}%f" if fraction else "") + " %p" * bool(half_day)
+    clock = f"{space}{'%I' if half_day else '%H'}:%M{rest}" if space else ""
+    year = "%Y" if len(last) == 4 else "%y"
+    orders = [("%Y", "%m", "%d")] if len(first) == 4 else [("%d", "%m", year), ("%m", "%d", year)]
+    formats = [f'time_format="{mark.join(order)}{clock}"' for order in orders]
+    return " or ".join(formats) if month.isdigit() else formats[0].replace("%m", "%b")
+
+
+def is_text(column: Column) -> bool:
+    return isinstance(column, pa.Array) and pa.types.is_string(column.type)
+
+
+def _arrow(column: Column) -> Any:
+    array = pa.array(column) if isinstance(column, np.ndarray) else column
+    array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
+    return array.cast(pa.string()) if array.type in (pa.large_string(), pa.string_view(), pa.binary()) else array
+
+
+def _numpy(array: Any) -> NDArray[Any]:
+    values: NDArray[Any] = array.to_numpy(zero_copy_only=False)
+    return values
+
+
+def _present(words: Any, options: Options) -> Any:
+    """With null for each way of writing a gap."""
+    gaps = pa.array([*GAPS, *(text.strip().lower() for text in options.missing_values)])
+    return pc.if_else(pc.is_in(pc.utf8_lower(words), gaps), None, words)
+
+
+def _folded(names: Any) -> Any:
+    return pc.utf8_lower(pc.utf8_normalize(pc.utf8_trim_whitespace(names.cast(pa.string())), "NFKD"))
+
+
+def _first_failure(words: Any, kind: Any) -> int:
+    """The first row that cannot be cast to `kind`, by bisection."""
+    low, high = 0, len(words) - 1
+    while low < high:
+        middle = (low + high) // 2
+        try:
+            words[low : middle + 1].cast(kind)
+            low = middle + 1
+        except pa.ArrowInvalid:
+            high = middle
+    return low

@@ -1,0 +1,143 @@
+"""What the fleet decides once: its scales, which sites are far from it, and what its targets are.
+
+Each site sums up its first batches in a `Profile`. The *panel* is the few profiles that come first in an order that all
+sites share. Sites pass on what they hold and keep the first few, so all reach the same panel whoever they meet and in
+whatever order, and every decision is a function of the panel alone. Each profile has one vote, however many rows are
+behind it, and one that is far from the others has none.
+"""
+
+from collections.abc import Iterable
+from functools import reduce
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+from msgspec import Struct
+
+from skerry.learning.coding import BadTurn
+from skerry.tasks.scaling.moments import SPARSE_VARIANCE, Moments
+from skerry.tensors.scales import Floats, is_identity
+
+ENOUGH_JUDGES, MOST_JUDGES, PANEL_BYTES = 15, 63, 16_000  # a panel has more than enough if their profiles are small
+MOST_KEPT = 4
+LEAST_JUDGES = 3  # of two sites that differ, neither can be blamed
+FAR_SPREADS = 12.0
+SMALLER_UNIT = 100.0  # a column whose mean and spread have both shrunk by more is in another unit
+MANY_COLUMNS = 64  # a part with more is left out of a profile if it is about standard
+STANDARD = np.array([[0.0], [1.0]])
+
+
+class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
+    site: int
+    batches: int  # that were measured; a profile of more replaces it
+    parts: dict[str, bytes]  # for each layer and each tensor of a batch, the means and spreads of its columns
+    flags: int = 0  # 1 if its targets are 0s and 1s, -1 if they are anything else, and 0 if they never vary
+    unscaled: bool = False  # its check found that the model trains better on raw readings
+    late: bool = False  # the fleet has long been training on scales that it must not move
+    kept: bool = False  # by `keep_outliers`: it is not judged, judges nobody, and the scales make room for it
+
+    @property
+    def key(self) -> bytes:
+        return blake3(f"{self.site} {self.batches} {self.late}".encode()).digest(4)
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.parts.values()))
+
+    def table(self, part: str) -> Floats:
+        values = np.frombuffer(self.parts[part], np.float32)
+        return values.astype(np.float64).reshape(2, -1) if len(values) else STANDARD
+
+
+def packed(moments: Moments) -> bytes:
+    is_tame = is_identity(moments.scales()) and np.hypot(moments.mean, moments.spread).max() < FAR_SPREADS / 2
+    if is_tame and np.count_nonzero(moments.spread) > MANY_COLUMNS:
+        return b""
+    return np.stack([moments.mean, moments.spread]).clip(-1e37, 1e37).astype(np.float32).tobytes()
+
+
+class _Usual(NamedTuple):
+    """Of each column: the median site's mean and spread, and how far all but a few sites reach."""
+
+    mean: Floats
+    spread: Floats
+    widest: Floats
+    narrowest: Floats
+
+
+class Panel:
+    def __init__(self) -> None:
+        self.profiles: list[Profile] = []
+        self._usual: dict[tuple[str, int], _Usual] = {}
+
+    def add(self, profiles: Iterable[Profile]) -> bool:
+        """Returns whether the panel has changed."""
+        profiles = list(profiles)
+        for values in (values for profile in profiles for values in profile.parts.values()):
+            if len(values) % 8 or not np.isfinite(np.frombuffer(values, np.float32)).all():
+                raise BadTurn("a profile holds no means and spreads")
+        ordered = sorted([*self.profiles, *profiles], key=lambda p: (not p.late, p.batches, [*p.parts.values()]))
+        newest = sorted({p.site: p for p in ordered}.values(), key=lambda p: (p.late, blake3(b"%d" % p.site).digest()))
+        before, judges = self.profiles, [p for p in newest if not p.kept][:MOST_JUDGES]
+        fitting = sum(total <= PANEL_BYTES for total in accumulate(p.size_bytes for p in judges))
+        self.profiles = judges[: max(ENOUGH_JUDGES, fitting)] + [p for p in newest if p.kept][:MOST_KEPT]
+        self._usual.clear()
+        return self.profiles != before
+
+    @property
+    def judges(self) -> list[Profile]:
+        return [profile for profile in self.profiles if not profile.kept]
+
+    def far_column(self, profile: Profile) -> tuple[str, int, str] | None:
+        """The first part and column in which a site is far from the fleet, and how.
+
+        The more sites differ in a column, beside how it varies within them, the more it describes them, as a position
+        or a rating does, and the further out one may lie.
+        """
+        for part in () if profile.kept else profile.parts:
+            mean, spread = profile.table(part)
+            if (usual := self._usual_of(part, len(mean))) is None:
+                continue
+            distance = np.hypot(mean - usual.mean, spread) / usual.widest
+            if (excess := distance * usual.spread / usual.widest).max() > FAR_SPREADS:
+                column = int(excess.argmax())
+                return part, column, f"is {distance[column]:,.0f} of the fleet's spreads away from it"
+            is_alike = np.abs(mean * usual.spread - usual.mean * spread) < np.abs(usual.mean * spread) / 2
+            if (has_shrunk := is_alike & (usual.narrowest > SMALLER_UNIT * spread)).any():
+                column = int(has_shrunk.argmax())
+                return part, column, f"is {usual.spread[column] / spread[column]:,.0f} times smaller than the fleet's"
+        return None
+
+    def voters(self) -> list[Profile]:
+        near = [profile for profile in self.profiles if not self.far_column(profile)]
+        return [profile for profile in near if not profile.late] or near
+
+    def _usual_of(self, part: str, size: int) -> _Usual | None:
+        if (part, size) not in self._usual and (
+            count := len(tables := _tables(self.judges, part, size))
+        ) >= LEAST_JUDGES:
+            few, (means, spreads) = min(count // 3, 2 + count // 12), tables.transpose(1, 0, 2)
+            mean, ordered = np.sort(means, 0)[count // 2], np.sort(spreads, 0)
+            widest = np.sort(np.hypot(means - mean, spreads), 0)[-1 - few].clip(1e-60)
+            self._usual[part, size] = _Usual(mean, ordered[count // 2], widest, ordered[few])
+        return self._usual.get((part, size))
+
+
+def far_reason(column: str, how: str) -> str:
+    remedy = "Mend its data, or list it under keep_outliers in [training]"
+    return f"its readings are far from the fleet's: {column} {how}. {remedy}"
+
+
+def pooled(voters: Iterable[Profile], part: str, size: int) -> Moments:
+    tables = _tables(voters, part, size)
+    each = (Moments(np.ones(size), mean, spread**2) for mean, spread in tables)
+    total = reduce(Moments.pooled, each, Moments.none(size))
+    is_sparse = (2 * tables.any(1).sum(0) < len(tables)) & (total.variance > 0)  # it is 0 at most sites
+    return Moments(total.mass, total.mean, np.maximum(total.variance, is_sparse * SPARSE_VARIANCE))
+
+
+def _tables(profiles: Iterable[Profile], part: str, size: int) -> Floats:
+    tables = (profile.table(part) for profile in profiles if part in profile.parts)
+    fitting = [np.broadcast_to(table, (2, size)) for table in tables if table is STANDARD or table.shape[1] == size]
+    return np.array(fitting).reshape(-1, 2, size)

@@ -1,0 +1,222 @@
+"""What a member says for itself in each round of its turn, and what the root makes of all that members said."""
+
+import math
+
+from msgspec.structs import replace
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.formats.align import Turn
+from skerry.formats.align_messages import Addend, SliceName
+from skerry.formats.plan import AlignSchedule
+from skerry.merge.align.log import SHORT_SHARE, Log, Position
+from skerry.merge.align.pacing import Pacing
+from skerry.merge.align.trainer_port import TrainerPort
+from skerry.waiting import Signal, now, until
+
+READY_SHARES = {0: 0.9, 6: 0.75, 12: 0.5, 20: 1e-9}  # of those that expect to be, from so many roll calls on
+SLOW_SITES_EVERY = 8  # passes: only those wait for slow links, whose gradients meanwhile gather in their remainders
+REBOOT_S = 180.0  # the longest wait for a large minority: enough for machines to come back
+CALL_BYTES = 4096  # more than one without a payload takes
+SHAPER_VOTES = 1000  # only a loop that still runs can put its constraints on the model
+
+
+def shortfall(whole: Addend) -> int | None:
+    """The passes that members want, if enough of them want fewer than planned."""
+    is_short = whole.short and whole.short >= SHORT_SHARE * (len(whole.adders) + len(whole.idle))
+    return round(whole.left / whole.short) if is_short else None
+
+
+def verdict(turn: Turn, end: Position, whole: Addend) -> tuple[int, bool]:
+    """How many passes the turn has left, and whether the next round must wait for more members to be ready."""
+    wanted, ready = shortfall(whole), len(whole.adders)
+    left = 0 if end.progress >= 1 else turn.passes - end.tries if wanted is None else wanted
+    if not end.is_roll_call or (not left and end.progress < 1):
+        return left, False
+    share = min(share for waits, share in READY_SHARES.items() if waits <= end.waits)
+    share = share if end.lineage else 1  # the first roll call has waited for nobody
+    must_wait = ready < share * (ready + whole.coming)
+    return left if ready or must_wait else 0, must_wait
+
+
+class Part:
+    """A site's part in aligning, whichever turn it is."""
+
+    def __init__(self, context: Context, schedule: AlignSchedule) -> None:
+        owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
+        self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
+        self._least_room_bytes, self.began_at = 0, -math.inf
+        self.has_average = self.is_leaving = False
+        self.is_closing = False  # by the observer's order
+        self.changed = Signal()
+
+    def begin(self) -> None:
+        self.has_average, self.began_at = True, now()
+        self._least_room_bytes = min(0, self._ledger.align_room) - self._overdraft_bytes
+        self.changed.fire()
+
+    def leave(self) -> None:
+        """For lack of bytes."""
+        self.is_leaving = True
+        self.changed.fire()
+
+    def purpose_of(self, payload: bytes) -> Purpose:
+        """A site that has spent aligning's bytes can make a few calls more, to say so and thereby end the turn."""
+        if payload or self._ledger.align_room > CALL_BYTES:
+            return Purpose.PASSES
+        if self.has_average and self._ledger.align_room < self._least_room_bytes:
+            self.leave()
+        return Purpose.UPKEEP
+
+
+class Attendance:
+    def __init__(
+        self,
+        context: Context,
+        schedule: AlignSchedule,
+        turn: Turn,
+        owed_passes: float,
+        log: Log,
+        port: TrainerPort,
+        pacing: Pacing,
+        part: Part,
+    ) -> None:
+        """`owed_passes` is what the course expects the site to pay for from now on, in the sense of `affordable`."""
+        self._context, self._turn, self._owed_passes, self._log, self._port = context, turn, owed_passes, log, port
+        self._schedule, self.pacing, self._part = schedule, pacing, part
+        self.longest_s = 100 * schedule.duration_s  # that a parent may hold a call: polls find one that has died
+        self.is_fetching = False  # the hand-over
+        self.fetched_slowly = False
+        self._is_needed = False
+        self._absences = self._rounds_absent = 0
+        self._changed = Signal()
+
+    @property
+    def is_awake(self) -> bool:
+        """A site that is known to be out of bytes leaves the turn, unless the others cannot go on without it."""
+        end = self._log.end
+        return self._is_needed or end.progress >= 1 or self._context.me not in end.spent or self._can_pay(1)
+
+    async def until_awake(self) -> None:
+        await until(lambda: self.is_awake, self._changed)
+
+    def wake(self) -> None:
+        self._is_needed = True
+        self._changed.fire()
+
+    def wants_addends(self) -> bool:
+        return self._can_pay(1) and not self._part.is_closing
+
+    def guests(self) -> frozenset[int]:
+        end = self._log.end
+        is_last = self._turn.is_closing and end.progress >= 1  # or the slow would have to download the result
+        is_for_all = is_last if end.is_roll_call else end.tries % SLOW_SITES_EVERY == 0
+        return end.absent if is_for_all or not end.slow else end.absent | end.slow
+
+    def overdue_s(self) -> float:
+        end = self._log.end
+        waits_for_slow = not end.slow <= self.guests()
+        return self.pacing.overdue_s() * (1 + waits_for_slow) + (self._roll_call_s() if end.is_roll_call else 0)
+
+    async def addends(self, names: list[SliceName]) -> list[Addend]:
+        me, end = self._context.me, self._log.end
+        if end.is_roll_call:
+            return [await self._answer_roll_call(names[0])]
+        offer = (
+            await self._port.offer(self.pacing.trainer_s(end.setbacks))
+            if me not in self.guests()
+            else self._port.current()
+        )
+        is_adding = offer and self.wants_addends() and me not in end.slow.intersection(self.guests())
+        payloads = offer.addends if offer and offer.addends and is_adding else [b""] * len(names)
+        own = self._own(names[0], is_ready=any(payloads))
+        return [replace(own, name=name, payload=payload) for name, payload in zip(names, payloads, strict=True)]
+
+    async def _answer_roll_call(self, name: SliceName) -> Addend:
+        end, port, part = self._log.end, self._port, self._part
+
+        port.forgive()
+
+        def is_coming() -> bool:
+            if end.progress >= 1:
+                return bool(end.passes) and not port.result() and (self.is_fetching or port.may_come())
+            is_waiting = not part.has_average or self.is_fetching or (not port.current() and port.may_come())
+            return (is_waiting or self._misses_many()) and self._left() > 0
+
+        await until(lambda: not is_coming(), port.changed, part.changed, timeout_s=self._roll_call_s())
+        offer, result = port.current(), port.result()
+        if end.progress < 1:
+            is_ready = bool(offer and offer.addends) and not self._misses_many()
+            is_awaited = self._context.me not in end.slow or not self.is_fetching  # a slow link would take too long
+            return replace(self._own(name, is_ready=is_ready), coming=int(is_coming() and is_awaited))
+        affordable, owed = self._affordable(), self._owed_passes - end.tries
+        is_short = affordable < owed - 1
+        is_last = self._turn.is_closing or part.is_closing  # so the seal pays for spreading it
+        result = result if is_last or self._can_pay(self._schedule.sums.handover_bytes) else None
+        votes = SHAPER_VOTES if self._context.me in end.shapers else 1
+        return replace(
+            self._own(name, is_ready=bool(result)),
+            short=int(is_short),
+            left=round(max(0, owed - affordable)) * is_short,  # once the passes are over, how many it lacks
+            coming=int(is_coming()),
+            results=(replace(result, votes=votes),) if result else (),
+            affords=int(affordable) if part.has_average else None,
+        )
+
+    def _misses_many(self) -> bool:
+        """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
+        end, peers = self._log.end, self._context.peers
+        since = now() - min(REBOOT_S, 2 * self._schedule.duration_s)
+        heard_at = (peers.heard_at(site, -math.inf) for site in end.absent - end.spent)
+        return self._log.has_many_absent(end) and max(self._part.began_at, *heard_at) > since
+
+    def _roll_call_s(self) -> float:
+        has_handover = self._turn.number > 0 and self._log.end.progress < 1
+        return self.pacing.roll_call_s(len(self._log), self._log.end.waits, is_fetching=has_handover)
+
+    def _own(self, name: SliceName, *, is_ready: bool) -> Addend:
+        me, end, left = (self._context.me,), self._log.end, self._left()
+        is_short = left < self._turn.passes - end.tries
+        is_leaving = me[0] not in end.spent and not self._can_pay(self.pacing.relaying_bytes)
+        return Addend(
+            name,
+            b"",
+            adders=me if is_ready else (),
+            idle=() if is_ready else me,
+            short=int(is_short),
+            left=left * is_short,
+            leaving=me if is_leaving else (),
+            back=me if self._asks_to_return() else (),
+            slow=me if (me[0] in end.slow) != self._is_slow() else (),
+        )
+
+    def _left(self) -> int:
+        """A site that is short of bytes takes the same share off all of its turns."""
+        end, offer = self._log.end, self._port.current()
+        if self._part.is_closing or (offer and offer.done):
+            return 0
+        share = min(1.0, self._affordable() / max(1.0, self._owed_passes - end.tries))
+        return max(0, math.floor(share * (self._turn.passes - end.tries) + 0.5))
+
+    def _affordable(self) -> float:
+        """Until the site has the average, the commit's bytes are held back."""
+        room_bytes = self._context.account.ledger.align_room
+        return self.pacing.affordable(room_bytes) if self._part.has_average else math.inf
+
+    def _can_pay(self, amount: float) -> bool:
+        room_bytes = self._context.account.ledger.align_room
+        return not self._part.has_average or room_bytes >= max(amount, self._schedule.pass_bytes)
+
+    def _is_slow(self) -> bool:
+        peers = self._context.peers
+        is_late = self.fetched_slowly or (self.is_fetching and not self._log.end.is_roll_call)
+        return is_late or (peers.standing.slow and not peers.standing.late) or peers.is_own_link_slow()
+
+    def _asks_to_return(self) -> bool:
+        """A site that keeps dropping out stays away for longer each time, since each absence stalls the turn."""
+        if self._context.me not in self._log.end.absent:
+            self._rounds_absent = 0
+            return False
+        self._absences += not self._rounds_absent
+        self._rounds_absent += 1
+        return self._can_pay(2 * self.pacing.relaying_bytes) and self._rounds_absent >= 1 << self._absences - 1

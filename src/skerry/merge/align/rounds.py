@@ -1,0 +1,281 @@
+"""A member's way through the rounds of one turn, and its answers to the other members."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Container
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.fleet.cells import Topology, majority, rotated
+from skerry.formats.align import Turn
+from skerry.formats.align_messages import Addend, AlignReply, Baton, PollTotal, Result, SliceName, Total
+from skerry.formats.messages import Hello
+from skerry.formats.plan import AlignSchedule
+from skerry.merge.align.attendance import Attendance, Part, verdict
+from skerry.merge.align.catch_up import CatchUp
+from skerry.merge.align.log import Log, Position
+from skerry.merge.align.slice_sum import Round, SliceSum
+from skerry.merge.align.tree import Tree
+from skerry.merge.learner import Offload
+from skerry.net.transport import Interrupted, Unreachable
+from skerry.tensors.addends import add
+from skerry.waiting import Signal, now, race, until
+
+ROUNDS_AHEAD = 2
+INLINE_BYTES = 16_384  # a smaller sum takes less time than handing it to a thread
+RESULTS_KEPT = 3
+STALLED_PATIENCES = 4
+
+
+@dataclass(frozen=True)
+class Setting:
+    context: Context
+    schedule: AlignSchedule
+    offload: Offload
+    part: Part
+    left: Container[int]  # peers that take no more part
+    next_baton: Callable[[Position, Addend], Baton]  # from the last roll call's sum
+
+
+class Rounds:
+    def __init__(self, setting: Setting, tag: int, turn: Turn, log: Log, attendance: Attendance) -> None:
+        self._setting, self._context, self._size = setting, setting.context, setting.schedule.sums.each_pass
+        self.tag, self.turn, self.log, self.attendance = tag, turn, log, attendance
+        self._topology = Topology(tuple(self._context.topology.cells[cell] for cell in turn.cells))
+        self._sites = frozenset(site for cell in self._topology.cells for site in cell)
+        self._catch_up = CatchUp(self._context, log, tag, self._size.slices, self._ask)
+        self._sums: list[SliceSum] = []  # of the round at the log's end
+        self._returning: set[int] = set()  # absent sites that have asked this one to count them in again
+        self._leaving: set[int] = set()  # and spent ones, whose addends may have come too late to say so
+        self._doubted: set[int] = set()  # in this round
+        self._ahead: list[int] = []
+        self._early: dict[tuple[int, SliceName], Addend] = {}  # for a round not yet begun here, in case a call breaks
+        self._dialled = set(self._context.topology.neighbours(self._context.me))
+        self._overdue_at = float("inf")
+        self._ended = False
+        self._changed = Signal()
+
+    async def run(self) -> Baton:
+        context, log, catch_up, part = self._context, self.log, self._catch_up, self._setting.part
+        fellows = [site for site in context.members if site != context.me]
+        for peer in context.random.sample(fellows, 2) if len(log) else ():  # after a restart, they may be far ahead
+            context.tasks.spawn(self._ask(peer, PollTotal(SliceName(self.tag, len(log), 0, log.end.lineage))))
+        try:
+            while not log.end.baton:
+                await self.attendance.until_awake()
+                catch_up.round_began = now()
+                await race(self._take_round(), until(lambda: catch_up.is_due, catch_up.changed))
+                self._sums, self._overdue_at = [], float("inf")
+                if catch_up.is_due:
+                    self._changed.fire()
+                    await until(lambda: part.has_average, part.changed)  # which has the first claim on its bytes
+                    self._context.emit("align_catching_up", rounds=len(log))
+                    await catch_up.run()
+            return log.end.baton
+        finally:
+            self._ended, self._sums = True, []
+            self._changed.fire()
+
+    def is_stalled(self) -> bool:
+        return now() > self._overdue_at + STALLED_PATIENCES * self._context.patience_s
+
+    def is_behind(self) -> bool:
+        """Whether it has asked in vain for the next round, which others have."""
+        return self._catch_up.missing == len(self.log)
+
+    def awaited(self) -> list[int] | None:
+        """None unless the round is overdue."""
+        awaited = {site for each in self._sums if not each.total for site in each.awaited()}
+        return sorted(awaited) if now() > self._overdue_at else None
+
+    async def answer(self, peer: int, request: Addend | PollTotal) -> AlignReply:
+        name, log = request.name, self.log
+        if peer not in self._sites:
+            return AlignReply(0)
+        if name.round > len(log):
+            self._ahead[:] = [peer]
+        if isinstance(request, PollTotal) and request.holds and (early := self._early.get((peer, name))):
+            request = early if len(early.adders + early.idle) >= request.sites else request
+        if isinstance(request, PollTotal):
+            if request.holds and (each := self._sum_of(name)) and not each.lacks(peer, request.sites):
+                await self._hold(each, peer)
+            account, total_bytes = self._context.account, self._size.total_bytes
+            is_stuck = account.would_stall(total_bytes, self._context.patience_s)  # a total would look like a dead link
+            return await self._reply(peer, name, len(log) >= request.least_rounds and not is_stuck, request.sites)
+        self._leaving.update(request.leaving)
+        if peer in request.back and name.round + 1 >= len(log):
+            self._returning.add(peer)
+        if name.round + 1 >= len(log) >= name.round - 1 and self._is_working():
+            self._early[peer, name] = request
+            await until(
+                lambda: self._ended or len(log) > name.round or (len(log) == name.round and self._sums), self._changed
+            )
+            self._early.pop((peer, name), None)
+            if each := self._sum_of(name):
+                each.receive(peer, request)
+                self._check_on(each.passed_over_by(peer))
+                await self._hold(each, peer)
+                if len(request.adders) + len(request.idle) == 1:  # children that pass the total on get it first
+                    await asyncio.sleep(0)
+        return await self._reply(peer, name, True)
+
+    def _check_on(self, sites: list[int]) -> None:
+        """A fellow has found these silent. To find that out only once they are needed would cost another timeout."""
+        context, new = self._context, set(sites).intersection(self._context.members) - self._doubted
+        self._doubted |= new
+        context.peers.tell(sorted(new), Hello(context.peers.standing), Purpose.UPKEEP)
+
+    async def _hold(self, each: SliceSum, peer: int) -> None:
+        with each.holding(peer):
+            await until(lambda: each.total or each not in self._sums, each.settled, self._changed)
+
+    async def _reply(self, peer: int, name: SliceName, with_total: bool, sites: int = 0) -> AlignReply:
+        log, each = self.log, self._sum_of(name)
+        total = each.total if each else None
+        if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
+            if not (totals := await log.totals(name.round) or []) and self.is_stalled():
+                self._catch_up.take_back(name.round, peer)  # our disk has lost it, and the others cannot go on without
+            total = totals[name.slice] if name.slice < len(totals) else None
+        if total and name.lineage in (None, total.lineage) and self._affords(total.payload, 1):
+            return AlignReply(len(log), total)
+        forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
+        working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
+        lacks_addend = not each or each.lacks(peer, sites)
+        return AlignReply(len(log), None, working, forked, log.end.lineage if forked else b"", lacks_addend)
+
+    def _sum_of(self, name: SliceName) -> SliceSum | None:
+        is_current = (name.round, name.lineage) == (len(self.log), self.log.end.lineage)
+        return self._sums[name.slice] if is_current and name.slice < len(self._sums) else None
+
+    async def _take_round(self) -> None:
+        context, log, attendance = self._context, self.log, self.attendance
+        round, end = len(log), log.end
+        slices, guests = 1 if end.is_roll_call else self._size.slices, attendance.guests()
+        if not (end.is_roll_call or end.tries or end.was_empty):
+            context.emit("first_pass", number=self.turn.number, ready=end.ready)
+        self._returning &= end.absent
+        self._ahead.clear()
+        self._doubted.clear()
+        self._early = {key: addend for key, addend in self._early.items() if addend.name.round >= round}
+        finish = partial(self._finish, end, guests)
+        shared = Round(context, self._ask, self._add, finish, majority(len(self._sites)), self._ahead)
+        names = [SliceName(self.tag, round, slice, end.lineage) for slice in range(slices)]
+        sums = self._sums = [SliceSum(name, self._tree(guests, round, name.slice, slices), shared) for name in names]
+        self._changed.fire()
+        self._dial_ahead(guests, round + ROUNDS_AHEAD)
+        overdue_s = attendance.overdue_s()
+        self._overdue_at = now() + overdue_s
+        contributing = context.tasks.spawn(self._contribute(names, sums))
+        try:
+            totals = await asyncio.gather(*(each.run(overdue_s) for each in sums))
+        finally:
+            contributing.cancel()
+        if not end.is_roll_call and context.me not in end.absent and any(total.payload for total in totals):
+            attendance.pacing.note(end.tries, now() - self._catch_up.round_began, context.account.ledger.align_room)
+        self._sums = []
+        log.append(totals)
+
+    def _tree(self, guests: frozenset[int], round: int, slice: int, slices: int) -> Tree:
+        return Tree(self._topology, guests, self.log.end.slow, round, slice, slices, self._size.fan_in)
+
+    def _dial_ahead(self, guests: frozenset[int], round: int) -> None:
+        """A site that takes an absent one's seat sends to a stranger, and a handshake would hold up the whole turn."""
+        context, slices = self._context, self._size.slices
+        if len(self._topology.cells) == 1 or not guests:
+            return
+        for slice in range(slices):
+            parent = next(self._tree(guests, round, slice, slices).ancestors(context.me), None)
+            if parent is not None and parent not in self._dialled:
+                self._dialled.add(parent)
+                context.peers.tell([parent], Hello(context.peers.standing), Purpose.PASSES)
+
+    async def _contribute(self, names: list[SliceName], sums: list[SliceSum]) -> None:
+        context = self._context
+        addends = await self.attendance.addends(names)
+        first = context.members.index(context.me) * len(sums) // len(context.members)  # or all would send to one site
+        for slice in sorted(rotated(range(len(sums)), first), key=lambda slice: -sums[slice].depth):
+            sums[slice].receive(context.me, addends[slice])
+
+    async def _add(self, name: SliceName, addends: list[Addend], is_total: bool) -> Addend:
+        """A site that cannot pay for passing the gradients on leaves them out."""
+        payload = await self._add_payloads([each.payload for each in addends if each.payload], is_total)
+        payload = payload if self._affords(payload, len(addends)) else b""
+        adders, idle = (sum((getattr(each, key) for each in addends), ()) for key in ("adders", "idle"))
+        are_kept = payload or self.log.end.is_roll_call
+        return Addend(
+            name,
+            payload,
+            adders=adders if are_kept else (),
+            idle=idle if are_kept else idle + adders,
+            short=sum(each.short for each in addends),
+            left=sum(each.left for each in addends),
+            leaving=tuple(sorted(self._leaving.union(*(each.leaving for each in addends)) - self.log.end.spent)),
+            back=tuple(sorted(self._returning.union(*(each.back for each in addends)))),
+            slow=sum((each.slow for each in addends), ()),
+            coming=sum(each.coming for each in addends),
+            results=_tallied([result for each in addends for result in each.results]),
+            affords=min((each.affords for each in addends if each.affords is not None), default=None),
+        )
+
+    async def _add_payloads(self, payloads: list[bytes], is_total: bool) -> bytes:
+        if not payloads or (len(payloads) == 1 and not is_total):
+            return b"".join(payloads)
+        room_bytes = (self._size.total_bytes if is_total else self._size.addend_bytes) // self._size.slices
+        work = partial(add, payloads, room_bytes, self._context.random.getrandbits(32))
+        try:
+            return work() if room_bytes < INLINE_BYTES else await self._setting.offload(work)
+        except ValueError as error:
+            self._context.emit("addends_refused", round=len(self.log), problem=str(error))
+            return b""
+
+    def _finish(self, end: Position, guests: frozenset[int], whole: Addend) -> Total:
+        left, must_wait = verdict(self.turn, end, whole)
+        return Total(
+            whole.payload,
+            end.lineage,
+            left,
+            toggled=tuple(sorted(end.adders.symmetric_difference(whole.adders))),
+            missing=tuple(sorted(self._sites.difference(guests, whole.adders, whole.idle))),
+            leaving=whole.leaving,
+            back=whole.back,
+            slow=whole.slow,
+            must_wait=must_wait,
+            baton=self._setting.next_baton(end, whole) if end.progress >= 1 and not must_wait else None,
+        )
+
+    async def _ask(self, peer: int, request: Addend | PollTotal) -> AlignReply | None:
+        if peer in self._setting.left:  # even its refusals would come out of the seal's bytes
+            return None
+        payload, is_held = (request.payload, True) if isinstance(request, Addend) else (b"", request.holds)
+        purpose, hold_s = self._setting.part.purpose_of(payload), self.attendance.longest_s * is_held
+        try:
+            reply = await self._context.peers.ask(
+                peer, request, AlignReply, purpose, bulk=bool(payload), hold_s=hold_s, is_resumed=is_held
+            )
+        except Interrupted:  # which only a held call raises
+            raise
+        except Unreachable:
+            return None
+        self._catch_up.note(peer, request.name, reply)
+        return reply
+
+    def _is_working(self) -> bool:
+        is_near = not self._catch_up.is_due or self._context.me in self.log.end.slow  # which is always a little behind
+        return not self._ended and is_near and self.attendance.is_awake
+
+    def _affords(self, payload: bytes, copies: int) -> bool:
+        """With room to spare for headers, and for refusals."""
+        needed_bytes = copies * len(payload) * 5 // 4 + self._setting.schedule.pass_bytes // 8
+        return not payload or self._context.account.affords(needed_bytes, Purpose.PASSES, bulk=True)
+
+
+def _tallied(results: list[Result]) -> tuple[Result, ...]:
+    votes, first = Counter[tuple[bytes, bytes]](), dict[tuple[bytes, bytes], Result]()
+    for result in results:
+        votes[result.correction, result.state] += result.votes
+        first.setdefault((result.correction, result.state), result)
+    return tuple(replace(first[names], votes=count) for names, count in votes.most_common(RESULTS_KEPT))

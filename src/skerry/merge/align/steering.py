@@ -1,0 +1,69 @@
+"""The baton that follows another, and what aligning comes to. No I/O."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from skerry.formats.align import AlignPlan, Candidate, Outcome, TurnReport
+from skerry.formats.align_messages import Addend, Baton, Handover
+from skerry.merge.align import course as rules
+from skerry.merge.align.attendance import shortfall
+from skerry.merge.align.log import Position
+
+ORDERED = "`skerry finish` closed it"
+SHORT_OF_BYTES = "sites ran out of bytes for it"
+STUCK = "the members of a turn could not go on with it"
+WHOLE_SHARE = 0.9  # of the planned passes, and of the cells: trouble that leaves this many has not cut aligning short
+
+
+def first_baton(plan: AlignPlan, cells: int) -> Baton:
+    return Baton(0, Handover(), rules.next_turn(plan, Handover().course, cells))
+
+
+def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: Addend) -> tuple[Handover, str | None]:
+    """From the sum of a turn's last roll call. A turn that came to nothing hands on what it was given."""
+    turn, before, result, trouble = baton.turn, baton.handover, next(iter(whole.results), None), baton.trouble
+    assert turn
+    course = rules.after(plan, before.course, turn, result.report if result else TurnReport(0), cells)
+    if lacking := shortfall(whole):
+        for cell in turn.cells:  # its later turns shrink or go, but the other cells' closing does not
+            spare = max(0.0, rules.passes_left(plan, course, cell) - plan.closing_passes)
+            course = replace(course, spent=course.spent | {cell: course.spent[cell] + min(lacking, spare)})
+    if whole.affords is not None and not turn.is_closing:
+        course = replace(course, affords=course.affords | dict.fromkeys(turn.cells, whole.affords))
+    ended_early = end.tries < turn.passes and (not result.stopped_gaining if result else end.spent)
+    if ended_early or lacking:  # a little is to be expected of cells that make up for a dark one
+        trouble = trouble if baton.dark and not end.spent else SHORT_OF_BYTES
+    elif not result or end.passes < WHOLE_SHARE * end.tries:
+        trouble = f"no trainer took part in {'much of ' if result else ''}turn {turn.number + 1}"
+    if not result:
+        return replace(before, course=replace(course, adjusts=before.course.adjusts)), trouble
+    passes = end.passes + (before.model.passes if before.model else 0)
+    shaped_by = _bitmap([*end.shapers, *(before.model.shapers if before.model else ())])
+    model = Candidate(result.correction, turn.number, passes, shaped_by, turn.cells, course.adjusts, result.maker)
+    best = before.model if course.best_turn != before.course.best_turn else before.best
+    return Handover(course, model, result.state, best), trouble
+
+
+def following(
+    plan: AlignPlan, cells: int, baton: Baton, handover: Handover, dark: tuple[int, ...], trouble: str | None
+) -> Baton:
+    turn = None if trouble == ORDERED else rules.next_turn(plan, handover.course, cells, dark)
+    return Baton(baton.number + 1, handover, turn, dark, trouble)
+
+
+def outcome_of(plan: AlignPlan, cells: int, baton: Baton) -> Outcome:
+    """Batons keep the last trouble, however little it cost. Only this says whether it is worth naming."""
+    handover, course = baton.handover, baton.handover.course
+    if course.width > plan.width or course.is_level:  # so the fleet chose to make fewer passes
+        done = course.effort / (plan.site_passes * cells)
+    else:
+        done = course.passes / plan.passes(cells)
+    is_whole = min(done, 1 - len(baton.dark) / cells) >= WHOLE_SHARE and baton.trouble != ORDERED
+    candidates = tuple(filter(None, (handover.model, handover.best)))
+    return Outcome(candidates, None if is_whole else baton.trouble, course.is_falling)
+
+
+def _bitmap(sites: Iterable[int]) -> bytes:
+    bits = sum(1 << site for site in set(sites))
+    return bits.to_bytes(-(-bits.bit_length() // 8), "little")

@@ -1,0 +1,162 @@
+"""Noticing that a turn cannot end, and making a baton that goes round the trouble.
+
+The cell whose turn comes next looks at the working cell a few times a turn. The others look only if no new baton comes,
+the further ones later. A site acts on what it has found twice in a row, and only while a majority of its own cell and
+a majority of the cells can work. So the smaller side of a split, or a fleet without power, just waits.
+
+Any site may act, and many do at once. They mostly make the same baton. If not, the highest wins.
+
+Whatever else stops a turn, members that reach each other and see no log grow for a long time leave for the seal.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.fleet.cells import majority, rotated
+from skerry.formats.align_messages import AskHeld, Baton, Handover, Sight
+from skerry.formats.status import Waiting
+from skerry.merge.align.attendance import REBOOT_S, Part
+from skerry.merge.align.batons import Batons
+from skerry.merge.align.rounds import Rounds
+from skerry.waiting import Backoff, now, until
+
+WITNESSES = 6  # members, spread over its regions, that must all fail before a cell counts as dark
+LOOKS_A_TURN = 4
+LEAST_PATIENCES = 2  # between two looks
+LATE, STUCK = 1.5, 3  # in usual turns
+
+
+@dataclass(frozen=True)
+class Finding:
+    dark: tuple[int, ...]
+    handover: Handover  # to go on from
+    is_hopeless: bool = False  # the seal has a quorum, but the turn is stuck, or too many have left for the seal
+
+
+class Watch:
+    def __init__(self, context: Context, batons: Batons, part: Part, is_lost: Callable[[], bool]) -> None:
+        """`is_lost` says that the site cannot get the hand-over from anybody."""
+        self._context, self._batons, self._part, self._is_lost = context, batons, part, is_lost
+        self._cell, self._cells = context.topology.cell_of(context.me), len(context.topology.cells)
+        assert context.plan.align
+        # Among many cells a skipped one is hardly missed, and makes up for it later. Among three it is worth a wait.
+        self._grace_s = min(REBOOT_S, context.plan.align.duration_s * (2 / self._cells) ** 2)
+        self.waiting: Waiting | None = None
+        self.is_stuck = False  # or nearly, so that this is why fellows leave
+        self._standstill: tuple[object, float] | None = None  # what the last look saw, and since when
+
+    async def run(self, baton: Baton, rounds: Rounds | None, usual_s: float) -> Finding:
+        """`rounds` are the site's own, if it has the turn."""
+        assert baton.turn
+        context, found, self.waiting, self._standstill = self._context, None, None, None
+        period_s = max(LEAST_PATIENCES * context.patience_s, usual_s / LOOKS_A_TURN)
+        order = [cell for cell in rotated(range(self._cells), baton.turn.cells[-1] + 1) if cell not in baton.dark]
+        distance = 0 if rounds else order.index(self._cell) if self._cell in order else self._cells
+        waits = Backoff(period_s, context.random, growth=1.0 if rounds else 2.0 if distance else 1.2)
+        troubled_at = now()
+        await self._sleep(LATE * usual_s + distance * period_s if distance else waits.delay_s())
+        while True:
+            finding = await self._look(baton, rounds, max(REBOOT_S, STUCK * usual_s))
+            if finding and finding == found:
+                return finding
+            if rounds and not self.waiting:
+                waits = Backoff(period_s, context.random)  # its looks cost nothing meanwhile
+            troubled_at = troubled_at if finding else now()  # an outage of the majority does not count
+            is_due = finding and (not finding.dark or self._part.is_closing or now() >= troubled_at + self._grace_s)
+            if found := finding if is_due else None:
+                self._warn(found.dark)
+            due_s = max(period_s, troubled_at + self._grace_s - now()) if finding else math.inf
+            if await self._sleep(period_s if found else min(due_s, waits.delay_s())):
+                waits.reset()
+
+    async def _sleep(self, duration_s: float) -> bool:
+        """Returns whether an outage has ended or an order has come meanwhile, which cuts a long sleep short."""
+        peers, part = self._context.peers, self._part
+        before, least_s = (peers.recovered_at, part.is_closing), LEAST_PATIENCES * self._context.patience_s
+        deadline = now() + (min(duration_s, 2 * least_s) if part.is_closing and not self.waiting else duration_s)
+        await asyncio.sleep(min(least_s, deadline - now()))
+
+        def has_news() -> bool:
+            return (self.waiting is not None and peers.recovered_at != before[0]) or part.is_closing != before[1]
+
+        return await until(has_news, peers.changed, part.changed, timeout_s=deadline - now())
+
+    async def _look(self, baton: Baton, rounds: Rounds | None, stuck_s: float) -> Finding | None:
+        assert baton.turn
+        context, cells, is_lost = self._context, baton.turn.cells, self._is_lost()
+        before, self._standstill = self._standstill, None
+        if rounds and rounds.attendance.is_awake:
+            is_well = not rounds.is_stalled() and not is_lost
+        else:
+            sight = await self._sight(self._cell if rounds else cells[0])
+            is_well = bool(sight and not sight.is_stalled)
+        if is_well:
+            self.waiting, self.is_stuck = None, False
+            return None
+        if rounds:
+            rounds.attendance.wake()
+        fellows = [site for site in context.members if site != context.me and context.peers.is_up(site)]
+        nearby = await asyncio.gather(*map(self._batons.look, fellows))
+        if not context.reaches_quorum():
+            self.waiting = Waiting("a quorum of its cell", context.names_down(context.members))
+            return None
+        if not self._batons.can_work():
+            self.waiting = Waiting("members that still have bytes for aligning", context.names_down(context.members))
+            return Finding((self._cell,), baton.handover, is_hopeless=True)
+        others = [cell for cell in range(self._cells) if cell != self._cell]
+        sights = dict(zip(others, await asyncio.gather(*map(self._sight, others)), strict=True))
+        dark = tuple(cell for cell in others if not sights[cell])
+        silent = context.names_down(site for cell in dark for site in context.topology.cells[cell])
+        if self._cells - len(dark) < majority(self._cells):
+            self.waiting = Waiting("a majority of the cells", silent)
+            silent_cells = sum(self._batons.left.isdisjoint(context.topology.cells[cell]) for cell in dark)
+            is_hopeless = self._cells - silent_cells >= majority(self._cells)
+            return Finding(dark, baton.handover, is_hopeless) if is_hopeless else None
+        self.waiting = Waiting(f"turn {baton.turn.number + 1}", silent)
+        if is_lost and rounds and not rounds.log.end.passes:
+            handover = await self._furthest_held(fellows, dark)
+            if handover.course.passes < baton.handover.course.passes:
+                return Finding(dark, handover)
+        lit = [sight for cell in cells if (sight := sights.get(cell))]
+        is_stalled = rounds.is_stalled() if rounds else any(sight.is_stalled for sight in lit)
+        dark_count = len(set(cells).intersection(dark))
+        if dark_count and (is_stalled or 2 * dark_count >= len(cells)):
+            return Finding(dark, baton.handover)
+        if not (rounds and is_stalled):
+            return None
+        seen = context.peers.recovered_at, len(rounds.log), sum(each.rounds for each in (*nearby, *lit) if each)
+        _, since = self._standstill = before if before and before[0] == seen else (seen, now())
+        self.is_stuck = now() - since > stuck_s / 2
+        return Finding((), baton.handover, is_hopeless=True) if now() - since > stuck_s else None
+
+    async def _sight(self, cell: int) -> Sight | None:
+        """From a member that finds its cell able to work. The site's counterpart is asked first, and then strangers."""
+        context, witnesses = self._context, self._witnesses(cell)
+        for some in witnesses[:1], witnesses[1:2], witnesses[2:]:
+            sights = await asyncio.gather(*map(self._batons.look, filter(context.peers.is_up, some)))
+            if able := [sight for sight in sights if sight and sight.is_able]:
+                return able[0]
+        return None
+
+    def _witnesses(self, cell: int) -> list[int]:
+        context = self._context
+        members = rotated(context.topology.cells[cell], context.topology.seat_of(context.me))
+        return [site for site in members if site != context.me][:: max(1, len(members) // WITNESSES)]
+
+    def _warn(self, dark: tuple[int, ...]) -> None:
+        """A cell may only seem dark, since it or this site has not yet noticed the end of an outage."""
+        self._context.peers.probe_again()
+        for site in (site for cell in dark for site in self._witnesses(cell)[:2]):
+            self._context.tasks.spawn(self._batons.look(site, is_warning=True))
+
+    async def _furthest_held(self, fellows: list[int], dark: tuple[int, ...]) -> Handover:
+        """Of the fellows, and of the column in other cells. If any holds the one in question, it is not lost."""
+        context, topology = self._context, self._context.topology
+        column = [site for site in topology.neighbours(context.me) if topology.cell_of(site) not in (self._cell, *dark)]
+        asked = filter(context.peers.is_up, [context.me, *fellows, *column])
+        held = await asyncio.gather(*(context.peers.try_ask(p, AskHeld(), Handover, Purpose.UPKEEP) for p in asked))
+        return max([Handover(), *filter(None, held)], key=lambda handover: handover.course.passes)

@@ -1,0 +1,91 @@
+"""A site's own part in the seal: it says how aligning ended, gets a candidate's bytes, and has them scored."""
+
+import asyncio
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.formats.align import Candidate, Outcome
+from skerry.formats.chunks import chunks_series
+from skerry.formats.messages import Assess, Assessment, Survey
+from skerry.formats.withheld import Withheld
+from skerry.merge.chunks import Chunks
+from skerry.merge.learner import Learner
+from skerry.merge.pieces.piece_store import PieceStore
+from skerry.waiting import Signal, until
+
+
+class Assessor:
+    def __init__(self, context: Context, store: PieceStore, chunks: Chunks, learner: Learner) -> None:
+        self._context, self._store, self._chunks, self._learner = context, store, chunks, learner
+        self._work: dict[Candidate | None, asyncio.Task[object]] = {}
+        self._scores: dict[Candidate | None, Withheld | None] = {}
+        self._trainer = asyncio.Lock()  # it answers one question at a time
+        self.weight: int | None = None  # this site's in the average, once it has that
+        self.outcome: Outcome | None = None
+        self.has_ended = False  # aligning has: here, or at a quorum
+        self.changed = Signal()
+
+    def begin(self, weight: int) -> None:
+        self.weight = weight
+        self.changed.fire()
+
+    def end_aligning(self, outcome: Outcome | None = None) -> None:
+        self.has_ended, self.outcome = True, outcome or self.outcome
+        self.changed.fire()
+
+    def holds(self, candidate: Candidate | None) -> bool:
+        return candidate is None or self._chunks.holds(candidate.digest)
+
+    def blockers(self) -> list[int] | None:
+        """None unless the site lacks the last candidate that it was given, and nobody supplies it."""
+        candidate = next(reversed(self._work), None)
+        return self._chunks.blockers(candidate.digest) if candidate else None
+
+    def keep(self, candidate: Candidate | None) -> None:
+        if candidate:
+            self._chunks.keep(candidate.digest)
+
+    def take_up(self, candidate: Candidate | None) -> None:
+        """Only a proposer that has seen a quorum end aligning names a candidate."""
+        self.end_aligning()
+        self.keep(candidate)
+        if candidate not in self._work or (self._work[candidate].done() and not self.holds(candidate)):
+            self._work[candidate] = self._context.tasks.spawn(self._get_and_score(candidate))
+
+    async def obtain(self, candidate: Candidate) -> list[bytes]:
+        self.keep(candidate)
+        peers = self._context.peers
+        return await self._chunks.obtain(
+            candidate.digest, Purpose.SEAL, candidate.cells, also=lambda: peers.sealed, maker=candidate.maker
+        )
+
+    def stop(self) -> None:
+        for task in self._work.values():
+            task.cancel()
+
+    async def answer(self, request: Survey | Assess) -> Assessment:
+        """Held until this site has nothing more to add."""
+        if isinstance(request, Survey):
+            await until(lambda: self.has_ended, self.changed, timeout_s=request.hold_s)
+            return Assessment(int(self.has_ended), int(not self.has_ended), outcome=self.outcome)
+        candidate = request.candidate
+        self.take_up(candidate)
+        await until(lambda: candidate in self._scores, self.changed, timeout_s=request.hold_s)
+        withheld = self._scores.get(candidate)
+        return Assessment(
+            ready=int(self.holds(candidate)),
+            pending=int(candidate not in self._scores),
+            chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
+            weight=(self.weight or 0) if withheld and withheld.final else 0,  # or it had no rows to judge by
+            withheld=withheld,
+        )
+
+    async def _get_and_score(self, candidate: Candidate | None) -> None:
+        await until(lambda: self.weight is not None, self.changed)
+        chunks = await self.obtain(candidate) if candidate else None
+        self.changed.fire()
+        async with self._trainer:
+            if candidate not in self._scores:
+                adjusts = bool(candidate and candidate.adjusts)
+                self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
+                self.changed.fire()

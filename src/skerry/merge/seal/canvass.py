@@ -1,0 +1,126 @@
+"""Putting one request to the whole fleet: a proposer asks one relay in each cell, and the relay asks its members.
+
+The first choice of relay is the proposer's counterpart, so without faults the seal opens no connection. A relay has no
+say of its own. It counts its cell's votes by the rules of `cell.tally`, and adds up its members' assessments.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from itertools import islice
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.poll import Poll
+from skerry.fleet.cells import majority, rotated
+from skerry.formats.messages import Accept, Assess, Assessment, Learn, Prepare, Relay, Relayed, Slot, Survey
+from skerry.formats.withheld import pool
+from skerry.waiting import Background, Signal, now, race, until
+
+RELAYS_TRIED = 3  # in one cell, for one request, as long as each turns out to be down
+
+
+class NoQuorum(Exception):
+    """The attempt is over. Another may do better."""
+
+
+async def canvass(context: Context, request: Relay, *, spare_s: float = 0) -> dict[int, Relayed]:
+    """The answers of a majority of cells, and of those that follow within `spare_s`. Any refusal comes at once."""
+    cells, peers, seat = context.topology.cells, context.peers, context.topology.seat_of(context.me)
+    answers: dict[int, Relayed] = {}
+    asking, changed, tasks = set(range(len(cells))), Signal(), Background(context.tasks)
+
+    async def ask(cell: int) -> None:
+        for relay in islice(filter(peers.is_up, rotated(cells[cell], seat)), RELAYS_TRIED):
+            if answer := await peers.try_ask(relay, request, Relayed, Purpose.SEAL, hold_s=request.hold_s):
+                if answer.has_majority or answer.refused:
+                    answers[cell] = answer
+                break
+        asking.remove(cell)
+        changed.fire()
+
+    def is_refused() -> bool:
+        return any(answer.refused for answer in answers.values())
+
+    try:
+        for cell in sorted(asking):
+            tasks.spawn(ask(cell))
+        await until(lambda: is_refused() or len(answers) >= majority(len(cells)) or not asking, changed)
+        await until(lambda: is_refused() or not asking, changed, timeout_s=spare_s)
+    finally:
+        tasks.stop()
+    if not is_refused() and len(answers) < majority(len(cells)):
+        raise NoQuorum
+    return answers
+
+
+def added(parts: Collection[Assessment]) -> Assessment:
+    """Its outcome is the commonest that has a model, so one lagging site does not choose what all fetch."""
+    outcomes = Counter(part.outcome for part in parts if part.outcome)
+    return Assessment(
+        ready=sum(part.ready for part in parts),
+        pending=sum(part.pending for part in parts),
+        chunks=sum(part.chunks for part in parts),
+        weight=sum(part.weight for part in parts),
+        withheld=pool(part.withheld for part in parts),
+        outcome=max(outcomes, key=lambda each: (bool(each.candidates), outcomes[each]), default=None),
+    )
+
+
+class Relayer:
+    def __init__(self, context: Context) -> None:
+        self._context, self._quorum = context, majority(len(context.members))
+        self._assessments: dict[object, dict[int, Assessment]] = defaultdict(dict)  # by what was asked, and by member
+        self._asking: set[tuple[object, int]] = set()
+        self._answered = Signal()
+
+    async def answer(self, relay: Relay) -> Relayed:
+        match request := relay.request:
+            case Prepare() | Accept():
+                return await self._poll(request, relay.hold_s)
+            case Survey() | Assess():
+                return await self._gather(request, relay.hold_s)
+            case Learn():
+                self._context.peers.tell(self._context.members, request, Purpose.SEAL)
+                return Relayed(True)
+
+    async def _poll(self, request: Prepare | Accept, hold_s: float) -> Relayed:
+        poll = Poll(self._context, request, Purpose.SEAL)
+        await race(poll.run(poll.tally.has_majority), until(bool, timeout_s=hold_s))
+        if poll.refusal:
+            return Relayed(slot=poll.refusal.slot or Slot(), refused=True)
+        slots = (vote.slot for vote in poll.tally.votes.values() if vote.slot)
+        return Relayed(poll.tally.has_majority(), newest(slots))
+
+    async def _gather(self, request: Survey | Assess, hold_s: float) -> Relayed:
+        """A member that has nothing more to add on a candidate is not asked again. A survey needs only a majority."""
+        context, peers, deadline = self._context, self._context.peers, now() + hold_s
+        topic = request.candidate if isinstance(request, Assess) else Survey
+        known = self._assessments[topic]
+        if topic is Survey:
+            known.clear()
+
+        async def ask(member: int) -> None:
+            if answer := await peers.try_ask(member, request, Assessment, Purpose.SEAL, hold_s=request.hold_s):
+                known[member] = answer
+            self._asking.remove((topic, member))
+            self._answered.fire()
+
+        def present() -> list[Assessment]:
+            return [known[member] for member in known if peers.is_up(member) or not known[member].pending]
+
+        def is_done() -> bool:
+            if topic is Survey and sum(each.ready for each in present()) >= self._quorum:
+                return True
+            return not any((topic, member) in self._asking for member in filter(peers.is_up, context.members))
+
+        for member in filter(peers.is_up, context.members):
+            if (member not in known or known[member].pending) and (topic, member) not in self._asking:
+                self._asking.add((topic, member))
+                context.tasks.spawn(ask(member))
+        await until(is_done, self._answered, peers.changed, timeout_s=deadline - now())
+        return Relayed(len(present()) >= self._quorum, assessment=added(present()))
+
+
+def newest(slots: Iterable[Slot]) -> Slot:
+    """The slot whose accepted value has the highest ballot."""
+    return max((slot for slot in slots if slot.accepted), key=lambda slot: (slot.accepted or ())[:1], default=Slot())

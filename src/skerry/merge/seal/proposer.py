@@ -1,0 +1,175 @@
+"""One attempt at the seal: survey, prepare, judge, accept.
+
+The survey keeps any one site's clock or budget from ending aligning: nothing follows it until a quorum has ended.
+Judging waits for what is merely late. It counts that time only while a quorum answers, and from the last progress.
+If sites with half of the weight stay away, nothing shows that a correction suits their rows, and none is sealed.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from skerry.cell.context import Context
+from skerry.cell.voter import Voter
+from skerry.fleet.cells import majority
+from skerry.formats.align import Candidate, Outcome
+from skerry.formats.manifest import SEAL_SLOT, Seal
+from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
+from skerry.formats.withheld import Withheld
+from skerry.merge.seal.canvass import NoQuorum, added, canvass, newest
+from skerry.waiting import now
+
+RIVALS = 2  # last models, from the sides of a split, that are judged against each other
+HOLD_GROWTH = 1.5
+ABSENT_GRACES = 2  # how long judging waits for bytes that do not come
+LEAST_TRAINERS_S = 600.0  # and for the sites that it needs, if the plan's time for aligning is shorter
+OUT_OF_REACH = "too few sites could get the bytes of its last model"
+FORGOTTEN = "no site remembered how it had ended"
+UNSCORED = "sites with half of the weight or more did not score its last model"
+
+
+class Decided(Exception):
+    """A relay knows the decision."""
+
+    def __init__(self, seal: Seal) -> None:
+        self.seal = seal
+
+
+class Proposer:
+    def __init__(self, context: Context, voter: Voter, total_weight: int, is_hurried: Callable[[], bool]) -> None:
+        self._context, self._voter, self._total_weight, self._is_hurried = context, voter, total_weight, is_hurried
+        assert context.plan.align
+        self._schedule, self._round = context.plan.align, 0
+        self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
+        self.awaited: str | None = None
+
+    async def attempt(self, hold_s: float) -> Seal:
+        """Raises `NoQuorum`."""
+        try:
+            return await self._decide(hold_s)
+        except Decided as known:
+            return known.seal
+        finally:
+            self.awaited = None
+
+    async def _decide(self, hold_s: float) -> Seal:
+        context, voter = self._context, self._voter
+        surveys = await self._survey(hold_s, spare_s=context.patience_s / 4)
+        if not voter.incarnation:
+            raise NoQuorum
+        promised = voter.memory.slot(SEAL_SLOT).promised
+        self._round = max(self._round, promised.round if promised else 0) + 1
+        ballot = Ballot(self._round, context.me, voter.incarnation)
+        promises = await self._ask(Relay(Prepare(SEAL_SLOT, ballot), hold_s))
+        if accepted := newest(promise.slot for promise in promises.values()).accepted:
+            _, seal = accepted
+            assert isinstance(seal, Seal)
+        else:
+            outcomes = dict.fromkeys(survey.outcome for survey in surveys.values() if survey.outcome)
+            seal = self._verdict = self._verdict or await self._choose(sorted(outcomes, key=_passes, reverse=True))
+        await self._ask(Relay(Accept(ballot, seal), hold_s))
+        context.tasks.spawn(self._announce(seal, hold_s))
+        return seal
+
+    async def _announce(self, seal: Seal, hold_s: float) -> None:
+        """Whoever misses this hears from a finished neighbour."""
+        try:
+            await canvass(self._context, Relay(Learn(seal), 0), spare_s=hold_s)
+        except NoQuorum:
+            return
+
+    async def _choose(self, outcomes: list[Outcome]) -> Seal:
+        """The better of the last models that beat the average; or else the best earlier one that does; or else none."""
+        lasts = {each.candidates[0]: each for each in reversed(outcomes) if each.candidates}
+        rivals = sorted(lasts, key=lambda candidate: -candidate.passes)[:RIVALS]
+        outcome = outcomes[0] if outcomes else Outcome(cut_short=FORGOTTEN)
+        trouble: str | None = None
+        lost: Assessment | None = None
+        for candidates in (rivals, *([earlier] for earlier in outcome.candidates[1:])):
+            winners: dict[Candidate, Assessment] = {}
+            for candidate in candidates:
+                if trouble == UNSCORED or not (found := await self._judge(candidate)):
+                    trouble = trouble or OUT_OF_REACH
+                elif not self._is_most(found.weight):
+                    trouble = UNSCORED
+                elif _withheld(found).improves:
+                    winners[candidate] = found
+                else:
+                    lost = replace(found, withheld=_withheld(found).without_candidate())
+            if winners:
+                best = max(winners, key=lambda candidate: _withheld(winners[candidate]).gain)
+                return self._seal(best, lasts.get(best, outcome), None if best in lasts else trouble, winners[best])
+        return self._seal(None, outcome, trouble, lost or await self._judge(None) or Assessment())
+
+    def _seal(self, candidate: Candidate | None, outcome: Outcome, trouble: str | None, found: Assessment) -> Seal:
+        plan = self._context.plan
+        scores = _withheld(found).scores(plan.training.metric, [site.name for site in plan.sites])
+        return Seal(candidate, trouble or outcome.cut_short, _passes(outcome), outcome.is_falling, scores, found.weight)
+
+    async def _judge(self, candidate: Candidate | None) -> Assessment | None:
+        """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""
+        context, first_at, last_at = self._context, now(), math.inf
+        hold_s, stalled_s, before = context.patience_s / 2, 0.0, Assessment()
+        while True:
+            began = now()
+            by_cell = await self._assess(Assess(candidate, hold_s), spare_s=hold_s + context.patience_s / 2)
+            found, is_held = added(by_cell.values()), self._is_quorum(by_cell)
+            has_moved = found.chunks > before.chunks or found.weight > before.weight
+            if is_held and (self._is_most(found.weight) or not candidate):
+                if not found.pending or now() >= last_at or (last_at < math.inf and not has_moved):
+                    return found
+                last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
+            may_come = found.pending > 0 or not self._is_most(_withheld(found).weight)  # or else most have abstained
+            limit_s = self._limit_s(for_trainers=is_held and may_come)
+            if has_moved:
+                stalled_s, before = 0.0, found
+            elif stalled_s >= limit_s:
+                return found if is_held else None
+            else:  # relays remember answers, so only this shows that a quorum is still there
+                await self._survey(hold_s)
+            self.awaited = "sites with half of the weight to score" if is_held else "a majority of cells to hold"
+            await asyncio.sleep(began + hold_s - now())
+            stalled_s += hold_s
+            hold_s = min(HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8))
+
+    def _limit_s(self, *, for_trainers: bool) -> float:
+        limit_s = ABSENT_GRACES * self._context.grace_s + self._context.slowness * self._schedule.seal_s
+        is_patient = for_trainers and not self._is_hurried()
+        return max(limit_s, LEAST_TRAINERS_S, self._schedule.duration_s) if is_patient else limit_s
+
+    async def _survey(self, hold_s: float, spare_s: float = 0) -> dict[int, Assessment]:
+        if not self._is_quorum(surveys := await self._assess(Survey(hold_s), spare_s)):
+            raise NoQuorum
+        return surveys
+
+    async def _assess(self, request: Survey | Assess, spare_s: float) -> dict[int, Assessment]:
+        """A relay waits a little longer than it lets its members."""
+        answers = await self._ask(Relay(request, request.hold_s + self._context.patience_s / 2), spare_s)
+        return {cell: answer.assessment for cell, answer in answers.items()}
+
+    async def _ask(self, request: Relay, spare_s: float = 0) -> dict[int, Relayed]:
+        answers = await canvass(self._context, request, spare_s=spare_s)
+        for answer in answers.values():
+            if isinstance(answer.slot.decided, Seal):
+                raise Decided(answer.slot.decided)
+            if answer.refused:
+                self._round = max(self._round, answer.slot.promised.round if answer.slot.promised else 0)
+                raise NoQuorum
+        return answers
+
+    def _is_most(self, weight: int) -> bool:
+        return 2 * weight > self._total_weight
+
+    def _is_quorum(self, by_cell: dict[int, Assessment]) -> bool:
+        cells = self._context.topology.cells
+        return sum(each.ready >= majority(len(cells[cell])) for cell, each in by_cell.items()) >= majority(len(cells))
+
+
+def _passes(outcome: Outcome) -> int:
+    return outcome.candidates[0].passes if outcome.candidates else 0
+
+
+def _withheld(found: Assessment) -> Withheld:
+    return found.withheld or Withheld()

@@ -1,0 +1,173 @@
+"""One site's way from the average to the decided seal, and its answers to peers.
+
+Any site may propose, and all have a place in one seeded order. A site takes its turn once it has heard of no attempt
+for a number of gaps that grows with the logarithm of its place. So without faults only the first proposes, and however
+many are down, few start together. A gap grows with the time that the seal has taken, so an outage sees few attempts.
+"""
+
+import math
+from collections.abc import Awaitable, Callable
+from random import Random
+
+import msgspec
+
+from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
+from skerry.cell.voter import Voter
+from skerry.formats import messages as m
+from skerry.formats.align import Outcome
+from skerry.formats.manifest import SEAL_SLOT, Manifest, Seal
+from skerry.formats.plan import Plan
+from skerry.formats.series import SEAL
+from skerry.formats.status import Waiting
+from skerry.merge.pieces.fetcher import PieceFetcher
+from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.seal.assessor import Assessor
+from skerry.merge.seal.canvass import NoQuorum, Relayer
+from skerry.merge.seal.proposer import Proposer
+from skerry.waiting import change, now, race, until
+
+GAP_SHARE = 0.125  # of the time since aligning or the last outage ended
+AWAITS_SEALED, AWAITS_CANDIDATE = "the sealed correction", "the correction that is to be judged"
+SEAL_BYTES = 1000  # about what the decision takes
+
+
+def proposers(plan: Plan) -> list[int]:
+    return Random(plan.seed).sample(range(len(plan.sites)), len(plan.sites))
+
+
+def gaps_before(place: int) -> float:
+    return math.log2(1 + place)
+
+
+class Sealing:
+    def __init__(
+        self, context: Context, voter: Voter, store: PieceStore, assessor: Assessor, is_hurried: Callable[[], bool]
+    ) -> None:
+        self._context, self._voter, self._store, self._is_hurried = context, voter, store, is_hurried
+        self._assessor, self._relayer = assessor, Relayer(context)
+        self._proposer: Proposer | None = None
+        self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
+        self.began_at: float | None = None
+
+    async def open(self) -> None:
+        """What the site has voted for, or learned, must outlast whatever aligning clears away after a restart."""
+        for stored in (await self._store.get(SEAL, [0])).values():
+            self._voter.learn(msgspec.msgpack.decode(stored, type=Seal))
+        slot = self._voter.memory.slot(SEAL_SLOT)
+        for seal in (slot.decided, *(slot.accepted or ())):
+            if isinstance(seal, Seal):
+                self._assessor.keep(seal.correction)
+
+    async def run(self, average: Manifest, align: Callable[[], Awaitable[Outcome]]) -> Seal:
+        """Align, and return the decision once it is on disk. A latecomer may hear of it at any time."""
+        context = self._context
+        weights = {entry.site: entry.weight for entry in average.contributors}
+        self._assessor.begin(weights.get(context.name(context.me), 0))
+        is_over = self._voter.seal() or context.peers.sealed
+        await race(self._take_part(None if is_over else align, sum(weights.values())), self._learn())
+        seal = self._voter.seal()
+        assert seal
+        self.began_at = self.began_at or now()
+        self._assessor.stop()
+        await self._store.put(SEAL, {0: msgspec.msgpack.encode(seal)})
+        correction = seal.correction.digest.hex() if seal.correction else None
+        context.emit("sealed", correction=correction, cut_short=seal.cut_short)
+        return seal
+
+    async def answer(self, peer: int, request: m.Relay | m.Survey | m.Assess | m.Prepare | m.Accept) -> object:
+        if isinstance(request, m.Relay):
+            if isinstance(request.request, m.Learn):
+                self._voter.learn(request.request.value)
+            elif decided := self._voter.seal():
+                return m.Relayed(slot=m.Slot(decided=decided), refused=True)
+            return await self._relayer.answer(request)
+        hold_s = request.hold_s if isinstance(request, m.Survey | m.Assess) else 0
+        self._busy_until = max(self._busy_until, now() + hold_s + self._context.patience_s)
+        if isinstance(request, m.Survey | m.Assess):
+            if self._voter.seal():  # the proposer is about to hear of it
+                return m.Assessment(ready=int(isinstance(request, m.Survey)))
+            if self._voter.memory.slot(SEAL_SLOT).accepted:
+                self._assessor.end_aligning()
+            return await self._assessor.answer(request)
+        if isinstance(request, m.Accept) and isinstance(seal := request.value, Seal):
+            self._assessor.end_aligning()
+            if not self._assessor.holds(seal.correction):
+                if not self._voter.seal():
+                    self._assessor.take_up(seal.correction)
+                return m.Vote(False, 0, {})
+        return await self._voter.vote(peer, request)
+
+    def waiting(self) -> list[Waiting]:
+        context = self._context
+        down = context.names_down(context.topology.neighbours(context.me))
+        if self._voter.seal():
+            return [Waiting(AWAITS_SEALED, down)]
+        if (blockers := self._assessor.blockers()) is not None:
+            return [Waiting(AWAITS_CANDIDATE, context.names(blockers))]
+        if self._proposer and self._proposer.awaited:
+            return [Waiting(f"{self._proposer.awaited} the correction", down)]
+        return [Waiting("a majority of cells to judge the correction and vote", down)]
+
+    async def _learn(self) -> None:
+        """From a vote, a notice, the cell's memory, or any neighbour that has finished."""
+        context, voter = self._context, self._voter
+        fetcher = PieceFetcher(
+            context,
+            self._store,
+            SEAL,
+            purpose=Purpose.SEAL,
+            piece_bytes=SEAL_BYTES,
+            route=lambda *_: context.peers.sealed,
+        )
+
+        async def pull() -> None:
+            (piece,) = await fetcher.obtain([0])
+            voter.learn(msgspec.msgpack.decode(piece, type=Seal))
+
+        try:
+            await race(pull(), until(voter.seal, voter.changed))
+        finally:
+            fetcher.close()
+
+    async def _take_part(self, align: Callable[[], Awaitable[Outcome]] | None, total_weight: int) -> None:
+        context, assessor = self._context, self._assessor
+
+        async def take_turns() -> None:
+            assert align
+            assessor.end_aligning(await align())
+
+        if align:
+            await race(take_turns(), until(lambda: assessor.has_ended, assessor.changed))
+        else:
+            assessor.end_aligning()
+            self._busy_until = now() + context.patience_s
+        self.began_at = now()
+        context.emit("sealing")
+        self._proposer = Proposer(context, self._voter, total_weight, self._is_hurried)
+        order = proposers(context.plan)
+        gaps = gaps_before(order.index(context.me))
+        while True:
+            await self._until_turn(self.began_at, gaps)
+            context.emit("proposing")
+            try:
+                return self._voter.learn(await self._proposer.attempt(self._gap_s(self.began_at, now())))
+            except NoQuorum:  # it may be this site's own fault, so others go first next time
+                gaps = gaps_before(len(order)) + context.random.random()
+                self._busy_until = max(self._busy_until, now())
+
+    async def _until_turn(self, began_at: float, gaps: float) -> None:
+        context, voter = self._context, self._voter
+        while True:
+            if not (voter.incarnation and context.reaches_quorum()):
+                await until(
+                    lambda: voter.incarnation and context.reaches_quorum(), voter.changed, context.peers.changed
+                )
+                self._busy_until = max(self._busy_until, now())
+            quiet_at = max(began_at, self._busy_until)
+            if now() >= (turn_at := quiet_at + gaps * self._gap_s(began_at, quiet_at)):
+                return
+            await change(context.peers.changed, deadline=turn_at)
+
+    def _gap_s(self, began_at: float, moment: float) -> float:
+        return max(self._context.patience_s, GAP_SHARE * (moment - max(began_at, self._context.peers.recovered_at)))

@@ -1,0 +1,174 @@
+"""Keeps wild readings, such as a logger's 999999, out of a site's batches. It knows nothing of the model.
+
+A reading is wild if it lies many times the width of its column's range outside that range. The range holds nine tenths
+of the *distinct* values in a sample of the site's own rows. So an error code counts once however often it occurs, and
+so do the zeros of a column that is mostly zero. No width counts as less than the fleet's spread, once that is known.
+
+A wild feature is pulled in to just outside the range, since it may be just what marks a rare fault. A row with a wild
+target has nothing to teach, and gives its place to another row of the batch. But where most rows have one, and the loss
+is the user's own, it marks a gap that the loss masks, and the rows stay. See `Tamed` for how such a mask still works.
+
+The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
+trip do, has shown that they are real, and they pass.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from skerry.data import nested
+from skerry.tasks.scaling.moments import Moments
+from skerry.tasks.scaling.tamed import Tamed
+from skerry.tensors.scales import Floats
+
+Readings = np.typing.NDArray[np.float32]
+
+WILD_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
+ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999)  # these are wild from one width on
+TRIMMED = 0.05  # of the distinct values, at each end
+FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
+USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
+REAL_WIDTHS = 512.0  # no reading is real beyond this
+MOST_EVIDENCE = 64  # wild values of a column
+MOST_SURPRISE = 3.0  # in deviations of their targets
+PROOF = 5.0  # in standard errors
+FIRST_BATCHES = 32  # in which all ranges are measured anew whenever the sample has doubled
+MOST_COLUMNS, MOST_VALUES, LEAST_ROWS, MOST_ROWS = 4096, 2**18, 128, 2048
+
+
+class Columns:
+    """Of one tensor of the batches: the last axes that have had the same size in all of them."""
+
+    def __init__(self, shape: torch.Size) -> None:
+        self.shape = next(shape[axis:] for axis in range(1, len(shape) + 1) if shape[axis:].numel() <= MOST_COLUMNS)
+        self.size = self.shape.numel()
+        self.moments = Moments.none(self.size)
+        self._sample, self._random = np.zeros((0, self.size), np.float32), np.random.default_rng(0)
+        self._room = min(MOST_ROWS, max(LEAST_ROWS, MOST_VALUES // self.size))
+        self._fleets: Floats = np.zeros(1)
+        self._batches, self._range = 0, np.zeros((3, self.size))  # its low end, its high end, and its width
+        self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, int], dict[float, Floats]]()
+
+    def fitted(self, shape: torch.Size) -> "Columns":
+        tails = (self.shape[axis:] for axis in range(len(self.shape) + 1))
+        shared = next(tail for tail in tails if shape[1:][len(shape) - 1 - len(tail) :] == tail)
+        return self if shared == self.shape else Columns(torch.Size([0, *shared]))
+
+    def tamed(self, values: Tensor, measuring: bool, fleets: Floats | None) -> tuple[Tensor, Tensor | None]:
+        """Also says which values were wild, if any were. Those that seem so get a second look, beside their batch."""
+        rows = self._rows_of(values)
+        self._batches += 1
+        self._fleets = fleets if fleets is not None and fleets.size in (1, self.size) else np.zeros(1)
+        is_due = self._batches.bit_count() == 1 and self._batches <= FIRST_BATCHES
+        doubted = self.wild(np.stack([np.fmin.reduce(rows), np.fmax.reduce(rows)])).any(0)
+        if measuring or is_due or doubted.any():
+            older = self._sample[self._random.permutation(len(self._sample))]
+            self._sample = np.concatenate([rows[:: math.ceil(len(rows) / self._room)], older])[: self._room]
+            self._range[:, doubted | is_due] = _range(self._sample[:, doubted | is_due])
+        wild = self.wild(rows) if doubted.any() or is_due else np.zeros((1, 1), bool)
+        if measuring:
+            tame = torch.from_numpy(np.where(wild, np.nan, rows)[:: rows.size // MOST_VALUES | 1])
+            self.moments = self.moments.pooled(Moments.of(tame, torch.arange(self.size), self.size))
+        if not (wild.any() and (wild := wild & self.wild(rows, self._widths)).any()):
+            return values, None
+        low, high, width = self._range
+        is_wild = torch.from_numpy(wild).view(values.shape).to(values.device)
+        pulled_in = torch.from_numpy(rows.clip(low - width, high + width)).view(values.shape).to(values)
+        return Tamed.of(torch.where(is_wild, pulled_in, values), values), is_wild
+
+    def weigh(self, values: Tensor, wild: Tensor, targets: "Columns", wanted: Tensor) -> None:
+        """Whether wild readings are real, by their rows' targets. Each value counts once."""
+        rows = self._rows_of(values)
+        cells = np.argwhere(wild.reshape(rows.shape).cpu().numpy() & ~self.wild(rows, REAL_WIDTHS))
+        surprises = targets.surprises(wanted) if len(cells) else np.zeros(0)
+        for row, column in cells[:MOST_EVIDENCE].tolist():
+            if len(evidence := self._evidence.setdefault((column, targets.size), {})) < MOST_EVIDENCE:
+                evidence[rows[row, column]] = surprises[row * len(surprises) // len(rows)]
+                if abs(np.sum([*evidence.values()], 0)).max() > max(len(evidence), PROOF * math.sqrt(len(evidence))):
+                    self._widths[column] = REAL_WIDTHS
+
+    def surprises(self, targets: Tensor) -> Floats:
+        """Of each row and column, in deviations from the site's mean. A gap or a wild target says nothing."""
+        rows, usual = self._rows_of(targets), np.ma.masked_invalid(self._sample.clip(*self._range[:2]))
+        deviations = (np.ma.masked_invalid(rows) - usual.mean(0)) / usual.std(0)
+        known = np.where(self.wild(rows), 0, deviations.filled(0)).clip(-MOST_SURPRISE, MOST_SURPRISE)
+        return np.asarray(known.reshape(len(targets), -1, self.size).mean(1))
+
+    def _rows_of(self, values: Tensor) -> Readings:
+        return values.detach().reshape(-1, self.size).float().cpu().numpy()
+
+    def wild(self, rows: Readings, widths: Floats | float = WILD_WIDTHS) -> Any:
+        """NaN and infinity are gaps, which a model may take, and which otherwise get their row skipped."""
+        low, high, width = self._range
+        margin = np.where(np.isin(np.abs(rows), ERROR_CODES), 1, widths) * np.maximum(width, self._fleets)
+        return ((rows < low - margin) | (rows > high + margin)) & np.isfinite(rows)
+
+
+class Screen:
+    """`columns` has the tensors of floats, by their places from a batch's end. Moments grow while `measuring`."""
+
+    def __init__(self) -> None:
+        self.columns: dict[int, Columns] = {}
+        self.fleet_spreads: dict[int, Floats] = {}
+        self.measuring, self.wild_rows = False, 0
+        self.has_own_loss = False  # the user's code, which may mask targets by their value
+        self._target_rows = self._marked_rows = 0
+        self.first_wild: tuple[int, int] | None = None  # its tensor and its column
+
+    def __call__(self, batch: Any) -> Any:
+        leaves = list(nested.leaves(batch))
+        tensors = [place for place, leaf in enumerate(leaves) if isinstance(leaf, Tensor)]
+        wild, features = {}, []
+        for number, place in enumerate(tensors, -len(tensors)):
+            if (leaf := leaves[place]).is_floating_point() and leaf.ndim and leaf.numel() and not leaf.is_sparse:
+                columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
+                leaves[place], found = columns.tamed(leaf, self.measuring, self.fleet_spreads.get(number))
+                marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
+                if found is not None and number != -1:
+                    features.append((columns, leaf, found))
+                for each, values, cells in features if number == -1 else ():
+                    each.weigh(values, cells, columns, leaf)
+                if found is not None and not marks_gaps:
+                    wild[place] = found.reshape(len(leaf), -1).any(1)
+                    column = int(found.reshape(-1, columns.size).any(0).nonzero()[0])
+                    self.first_wild = self.first_wild or (number, column)
+        if not any(isinstance(leaf, Tamed) for leaf in leaves):
+            return batch
+        self.wild_rows += max((int(rows.sum()) for rows in wild.values()), default=0)
+        bad = wild.get(tensors[-1])
+        lengths = {getattr(leaf, "shape", ())[:1] for leaf in leaves if leaf is not None}
+        if bad is not None and len(lengths) == 1 and not bad.all():
+            order, good = torch.arange(len(bad), device=bad.device), (~bad).nonzero()[:, 0]
+            order[bad] = good[order[: int(bad.sum())] % len(good)]
+            leaves = [leaf if leaf is None else leaf[order.to(leaf.device)] for leaf in leaves]
+        return nested.with_leaves(batch, iter(leaves))
+
+    def _marks_gaps(self, wild: Tensor | None, rows: int) -> bool:
+        self._target_rows += rows
+        self._marked_rows += 0 if wild is None else int(wild.reshape(rows, -1).any(1).sum())
+        return self.has_own_loss and 2 * self._marked_rows > self._target_rows
+
+    def name(self, place: int, column: int, known: Iterable[Sequence[str]]) -> str:
+        """`known` are the names of the features of each table that was read."""
+        shape = self.columns[place].shape if place in self.columns else ()
+        width = shape[-1] if shape else 1
+        if place == -1 and len(self.columns) > 1:
+            return "the target" if width == 1 else f"target {column % width}"
+        names = next((names for names in known if len(names) == width), None)
+        return f"the feature {names[column % width]}" if names else f"feature {column % width}"
+
+
+def _range(sample: Readings) -> Floats:
+    ordered = np.sort(np.where(np.isfinite(sample), sample, np.nan), 0).astype(np.float64)
+    ranks = np.cumsum(np.diff(ordered, axis=0, prepend=-np.inf) > 0, 0)  # among the distinct values, from 1
+    distinct, each = ranks[-1], np.arange(sample.shape[1])
+    trimmed = np.where(distinct > 2, np.ceil(TRIMMED * distinct), 0)
+    low, high = (ordered[(ranks >= rank).argmax(0), each] for rank in (trimmed + 1, distinct - trimmed))
+    least = (distinct < FEW_VALUES) * np.maximum(1, np.abs(low) * (low == high))
+    rests = np.count_nonzero(sample == 0, axis=0) >= max(LEAST_ZEROS, USUAL_ZEROS * len(sample))
+    low, high = np.where(rests, np.minimum(low, 0), low), np.where(rests, np.maximum(high, 0), high)
+    return np.stack([low, high, np.maximum(high - low, least)])

@@ -1,0 +1,46 @@
+"""Has a site's task, or a user's loop, judge a candidate."""
+
+from collections.abc import Generator
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from torch import nn
+
+from skerry.fleet.bundle import Bundle
+from skerry.formats.withheld import Withheld
+from skerry.learning.align.judging import Judging
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.objective import Objective
+from skerry.tensors.state import State
+from skerry.trainer.aligning.loop_gradients import LoopGradients
+from skerry.trainer.aligning.loop_guesses import loop_guesses
+from skerry.trainer.initial import initial_weights, site_task
+from skerry.trainer.scoring import site_info
+
+Gradients = TaskGradients | LoopGradients
+
+
+def judge(
+    bundle: Bundle,
+    model: nn.Module,
+    rows: int,
+    gradients: Gradients | None,
+    average: State,
+    candidate: State,
+    *,
+    adjusts: bool = False,
+) -> Generator[Any, None, Withheld]:
+    """Yields batches to a user's loop, which alone knows its loss. The states are in the units that sites train in."""
+    if not gradients:
+        return Withheld(rows, 1)
+    states = {"average": average} | ({} if candidate is average else {"final": candidate})
+    states |= {"parent": initial_weights(bundle)} if bundle.plan.parent is not None else {}
+    judging = Judging(site_info(bundle), rows, bundle.plan.training, model, states, adjusts)
+    if isinstance(gradients, TaskGradients):
+        return judging.by_task(gradients)
+    objective = Objective(None)
+    with suppress(Exception):
+        task = site_task(bundle)
+        objective = task.objective(model, task.site_data(site_info(bundle)))
+    return (yield from judging.by_loop(gradients, objective.kind, partial(loop_guesses, model, gradients, objective)))

@@ -1,0 +1,71 @@
+"""What a model guesses for a loop's withheld rows. The loop may change them first, so the model is watched as it runs.
+
+A loop that only makes its rows harder, as mixup does, has a model that does no worse on them as they are. Any other
+must like the rows' targets at least as well as the model's outputs, which it will not if it scales or mixes them.
+Failing both, there are no guesses, and models are judged by the loop's loss alone.
+"""
+
+import math
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager, suppress
+from itertools import count
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from skerry.data.batches import for_model
+from skerry.learning.align.judging import Tried
+from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.scoring import evaluating, prediction
+from skerry.trainer.aligning.loop_gradients import LoopGradients
+
+SURE = 30.0  # as a logit
+
+
+def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objective) -> Generator[Any, None, Tried]:
+    parts = [each for batch in gradients.withheld if objective.kind and (each := split(for_model(batch, model)))]
+    calls, places = list[Tensor](), dict[int, int]()  # the outputs of each call, and which batch it got
+
+    def note(_: nn.Module, inputs: tuple[Any, ...], outputs: Tensor) -> None:
+        with suppress(Exception):
+            places[len(calls)] = next(place for place, part in enumerate(parts) if inputs[0].equal(part[0][0]))
+        calls.append(outputs)
+
+    losses = yield from gradients.score(_hooked(model, note) if parts else None)
+    loss = sum(losses) / len(losses) if losses else math.nan
+    if not calls:
+        return loss, losses, []
+    is_proven = bool(places) and objective.kind != "quantities"
+    if not places:
+        with suppress(Exception), evaluating(model):
+            pairs = [(model(*features), targets) for features, targets in parts]
+            if sum(objective.of_outputs(*pair).item() for pair in pairs) / len(pairs) <= loss:
+                return loss, losses, [prediction(objective, *pair) for pair in pairs]
+        places = {call: call * len(losses) // len(calls) % len(parts) for call in range(len(calls))}
+    if not is_proven:
+        numbers = count()
+
+        def perfect(_: nn.Module, __: object, outputs: Tensor) -> Tensor:
+            with suppress(Exception):
+                return 0 * outputs + _perfect(objective, outputs, parts[places[next(numbers)]][1]).to(outputs)
+            return outputs
+
+        is_proven = sum((yield from gradients.score(_hooked(model, perfect)))) <= sum(losses)
+    firsts = {place: call for call, place in reversed(places.items())} if is_proven else {}
+    with suppress(Exception):
+        return loss, losses, [prediction(objective, calls[firsts[at]], parts[at][1]) for at in sorted(firsts)]
+    return loss, losses, []
+
+
+def _perfect(objective: Objective, outputs: Tensor, targets: Tensor) -> Tensor:
+    if (axis := class_axis(outputs, targets)) is not None:
+        return torch.full_like(outputs, -SURE).scatter(axis, targets.long().clamp_min(0).unsqueeze(axis), 0)
+    is_logit = objective.kind == "flags" and not objective.gives_chances
+    return (SURE * (2 * targets.float() - 1) if is_logit else targets).reshape(outputs.shape)
+
+
+@contextmanager
+def _hooked(model: nn.Module, hook: Callable[..., Tensor | None]) -> Iterator[None]:
+    with model.register_forward_hook(hook):
+        yield

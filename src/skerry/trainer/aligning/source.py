@@ -1,0 +1,80 @@
+"""Where a site's gradients for aligning come from: its task, or a user's loop, which is watched while it trains."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, nullcontext
+from functools import partial
+from typing import Any
+
+from skerry.data.nested import rows_in
+from skerry.fleet.bundle import Bundle
+from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.align.sample import BatchSample
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.objective import Loss
+from skerry.trainer.aligning.judging import Gradients
+from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
+from skerry.trainer.aligning.loop_losses import StandIn
+from skerry.trainer.aligning.loop_rows import split_loader
+from skerry.trainer.feed import Batch, Loader
+from skerry.trainer.initial import site_task
+from skerry.trainer.intake import Intake
+from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.reporter import Reporter
+from skerry.trainer.schedules import Schedules
+from skerry.trainer.scoring import site_info
+from skerry.trainer.trainee import Trainee
+
+
+class GradientSource:
+    def __init__(
+        self,
+        bundle: Bundle,
+        trainee: Trainee,
+        intake: Intake,
+        reporter: Reporter,
+        watch: OptimizerWatch,
+        loss: Loss | None,
+    ) -> None:
+        self._bundle, self._trainee, self._intake, self._reporter = bundle, trainee, intake, reporter
+        self.loop: Loop | None = Loop(trainee.model, watch, loss, is_running=False)  # None where a task trains
+        self._task_gradients: TaskGradients | None = None
+        self._stand_in, self._sample = StandIn(partial(site_task, bundle), trainee.model), BatchSample(trainee.rows)
+        self._batches: Iterator[Any] = iter(())
+        self._withheld: Iterable[Any] = ()
+
+    def take_task(self, gradients: TaskGradients | None) -> None:
+        self.loop, self._task_gradients = None, gradients
+        if gradients:
+            gradients.on_error = self._reporter.note_pass_error
+
+    def batches(self, loader: Loader[Batch]) -> Iterator[Any]:
+        """Those to train on, which the passes go on with. A loop's rows are split here, and a task's already are."""
+        plan = self._bundle.plan
+        if plan.align and self.loop:
+            loader, withheld = split_loader(loader, sites=len(plan.sites), seed=plan.seed)
+            self._withheld = self._sample if withheld is None else withheld
+        self._batches = self._intake.batches(self._trainee.feed.batches(loader))
+        return self._batches
+
+    def watching(self, batch: Any) -> AbstractContextManager[None]:
+        """Around the loop's work on each batch that trains."""
+        if self._withheld is self._sample:
+            self._sample.see(batch, rows_in(batch))
+        lacks_loss = self._bundle.plan.align and self.loop and not self.loop.loss
+        return self._stand_in.comparing(batch) if lacks_loss else nullcontext()
+
+    def gradients(self, *, loop_is_running: bool) -> Gradients | None:
+        bundle, trainee, reporter = self._bundle, self._trainee, self._reporter
+        if not self._intake.may_add_gradients(self._batches):
+            return None
+        if (loop := self.loop) is None:
+            return self._task_gradients
+        loop.is_running = loop_is_running
+        if not (loop_is_running or loop.loss or loop.watch.rivalry):
+            loop.loss = self._stand_in.loss
+        schedules = Schedules(trainee.schedulers(loop.watch.optimizers))
+        shift = ClassShift(partial(site_task, bundle), trainee.model, site_info(bundle))
+        gradients = LoopGradients(loop, self._batches, self._withheld, schedules, shift, reporter.note_pass_error)
+        if gradients.absence:
+            reporter.problem = reporter.problem or f"it takes no part in aligning: {gradients.absence}"
+        return gradients

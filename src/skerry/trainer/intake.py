@@ -1,0 +1,98 @@
+"""What each batch passes on its way to the loop, and the site's votes on the fleet's loss and scales."""
+
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
+from typing import Any, cast
+
+import torch
+
+from skerry.daemon.folder import StateFolder
+from skerry.data.batches import Rows, labels_of
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.formats.plan import Kind
+from skerry.learning.statistics.scales import LEAST_BATCHES
+from skerry.storage.files import write_atomically
+from skerry.tasks.conversion import is_scaled, scalers_of, screen_of, screened
+from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.undo import random_state_kept
+from skerry.trainer.initial import build_model, site_task
+from skerry.trainer.proof import is_better_unscaled, most_batches, trial_s
+from skerry.trainer.trainee import Trainee
+
+UNJUDGED_BATCHES = 4
+
+
+class Intake:
+    """A task's rows are checked before the run. Those of a loop show only as it takes them."""
+
+    def __init__(self, bundle: Bundle, trainee: Trainee, loss: Loss | None) -> None:
+        self._bundle, self._trainee, self._loss = bundle, trainee, loss
+        self._objective, self._has_flags = Objective(None), cast(bool | None, None)
+        self._sample: list[Any] | None = []
+        screen_of(trainee.model).has_own_loss = True  # until a task says otherwise
+
+    def take_task(self, objective: Objective, *, unscaled: bool) -> None:
+        self._objective, self._sample = objective, None
+        screen_of(self._trainee.model).has_own_loss = objective.own_loss is not None
+        self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)
+
+    def batches(self, source: Iterator[Any]) -> Iterator[Any]:
+        for batch in source:
+            self._follow_fleet()
+            if (sample := self._sample) is not None and not isinstance(batch, Exception):
+                sample.append(batch)
+                if self._trainee.mixer.scales.own.batches:
+                    self._sample = None
+                elif len(sample) >= min(LEAST_BATCHES - 1, most_batches(batch)):
+                    self._sample = None
+                    self._check_loop(sample)
+            yield screened(self._trainee.model, batch)
+
+    def may_add_gradients(self, batches: Iterator[Any]) -> bool:
+        """A site that never trained was never judged, so it may only if its readings are about standard."""
+        trainee, training = self._trainee, self._bundle.plan.training
+        if trainee.refusal or trainee.steps or self._bundle.name in training.keep_outliers:
+            return not trainee.refusal
+        screen_of(trainee.model).measuring = True
+        deque(islice(batches, UNJUDGED_BATCHES), maxlen=0)
+        screen_of(trainee.model).measuring = False
+        return not trainee.mixer.scales.has_raw_readings
+
+    def _follow_fleet(self) -> None:
+        has_flags = self._trainee.mixer.scales.has_flags
+        if has_flags in (None, self._has_flags) or self._bundle.plan.training.loss:
+            return
+        self._has_flags = has_flags
+        kind: Kind = "flags" if has_flags else "quantities"
+        with suppress(OSError):
+            write_atomically(StateFolder(self._bundle.state_dir).targets, kind.encode())
+        if self._objective.kind not in (None, "classes", kind):
+            self._objective.kind = kind
+            for scaler in scalers_of(self._trainee.model):
+                if isinstance(scaler, OutputScaler):
+                    scaler.trained_batches = 0  # so that it watches the new loss
+
+    def _check_loop(self, sample: list[Any]) -> None:
+        """A loop may standardise its batches itself, and then its model meets no raw readings."""
+        labels = labels_of(sample[0])
+        if not (is_scaled(self._trainee.model) or (labels is not None and labels.is_floating_point())):
+            return
+        with random_state_kept():
+            plan, task = self._bundle.plan, site_task(self._bundle)
+            model, objective = build_model(self._bundle, task), Objective(None, self._loss or task.loss)
+            with suppress(Exception):
+                rows = Rows(*map(torch.cat, zip(*sample, strict=True)))
+                objective = Objective.of(objective.own_loss, model, rows, task.kind)
+        is_in_doubt = plan.training.standardize and is_scaled(self._trainee.model)
+        try:
+            unscaled = is_in_doubt and is_better_unscaled(
+                task, model, objective, sample, trial_s(plan), in_loop=self._trainee.model
+            )
+        except BadInput:
+            StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)  # starting again would not help
+            raise
+        self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)

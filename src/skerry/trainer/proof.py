@@ -1,0 +1,181 @@
+"""Checks on a site's own rows that standardising suits the model, before anything depends on it.
+
+The measure is the same model on rows that were standardised by hand. Mostly one batch settles it: the model with its
+scalers gets the very same gradient. If it does not, short trials show whether it learns as well all the same, with its
+scalers or on raw readings. If neither does, the task is refused.
+"""
+
+import copy
+import itertools
+import math
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from skerry.data import nested
+from skerry.data.batches import Data, for_model, shuffled
+from skerry.errors import BadInput
+from skerry.formats.plan import Plan
+from skerry.learning.recipe import Recipe
+from skerry.tasks.conversion import measure_scales, scalers_of
+from skerry.tasks.loading import Task
+from skerry.tasks.objective import Objective, split
+from skerry.tasks.scaling.screen import Columns, Screen
+from skerry.tasks.tracing.passes import floats_in
+from skerry.tasks.undo import random_state_kept
+from skerry.tensors.scales import is_identity
+
+BATCHES, BATCH_ROWS, MOST_BYTES = 128, 32, 64 << 20
+SAME_GRADIENT = 0.15  # of its length; the two ways of measuring differ by chance
+TRIAL_STEPS = (256, 1024)
+AS_GOOD, TOO_BAD = 0.01, 0.05  # in R², or in shares of the first loss
+CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
+LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
+
+
+def sampled(data: Data) -> list[Any]:
+    batches = shuffled(data, BATCH_ROWS, [0])
+    return list(itertools.islice(batches, most_batches(next(batches))))
+
+
+def most_batches(batch: Any) -> int:
+    return max(2, min(BATCHES, MOST_BYTES // max(1, nested.size_bytes(batch))))
+
+
+def trial_s(plan: Plan) -> float:
+    return max(LEAST_TRIAL_S, TRIAL_SHARE * plan.cutoff_s)
+
+
+def is_better_unscaled(
+    task: Task,
+    model: nn.Module,
+    objective: Objective,
+    batches: Sequence[Any],
+    most_s: float = LEAST_TRIAL_S,
+    in_loop: nn.Module | None = None,
+) -> bool:
+    """`model` is converted, and is left as it is. Raises `BadInput` if it trains badly either way.
+
+    `in_loop` is its twin, which a user's loop has been running in its own way.
+    A model that fails on standardised rows, such as one that reads a category from a column, has no measure to miss.
+    """
+    screen, trials = Screen(), None
+    screen.measuring = True
+    with suppress(Exception), random_state_kept(), torch.enable_grad():
+        raw = [screen(for_model(batch, model)) for batch in batches]
+        if not all(is_identity(columns.moments.scales()) for columns in screen.columns.values()):
+            trials = _Trials(task, model, objective, raw, [_by_hand(batch, screen) for batch in raw])
+    if trials is None:
+        return False
+    if any(scaler.is_too_coarse for scaler in scalers_of(in_loop or trials.models["scaled"])):
+        problem = "and autocast keeps too few of their digits for the final model to read them"
+    else:
+        way, wanted, best = "scaled", 0.0, 0.0
+        with suppress(Exception), random_state_kept(), torch.enable_grad():
+            way, wanted, best = trials.best_way(most_s)
+        if way:
+            return way == "raw"
+        problem = (
+            "and skerry cannot standardise them inside this model. In a short trial it scored "
+            f"{100 * wanted:.0f} on standardised rows, and at best {100 * best:.0f} on these"
+        )
+    arguments = [_argument("features", "axis", screen.columns[min(screen.columns)])]
+    if objective.kind in ("quantities", None) and -1 in screen.columns:
+        arguments.append(_argument("targets", "target_axis", screen.columns[-1]))
+    remedy = f"End build_model with: return skerry.Standardized(model, {', '.join(arguments)})"
+    raise BadInput(f"{task.name}: the readings are in raw units, {problem}. {remedy}")
+
+
+def _argument(name: str, axis_name: str, columns: Columns) -> str:
+    """The signals lie along the axis on which the readings' sizes differ most."""
+    sizes = np.log(np.hypot(columns.moments.mean, columns.moments.spread) + 1e-30).reshape(columns.shape or (1,))
+    axis = max(range(-1, -1 - sizes.ndim, -1), key=lambda axis: sizes.var(axis).mean())
+    return f"{name}={sizes.shape[axis]}" + f", {axis_name}={axis}" * (axis != -1)
+
+
+class _Trials:
+    def __init__(self, task: Task, model: nn.Module, objective: Objective, raw: list[Any], by_hand: list[Any]) -> None:
+        self._task, self._objective, self._judging = task, objective, max(1, len(raw) // 8)
+        self._batches = {"scaled": raw, "raw": raw, "by hand": by_hand}
+        self.models = {way: copy.deepcopy(model).train() for way in self._batches}
+        for way, each in self.models.items():
+            for scaler in scalers_of(each):
+                scaler.measuring = False
+                if way == "by hand" or not scaler.scaling.given:
+                    scaler.values.copy_(torch.tensor([[0.0], [1.0]]))
+        measure_scales(self.models["scaled"], objective.loss, raw[:BATCH_ROWS])
+        self._first_loss = self._loss("by hand", self.models["by hand"])
+
+    def best_way(self, most_s: float) -> tuple[str, float, float]:
+        """Which of "scaled" and "raw" to take, or "" for neither. Also gives the merit by hand, and the best other."""
+        if self._is_equivalent():
+            return "scaled", 0.0, 0.0
+        for steps in TRIAL_STEPS:
+            (by_hand, taken), merits = self._merit("by hand", steps, most_s), dict[str, float]()
+            for way in ("scaled", "raw"):
+                merits[way] = self._merit(way, taken)[0]
+                if merits[way] >= by_hand - AS_GOOD:
+                    return way, by_hand, merits[way]
+            if taken < steps:
+                break
+        way = max(merits, key=merits.__getitem__)
+        will_do = merits[way] >= (by_hand - TOO_BAD) * (1 if taken == steps else CUT_SHORT)
+        return way if will_do else "", by_hand, merits[way]
+
+    def _is_equivalent(self) -> bool:
+        gradients = []
+        for way in ("scaled", "by hand"):
+            torch.manual_seed(0)
+            model = copy.deepcopy(self.models[way])
+            torch.autograd.backward(self._objective.loss(model, self._batches[way][0]))
+            gradients.append(torch.cat([p.grad.to_dense().flatten() for p in model.parameters() if p.grad is not None]))
+        return bool((gradients[0] - gradients[1]).norm() <= SAME_GRADIENT * gradients[1].norm())
+
+    def _merit(self, way: str, steps: int, most_s: float = math.inf) -> tuple[float, int]:
+        """From 0 to 1, on batches that did not train. Also returns the steps that there was time for."""
+        torch.manual_seed(0)
+        model, began_s = copy.deepcopy(self.models[way]), time.thread_time()
+        recipe = Recipe(model, None, self._task.build_optimizer, self._objective.loss)
+        for step, batch in zip(range(steps), itertools.cycle(self._batches[way][self._judging :])):
+            if (progress := max(step / steps, (time.thread_time() - began_s) / most_s)) >= 1:
+                steps = step
+                break
+            recipe.step(batch, progress)
+        judging, parts = self._batches[way][: self._judging], [split(batch) for batch in self._batches[way]]
+        if self._objective.kind in ("classes", "flags") or not parts[0] or not parts[0][1].is_floating_point():
+            merit = 1 - self._loss(way, model) / self._first_loss
+        else:
+            merit = _r2(model.eval(), judging)
+        return (min(1.0, merit) if merit > 0 else 0.0), steps
+
+    def _loss(self, way: str, model: nn.Module) -> float:
+        losses = (self._objective.loss(model, batch).item() for batch in self._batches[way][: self._judging])
+        return sum(losses) or 1e-30
+
+
+def _r2(model: nn.Module, batches: Sequence[Any]) -> float:
+    """Each target is judged by the output that fits it best, since only the loss knows which is meant for it."""
+    outputs, targets = [], []
+    for inputs, wanted in filter(None, map(split, batches)):
+        given = [each.detach() for each in floats_in(model(*inputs)) if each.shape[:1] == wanted.shape[:1]]
+        outputs.append(torch.cat([each.reshape(len(each), -1) for each in given], 1))
+        targets.append(wanted.reshape(len(wanted), -1))
+    alike = [place for place, each in enumerate(targets) if each.shape[1] == targets[0].shape[1]]
+    found, true = (torch.cat([each[place] for place in alike]).double().nan_to_num() for each in (outputs, targets))
+    true = true[:, :: true.shape[1] // 256 | 1]
+    errors, spreads = torch.cdist(true.T, found.T).amin(1).square() / len(true), true.var(0)
+    return float((1 - errors / spreads)[spreads > 0].clamp_min(0).mean())
+
+
+def _by_hand(batch: Any, screen: Screen) -> Any:
+    leaves = list(nested.leaves(batch))
+    places = [place for place, leaf in enumerate(leaves) if isinstance(leaf, Tensor)]
+    for number, columns in screen.columns.items():
+        means, spreads = torch.from_numpy(columns.moments.scales()).view(2, *columns.shape).to(leaves[places[number]])
+        leaves[places[number]] = (leaves[places[number]] - means) / spreads
+    return nested.with_leaves(batch, iter(leaves))

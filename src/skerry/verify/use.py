@@ -1,0 +1,66 @@
+"""Whether a model is of use. A run can keep every promise, and still learn nothing."""
+
+from collections.abc import Iterator
+
+from skerry.formats.manifest import Manifest
+from skerry.formats.score import Metric, Scores, headline, tally_in
+from skerry.formats.withheld import WithheldScores
+from skerry.verify.verdict import USE, Check, judged, unchecked
+from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld
+
+_LOOK_AT = "Look at the data, the loss and the budget"
+
+
+def use_checks(
+    manifest: Manifest, withheld: WithheldScores | None, heldout: Scores | None, chosen: Metric | None, *, trusted: bool
+) -> list[Check]:
+    """`heldout` are its scores on held-out rows. Withheld rows may clear it too, unless those are `trusted`."""
+    found = [check for check in (_constant_on_heldout(heldout or {}, chosen), _constant_on_withheld(withheld)) if check]
+    found = found if trusted else sorted(found, key=lambda check: check.status == "passed")[::-1]
+    checks = found[:1] or [unchecked(USE, "constant", _why_not(withheld))]
+    if withheld and withheld.trails_parent is not None:
+        line = describe_parent(withheld)
+        problem = f"it is clearly worse than {manifest.parent}, which it started from: {line}. Keep that model"
+        checks.append(judged(USE, "parent", [problem] * withheld.trails_parent, line))
+    elif manifest.parent:
+        checks.append(unchecked(USE, "parent", _why_not(withheld)))
+    return checks
+
+
+def notes(manifest: Manifest) -> Iterator[str]:
+    if manifest.stage == "average":
+        yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
+    if manifest.cut_short:
+        yield f"Aligning was cut short: {manifest.cut_short}."
+    if budget_would_help(manifest.is_falling, manifest.cut_short, manifest.withheld):
+        yield "The loss was still falling when aligning ended, so a larger budget would help."
+
+
+def _constant_on_withheld(withheld: WithheldScores | None) -> Check | None:
+    if not withheld or withheld.beats_constant is None:
+        return None
+    return _constant(withheld.beats_constant, describe_withheld(withheld))
+
+
+def _constant_on_heldout(scores: Scores, chosen: Metric | None) -> Check | None:
+    """The outputs may mean something else to a task that gives its own headline, so that never fails here."""
+    if not (tally := tally_in(scores)) or (beats := tally.beats_constant(scores["rows"])) is None:
+        return None
+    metric = headline(tally.scores(), None) or Metric.named("rmse")
+    is_own = (chosen and chosen.name not in tally.scores()) or metric.of(scores) != metric.of(tally.scores())
+    if is_own and not beats:
+        return None
+    ours, constant = (metric.format(metric.of(each.scores())) for each in (tally, tally.constant()))
+    return _constant(beats, f"{metric.words} {ours} on {scores['rows']:,} held-out rows, and {constant} for a constant")
+
+
+def _constant(beats: bool, line: str) -> Check:
+    return judged(
+        USE, "constant", [f"it is no better than a constant prediction: {line}. {_LOOK_AT}"] * (not beats), line
+    )
+
+
+def _why_not(withheld: WithheldScores | None) -> str:
+    if withheld is None:
+        return "no site scored this model on withheld rows"
+    return f"the withheld rows cannot tell: {describe_withheld(withheld)}"

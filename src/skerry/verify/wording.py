@@ -1,0 +1,65 @@
+"""What a run came to, in the words that `status`, `local`, `verify` and the report share."""
+
+from collections.abc import Iterable, Iterator
+
+from skerry.fleet.units import list_names
+from skerry.formats.align import AlignStatus
+from skerry.formats.manifest import Correction
+from skerry.formats.score import IN_POINTS, Metric
+from skerry.formats.withheld import WithheldScores
+
+Row = tuple[str, str]
+
+
+def describe_losses(aligned: AlignStatus | Correction) -> str:
+    if aligned.loss_before is None or aligned.loss_after is None:
+        return "no loss on withheld rows"
+    return f"the loss on withheld rows went from {aligned.loss_before:.3g} to {aligned.loss_after:.3g}"
+
+
+def describe_withheld(scores: WithheldScores) -> str:
+    metric = Metric.named(scores.metric)
+    others = {"the average": scores.average, "a constant": scores.constant, "the parent": scores.parent}
+    beside = ", ".join(f"{metric.format(value)} for {name}" for name, value in others.items() if value is not None)
+    rows = f"{scores.rows:,} withheld rows"
+    if scores.sampled_rows:
+        rows = f"{scores.rows:,} rows, of which {scores.sampled_rows:,} were sampled from those that trained"
+    rows += ", with classes weighted as in the held-out ones" * scores.reweighted
+    return f"{metric.words} {metric.format(scores.final) or 'unknown'} on {rows}; {beside}"
+
+
+def describe_parent(scores: WithheldScores) -> str:
+    metric = Metric.named(scores.metric)
+    return f"{metric.words} {metric.format(scores.final) or 'unknown'} against {metric.format(scores.parent)}"
+
+
+def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldScores | None) -> bool:
+    """Not for a model that is already within the promised 2 points of a perfect score."""
+    has_room = not (scores and scores.metric in IN_POINTS and (scores.final or 0) > 98)
+    return is_falling and has_room and not cut_short
+
+
+def grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:
+    """One row for each reason, with the sites that it holds for."""
+    groups: dict[str | None, list[str]] = {}
+    for name, reason in reasons:
+        groups.setdefault(reason, []).append(name)
+    for reason, names in list(groups.items())[:most]:
+        yield label, f"{list_names(names, most)}: {reason}"
+    if most and len(groups) > most:
+        yield label, f"and {len(groups) - most:,} more"
+
+
+def seal_rows(scores: WithheldScores | None, cut_short: str | None) -> Iterator[Row]:
+    if cut_short:
+        yield "Cut short", f"aligning ended early: {cut_short}"
+    if scores:
+        yield "Withheld", describe_withheld(scores)
+    if scores and scores.worst:
+        metric = Metric.named(scores.worst[0].metric)
+        sites = (f"{each.site} {metric.format(each.score) or 'unknown'} ({each.rows:,} rows)" for each in scores.worst)
+        yield "Worst sites", f"by {metric.words}: {', '.join(sites)}"
+    if scores and scores.beats_constant is False:
+        yield "Problem", "the final model is no better than a constant prediction"
+    if scores and scores.trails_parent:
+        yield "Problem", "the final model is clearly worse than the one that it started from"

@@ -1,0 +1,57 @@
+"""Next month's run on separately started nodes, after the roster and the task have both changed."""
+
+import shutil
+
+from skerry.tensors.files import read_manifest
+from tests.ops.projects import SITES, skerry, skerry_json
+from tests.ops.test_whole_job import check_all_sites, schedule
+from tests.trainer.sites import free_ports
+
+
+def run_to_the_end(project, names):
+    for name in names:
+        project.start(name)
+    for name in names:
+        project.await_event(name, "scored")
+
+
+def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, caplog):
+    startup_s = check_all_sites(project)
+    schedule(project, "january", startup_s)
+    run_to_the_end(project, SITES)
+    result = project.folder / "result"
+    skerry("fetch", project.observer, "--out", result)
+    for name in SITES:
+        project.stop(name)
+
+    roster, task = project.folder / "sites.csv", project.folder / "task.py"
+    kept = [row for row in roster.read_text().splitlines() if not row.startswith("west,")]
+    added = [f"{name},127.0.0.1:{port},inner" for name, port in zip(("new", "away"), free_ports(2), strict=True)]
+    roster.write_text("\n".join(kept + added))
+    task.write_text(task.read_text().replace("FEATURES, CLASSES = 32, 6", "FEATURES, CLASSES = 33, 7"))
+    project.set(init_from="result/final.safetensors")
+    assert "Raise the budget" not in skerry("plan", project.fleet)
+    assert "These start anew: the end of 0.weight ([256, 33]" in caplog.text and "4.bias ([7]" in caplog.text
+    schedule(project, "february", startup_s)
+    out_of_reach = result.rename(project.folder / "out of the sites' reach")
+    running = ("north", "east", "south", "new")
+    run_to_the_end(project, running)
+    out_of_reach.rename(result)
+
+    second = project.folder / "second result"
+    scores = skerry_json("fetch", project.observer, "--out", second, "--audit", 2)["scores"]
+    assert all(len(scores[name]["recall"]) == 7 and scores[name]["accuracy"] > 85 for name in running)
+    manifest = read_manifest(second / "final.safetensors")
+    assert manifest.parent == "january" and [entry.site for entry in manifest.excluded] == ["away"]
+    assert {entry.site for entry in manifest.contributors} == set(running)
+    assert project.bundle("new").fetched_parent_path.read_bytes() == (result / "final.safetensors").read_bytes()
+    verdict = skerry_json("verify", second)
+    assert [each["number"] for each in verdict["promises"] if each["status"] == "passed"] == [1, 2, 4]
+    assert list(verdict["unseen"]) == ["away"] and not verdict["notes"]
+    fleet = skerry_json("status", project.observer)
+    assert not fleet["problems"] and not any(project.events(name, "drift_warning") for name in running)
+
+    shutil.rmtree(project.site("west") / "state")
+    (project.site("west") / "final.safetensors").unlink()
+    project.start("west")
+    assert "left the roster" in project.wait("west", status=2)

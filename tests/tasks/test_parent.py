@@ -1,0 +1,72 @@
+"""`init_from` goes on from what its file computes, also once that was saved again or the model has grown."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from safetensors.torch import save_file
+from torch import nn
+
+from skerry.errors import BadInput
+from skerry.tasks import parent
+from skerry.tasks.conversion import is_scaled
+from skerry.tasks.loading import Task
+from skerry.tasks.model import initial_model, layout_of, parent_of, restore, state_of
+from skerry.tensors.scales import fold
+from tests.tasks.test_scaling import converted, rows, train, worst_r2
+
+
+def flat_rows(count, seed, sensors=4, targets=2):
+    x, y = rows(count, seed)
+    more = 690 + 6 * torch.randn(count, 1, generator=torch.Generator().manual_seed(seed + 1))
+    return torch.cat([x[:, 0], more], 1)[:, :sensors], torch.cat([y, 100 * more], 1)[:, :targets]
+
+
+def net(sensors=4, targets=2):
+    return nn.Sequential(nn.Linear(sensors, 32), nn.ReLU(), nn.Linear(32, targets))
+
+
+def task_of(sensors=4, targets=2, has_rows=True):
+    def site_data(site):
+        assert has_rows
+        return flat_rows(2000, 0, sensors, targets)
+
+    module = SimpleNamespace(__file__="task.py", build_model=lambda: net(sensors, targets), site_data=site_data)
+    return Task("task.py", module, False)
+
+
+@pytest.fixture(scope="module")
+def trained(tmp_path_factory):
+    torch.manual_seed(0)
+    model, path = train(converted(net()), data=flat_rows), tmp_path_factory.mktemp("parent") / "start.safetensors"
+    scales = fold(layout_of(model), state_of(model))[1]
+    restore(model)
+    save_file(model.state_dict(), path)
+    return SimpleNamespace(model=model, path=path, scales=scales)
+
+
+@pytest.mark.parametrize("has_manifest", [True, False])
+@pytest.mark.parametrize(("sensors", "targets"), [(4, 2), (5, 2), (5, 3)])
+def test_a_child_starts_as_its_parent_and_learns_what_is_new(trained, monkeypatch, has_manifest, sensors, targets):
+    if has_manifest:  # and then no rows are needed
+        monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(run="may", scales=trained.scales))
+    model = initial_model(task_of(sensors, targets, has_rows=not has_manifest), 0, trained.path)
+    x, y = flat_rows(500, 999, sensors, targets)
+    assert worst_r2(model(x)[:, :2], trained.model(x[:, :4]).detach()) > 0.9999
+    assert max(weights.abs().max() for weights in model.parameters()) < 3
+    train(model, data=lambda count, seed: flat_rows(count, seed, sensors, targets))
+    restore(model)
+    assert worst_r2(model(x), y) > 0.99
+
+
+def test_a_file_without_scales_stays_in_its_units_where_no_rows_can_be_read(trained):
+    model, (x, _) = initial_model(task_of(has_rows=False), 0, trained.path), flat_rows(9, 0)
+    assert not is_scaled(model) and not layout_of(model).scalings and model(x).equal(trained.model(x))
+
+
+def test_what_starts_anew_is_named_and_another_models_file_is_refused(trained):
+    assert parent_of(net(), trained.path).changes == ""
+    changes = parent_of(net(targets=3), trained.path).changes
+    assert "the end of 2.weight ([3, 32]; the file has [2, 32])" in changes and "0.weight" not in changes
+    with pytest.raises(BadInput, match="does not fit the model"):
+        parent_of(nn.Sequential(nn.Linear(4, 8), nn.ReLU(), nn.Linear(8, 2)), trained.path)

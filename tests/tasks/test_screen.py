@@ -1,0 +1,163 @@
+"""Wild readings are kept out of batches, and honest ones pass untouched."""
+
+import copy
+from collections import UserDict
+
+import pytest
+import torch
+from torch import nn
+
+from skerry.tasks.scaling.screen import Screen
+from skerry.tasks.scaling.tamed import with_gaps
+
+
+def batch(seed, rows=32):
+    random = torch.Generator().manual_seed(seed)
+    x = torch.tensor([8.0, 1400, 2e-4]) + torch.tensor([3, 200, 5e-5]) * torch.randn(rows, 3, generator=random)
+    return x, 100 * x[:, :1]
+
+
+@pytest.mark.parametrize("at", [0, 5, 300])
+@pytest.mark.parametrize("code", [999999, -9999, 3e38])
+def test_a_wild_feature_is_pulled_in_and_nothing_else_changes(at, code):
+    screen = Screen()
+    for seed in range(at):
+        screen(batch(seed))
+    x, y = batch(at)
+    spoiled = x.clone()
+    spoiled[7:11, 0] = code
+    tamed, targets = screen((spoiled, y))
+    assert torch.from_numpy(tamed.numpy() != x.numpy()).nonzero().tolist() == [
+        [row, 0] for row in range(7, 11)
+    ] and targets.equal(y)
+    assert (abs(tamed[7:11, 0].numpy() - 8) < 30).all() and spoiled[7, 0] == code
+    assert (screen.wild_rows, screen.name(*screen.first_wild, [["wind", "rpm", "shift"]])) == (4, "the feature wind")
+
+
+def test_an_error_code_in_a_fifth_of_the_rows_stays_wild_and_out_of_the_moments():
+    screen = Screen()
+    screen.measuring = True
+    for seed in range(100):
+        x, y = batch(seed)
+        y[::5] = -9999
+        tamed = screen({"x": x, "y": y})
+        assert tamed["y"].equal(100 * tamed["x"][:, :1])  # whole rows have taken their places
+    assert screen.columns[-1].moments.spread == pytest.approx(300, rel=0.1)
+
+
+def test_one_zero_of_a_coarse_sensor_is_wild():
+    hertz = (50 + 0.05 * torch.randn(32, 1)).round(decimals=1).index_fill(0, torch.tensor(4), 0)
+    assert Screen()([hertz, torch.zeros(32, dtype=torch.long)])[0][4].item() > 48
+
+
+@pytest.mark.parametrize(
+    ("readings", "effect", "passes"),
+    [((500, 900), 2000, True), ((500, 900), -700, True), ((500, 900), 0, False), ((1e6, 1e9), 2000, False)],
+)
+def test_wild_readings_are_real_once_unusual_targets_go_with_them(readings, effect, passes):
+    torch.manual_seed(0)
+    screen = Screen()
+    screen.measuring = True
+    for seed in range(200):
+        x, y = batch(seed)
+        x[0, 0], x[1, 0], y[:2] = torch.empty(()).uniform_(*readings), 9999, y[:2] + effect
+        tamed = screen((x, y))[0].numpy()
+    assert (tamed[0, 0] == x[0, 0].item()) == passes and tamed[1, 0] < 40
+    assert screen.columns[-2].moments.spread[0] == pytest.approx(3, rel=0.1)
+
+
+HONEST = {
+    "rare flags": lambda _: (torch.rand(32, 50) < 0.002).float(),
+    "rain": lambda _: (torch.rand(32, 2) < 0.03) * torch.empty(32, 2).exponential_(0.5),
+    "pixels": lambda _: (torch.rand(32, 8, 8) < 0.02) * torch.rand(32, 8, 8),
+    "at rest": lambda _: (torch.rand(32, 2) < 0.6) * (1500 + 5 * torch.randn(32, 2)),
+    "skewed": lambda _: torch.empty(32, 4).log_normal_(0, 0.7),
+    "a night and then a day": lambda step: torch.rand(32, 1) * 3000 * (step > 40),
+    "of any length": lambda step: 1400 + 200 * torch.randn(32, 5 + step % 7, 3),
+    "gaps": lambda _: torch.randn(32, 3).masked_fill(torch.rand(32, 3) < 0.5, torch.nan),
+}
+
+
+@pytest.mark.parametrize("name", HONEST)
+def test_honest_readings_pass_untouched(name):
+    torch.manual_seed(0)
+    screen = Screen()
+    for step in range(200):
+        given = [HONEST[name](step), torch.zeros(32, dtype=torch.long)]
+        assert screen(given) is given
+
+
+def test_a_batch_with_a_wild_reading_keeps_its_own_class():
+    class Batch(UserDict):
+        def features(self):
+            return self["x"]
+
+    screen = Screen()
+    for seed in range(40):
+        screen(Batch(zip("xy", batch(seed), strict=True)))
+    wild = Batch(zip("xy", batch(40), strict=True))
+    wild["x"][3, 0] = 999999
+    assert screen(wild).features()[3, 0].item() < 100
+    assert wild["x"][3, 0] == 999999
+
+
+@pytest.mark.parametrize(
+    ("has_own_loss", "share", "passes"), [(True, 0.2, True), (False, 0.2, False), (True, 0.002, False)]
+)
+def test_a_code_that_marks_gaps_in_most_rows_reaches_a_users_own_loss(has_own_loss, share, passes):
+    screen, random = Screen(), torch.Generator().manual_seed(0)
+    screen.has_own_loss = has_own_loss
+    for seed in range(40):
+        x, y = batch(seed)[0], torch.randn(32, 48, generator=random)
+        y[torch.rand(y.shape, generator=random) < share] = -9999
+        seen = screen((x, y))[1]
+        assert seen.min().item() > -100 and with_gaps(seen).isnan().equal(seen == -9999)
+        assert (seen == -9999).equal(y == -9999) or not passes
+
+
+def in_place(x):
+    x = x.clone()
+    x[:, 1][x[:, 1] < 0] = 1400
+    return x
+
+
+MASKS = {
+    "where": lambda x: torch.where(x == -9999, 0, x),
+    "with its mask": lambda x: torch.cat([x.masked_fill(gaps := x < -999, 0), gaps.float()], 1),
+    "a product": lambda x: x.double() * (x != -9999),
+    "a clamp": lambda x: x.clamp(min=0),
+    "by way of NaN": lambda x: x.masked_fill(torch.isin(x, torch.tensor([-9999.0, 9999])), torch.nan).nan_to_num(),
+    "after scaling": lambda x: (z := (x.T - 1400) / 200).where(z.abs() < 50, 0).T,
+    "in place": in_place,
+    "on a copy": lambda x: MASKS["where"](copy.deepcopy(x)),
+    "compiled": lambda x: torch.compile(MASKS["where"], backend="aot_eager")(x),
+    "after dropout": lambda x: nn.functional.dropout(x, 0.3).relu(),
+}
+
+
+def with_codes(screen, seed, code=-9999):
+    x, y = batch(seed)
+    x[::5, 1] = code
+    return x, screen((x, y))[0]
+
+
+@pytest.mark.parametrize("name", MASKS)
+def test_weights_meet_what_the_users_own_code_makes_of_a_code(name):
+    screen, gain = Screen(), nn.Parameter(torch.ones(()))
+    for seed in range(8):
+        results = []
+        for x in with_codes(screen, seed):
+            torch.manual_seed(0)
+            results.append(gain * MASKS[name](x))
+        assert type(results[1]) is torch.Tensor and results[1].equal(results[0])
+
+
+def test_a_mask_for_one_code_lets_no_other_through():
+    _, tamed = with_codes(Screen(), 0, code=999999)
+    assert (nn.Parameter(torch.ones(())) * MASKS["where"](tamed)).max() < 5000
+
+
+def test_a_norm_without_weights_meets_a_wild_batch_once_and_pulled_in():
+    (_, tamed), norms = with_codes(Screen(), 0), [nn.BatchNorm1d(3, affine=False) for _ in range(2)]
+    assert norms[0](tamed).equal(norms[1](torch.from_numpy(tamed.numpy())))
+    torch.testing.assert_close(norms[0].state_dict(), norms[1].state_dict())

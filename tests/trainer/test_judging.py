@@ -1,0 +1,207 @@
+"""What sites find on their withheld rows, pooled as the seal pools it."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import IterableDataset
+
+from skerry.data.batches import Rows, in_order
+from skerry.data.skipping import GuardedStream
+from skerry.formats.plan import TrainingPlan
+from skerry.formats.tally import Tally
+from skerry.formats.withheld import Paired, Scored, Withheld, pool
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.align.withheld import withheld_rows
+from skerry.tasks.loading import SiteInfo, load_task
+from skerry.tasks.model import state_of
+from skerry.trainer.aligning import judging
+
+NAMES = ["a", "b", "c", "d"]
+
+
+def linear(weight, bias=0.0):
+    weight = torch.tensor(weight, dtype=torch.float32)
+    model = nn.Linear(*weight.T.shape)
+    model.weight.data, model.bias.data = weight, torch.zeros(len(weight)) + torch.tensor(bias)
+    return model
+
+
+@pytest.fixture
+def judge(monkeypatch):
+    """Takes each site's rows and the models, and returns what the sites would send."""
+
+    def judged(sites, average, final, parent=None, loss=None):
+        monkeypatch.setattr(judging, "initial_weights", lambda _: state_of(parent))
+        plan = SimpleNamespace(
+            training=TrainingPlan(1, 32, 1.0, least_rows=16), seed=0, parent=parent and "last", sites=sites
+        )
+        task, model, found = load_task("skerry.tasks.tiny"), linear(average.weight.tolist()), []
+        task.loss = loss
+        for index, data in enumerate(sites):
+            gradients = TaskGradients(task, model, data, SiteInfo(index, len(sites), NAMES[index], "", 0))
+            for batch in in_order(data, 32) if isinstance(data, IterableDataset) else ():
+                gradients.see(batch, 32)
+            bundle = SimpleNamespace(plan=plan, index=index, name=NAMES[index], data="")
+            with pytest.raises(StopIteration) as end:
+                next(judging.judge(bundle, model, len(data), gradients, state_of(average), state_of(final)))
+            found.append(msgspec.msgpack.decode(msgspec.msgpack.encode(end.value.value), type=Withheld))
+        return found
+
+    torch.manual_seed(0)
+    return judged
+
+
+def climate(centre, rows=2000, noise=0.1):
+    """The target is ten times the feature, which hardly varies within a site."""
+    features = centre + 0.01 * torch.randn(rows, 1)
+    return Rows(features, 10 * features + noise * torch.randn(rows, 1))
+
+
+def one_class(label, rows=2000):
+    return Rows(torch.eye(3)[[label] * rows] + 0.3 * torch.randn(rows, 3), torch.full((rows,), label))
+
+
+class Stream(IterableDataset):
+    def __init__(self, rows):
+        self.rows = rows
+
+    def __len__(self):
+        return len(self.rows)
+
+    def __iter__(self):
+        return zip(self.rows.features, self.rows.labels, strict=True)
+
+
+def test_r2_is_of_the_pooled_rows_and_names_the_worst_site(judge):
+    sites = [climate(0), climate(1), climate(2, noise=2), climate(3)]
+    pooled = pool(judge(sites, linear([[8]]), linear([[10]], 0.5)))
+    scores = pooled.scores(None, NAMES)
+    assert (scores.metric, scores.constant, scores.beats_constant, pooled.improves) == ("r2", 0, True, True)
+    assert (scores.final, scores.average) == pytest.approx((99.0, 88.0), abs=1)
+    assert (scores.worst[0].site, scores.worst[0].score) == ("c", pytest.approx(2, rel=0.2))
+    assert pooled.without_candidate().scores(None, NAMES).final == scores.average
+
+
+def test_the_constant_is_the_fleets_and_rows_count_by_their_sites_size(judge):
+    sites = [one_class(0, 60_000), one_class(1, 120_000), one_class(2, 20_000)]
+    good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [0, 1.0, 0])
+    scores = pool(judge(sites, lazy, good)).scores(None, NAMES)
+    assert (scores.constant, scores.average, scores.beats_constant) == (pytest.approx(60), pytest.approx(60), True)
+    worse = pool(judge(sites, good, lazy))
+    assert not worse.improves and worse.scores(None, NAMES).beats_constant is False
+
+
+def test_a_surer_model_that_makes_fewer_errors_wins_although_its_loss_is_higher(judge):
+    sites = [
+        Rows(rows.features, torch.where(torch.rand(2000) < 0.1, 0, rows.labels)) for rows in map(one_class, range(3))
+    ]
+    pooled = pool(judge(sites, linear((2 * torch.eye(3)).tolist(), [1.5, 0, 0]), linear((90 * torch.eye(3)).tolist())))
+    assert pooled.final.loss > pooled.average.loss and pooled.improves
+
+
+def test_outputs_that_mean_something_else_to_the_loss_are_judged_by_it_alone(judge):
+    def in_tens(model, batch):
+        return (model(batch[0]) - batch[1] / 10).square().mean()
+
+    def plain(model, batch):
+        return (model(batch[0]) - batch[1]).abs().mean()
+
+    sites = [climate(centre) for centre in range(1, 5)]
+    pooled = pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=in_tens))
+    scores = pooled.scores(None, NAMES)
+    assert pooled.improves and (scores.metric, scores.beats_constant) == ("loss", None)
+    assert pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=plain)).scores(None, NAMES).beats_constant is False
+
+
+def leading(standard_errors, rows, loss=0.5, **others):
+    sums = {"final": Scored(loss), "average": Scored(1.0), "lead": Paired(standard_errors, 1.0)}
+    return Withheld(weight=rows, rows=rows, squared_weights=rows, **sums, **others)
+
+
+@pytest.mark.parametrize(
+    ("rows", "loss", "too_little", "enough"),
+    [(24, 0.5, 1.8, 2.1), (24, 1.5, 3.9, 4.1), (400, 0.5, 0.0, 0.5), (8192, 0.5, -1.0, 0.0), (8192, 1.5, 1.0, 2.0)],
+)
+def test_the_fewer_the_rows_the_clearer_a_lead_must_be(rows, loss, too_little, enough):
+    assert not leading(too_little, rows, loss).improves and leading(enough, rows, loss).improves
+
+
+@pytest.mark.parametrize(("sites", "lead", "ships"), [(8, 1.5, False), (8, 2.5, True), (600, 0.5, True)])
+def test_a_small_fleet_doubts_a_small_gain_in_a_loss_that_is_adjusted_for_each_sites_classes(sites, lead, ships):
+    assert leading(lead, 8192, sites=sites, wanted=Tally("classes", [[1, 1], [1, 1]])).improves is ships
+
+
+@pytest.mark.parametrize(("rows", "ships"), [(150, False), (20_000, True)])
+def test_a_model_that_is_only_surer_of_the_same_guesses_needs_many_rows(judge, rows, ships):
+    sites = [one_class(label, rows) for label in range(3)]
+    pooled = pool(judge(sites, linear(torch.eye(3).tolist()), linear((4 * torch.eye(3)).tolist())))
+    assert pooled.gain > 0.5 and pooled.improves is ships
+
+
+@pytest.mark.parametrize(("slope", "ships"), [(1.0, True), (1.5, False), (2.0, False)])
+def test_two_small_sites_can_prove_a_gain_by_their_own_loss_alone(judge, slope, ships):
+    def in_tens(model, batch):
+        return (model(batch[0]) - batch[1] / 10).square().mean()
+
+    pooled = pool(judge([climate(1, 400), climate(2, 400)], linear([[1.5]]), linear([[slope]]), loss=in_tens))
+    assert pooled.final.tally is None and pooled.rows < 40 and pooled.improves is ships
+
+
+def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
+    def exploding(model, batch):
+        model.weight.data *= 1e6
+        return (model(batch[0]) - batch[1]).square().mean()
+
+    (found,) = judge([climate(1)], linear([[8]]), linear([[10]]), loss=exploding)
+    assert found.final is None and found.sites == 1
+
+
+def test_a_model_that_is_not_finite_loses(judge):
+    assert not pool(judge([climate(0), climate(1)], linear([[8]]), linear([[float("nan")]]))).improves
+
+
+@pytest.mark.parametrize("column", ["features", "labels"])
+def test_a_wild_reading_among_the_withheld_rows_moves_no_score(judge, column, monkeypatch):
+    """Even one that passed the screen."""
+    monkeypatch.setattr("skerry.tasks.conversion.screen_of", lambda _: lambda batch: batch)
+    sites = [climate(centre, noise=1) for centre in range(4)]
+    getattr(sites[1], column)[withheld_rows(sites[1], site=1, sites=4, seed=0)[0][0]] = 999_999
+    pooled = pool(parts := judge(sites, linear([[8]]), linear([[10]])))
+    assert parts[1].average.loss > 1e9
+    assert pooled.improves and pooled.scores(None, NAMES).final > 98
+
+
+@pytest.mark.parametrize(("slope", "trails"), [(9.9, False), (7, True)])
+def test_only_a_clearly_worse_model_trails_its_parent(judge, slope, trails):
+    sites, model = [climate(centre) for centre in range(4)], linear([[slope]])
+    scores = pool(judge(sites, model, model, parent=linear([[10]]))).scores(None, NAMES)
+    assert scores.parent > scores.final and scores.trails_parent is trails
+
+
+def test_the_sums_of_one_withheld_row_do_not_give_its_target_away(judge):
+    sites = [Rows(torch.zeros(25, 1), torch.randn(25, 1))]
+    (found,) = judge(sites, linear([[1]]), linear([[2]]))
+    count, _, _, total, squares = (row[0] for row in found.final.tally.sums)
+    assert found.rows == 1 and squares / count - (total / count) ** 2 > 0.3
+
+
+def test_a_stream_is_judged_on_sampled_rows_and_says_so(judge):
+    good = linear(torch.eye(3).tolist())
+    scores = pool(judge([GuardedStream(Stream(one_class(0, 640)), "", None, False), one_class(1)], good, good)).scores(
+        None, NAMES
+    )
+    assert 0 < scores.sampled_rows < scores.rows and scores.final > 90
+
+
+def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch):
+    good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [0, 1.0, 0])
+    sites = [one_class(label) for label in range(3)]
+    withheld = judge(sites, good, lazy)
+    monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: ([], []))
+    sampled = judge(sites, good, lazy)
+    assert pool(sampled).sampled_rows == pool(sampled).rows > 0 and not pool(sampled).improves
+    mixed = pool([sampled[0], withheld[1], sampled[2]])
+    assert (mixed.rows, mixed.sampled_rows, mixed.weight) == (withheld[1].rows, 0, 6000)

@@ -1,0 +1,159 @@
+"""Raw readings are standardised where that is right, left alone where they train well, and otherwise refused."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional as F
+
+import skerry
+from skerry.errors import BadInput
+from skerry.learning.recipe import Recipe
+from skerry.learning.statistics.panel import Profile
+from skerry.learning.statistics.scales import FleetScales
+from skerry.tasks.fit import check_fit
+from skerry.tasks.loading import Task
+from skerry.tasks.model import initial_model, restore
+from skerry.trainer import proof
+from tests.tasks.test_tracing import Net
+
+L = nn.Linear
+MEAN, SPREAD = torch.tensor([8.0, 1400, 690]), torch.tensor([3.0, 200, 6])
+
+
+def rows(seed):
+    """Six readings of three signals, and the two that follow."""
+    random = torch.Generator().manual_seed(seed)
+    phases = 6.3 * torch.rand(2000, 1, 3, generator=random)
+    readings = MEAN + SPREAD * 1.4 * (0.3 * torch.arange(8.0)[:, None] + phases).sin()
+    return readings[:, :6], readings[:, 6:]
+
+
+def mlp(*first):
+    return nn.Sequential(*first, nn.Flatten(), L(18, 32), nn.ReLU(), L(32, 6), nn.Unflatten(1, (2, 3)))
+
+
+def fed_back(m, x):
+    first = m.out(state := m.cell(x[:, -1], m.start(x.flatten(1))))
+    return torch.stack([first, m.out(m.cell(first, state))], 1)
+
+
+def variational_loss(model, batch):
+    mean, log_variance = model.encode(batch[0].flatten(1)).chunk(2, 1)
+    rebuilt = model.decode(mean + torch.randn_like(mean) * (log_variance / 2).exp()).view(-1, 2, 3)
+    return F.mse_loss(rebuilt, batch[1]) + 1e-3 * (mean.square() + log_variance.exp() - log_variance).mean()
+
+
+def variational(m, x):
+    return m.decode(m.encode(x.flatten(1))[:, :8]).view(-1, 2, 3)
+
+
+PROVEN = {
+    "perceptron": {"build_model": mlp},
+    "variational": {
+        "build_model": lambda: Net(variational, encode=L(18, 16), decode=L(8, 6)),
+        "loss": variational_loss,
+    },
+}
+REFUSED = {
+    "summed heads": {"build_model": lambda: Net(lambda m, x: m.a(x) + m.b(x), a=mlp(), b=mlp())},
+    "fed back": {"build_model": lambda: Net(fed_back, start=L(18, 16), cell=nn.RNNCell(3, 16), out=L(16, 3))},
+    "input dropout": {"build_model": lambda: mlp(nn.Dropout(0.05))},
+    "a root of squares, by SGD": {
+        "build_model": mlp,
+        "loss": lambda model, batch: F.mse_loss(model(batch[0]), batch[1]).sqrt(),
+        "build_optimizer": lambda parameters: torch.optim.SGD(parameters, 0.02, momentum=0.9),
+    },
+}
+
+
+def checked(**hooks):
+    task = Task("task.py", SimpleNamespace(__file__="task.py", **{"site_data": lambda site: rows(0)} | hooks), False)
+    model, data = initial_model(task, 0), task.site_data(SimpleNamespace(name="a"))
+    objective = check_fit(task, model, data, "a")
+    return task, model, objective, proof.is_better_unscaled(task, model, objective, proof.sampled(data))
+
+
+def final_r2(task, model, objective, unscaled=False):
+    scales, recipe = FleetScales(model.train()), Recipe(model, None, task.build_optimizer, objective.loss)
+    (x, y), steps = rows(0), 400
+    scales.vote(Profile(0, 0, {}, unscaled=unscaled))
+    scales.before_step(0)
+    for step in range(steps):
+        chosen = torch.randint(len(x), (32,))
+        recipe.step((x[chosen], y[chosen]), step / steps)
+        scales.after_step(step / steps)
+    restore(model)
+    plain, (x, y) = task.build_model().eval(), rows(1)
+    plain.load_state_dict(model.state_dict())
+    return float(1 - ((plain(x).detach() - y).square().mean(0) / y.var(0)).max())
+
+
+@pytest.mark.parametrize("name", PROVEN)
+def test_a_model_that_gets_the_same_gradient_as_by_hand_needs_no_trial(name, monkeypatch):
+    monkeypatch.setattr(proof, "TRIAL_STEPS", None)
+    *parts, unscaled = checked(**PROVEN[name])
+    assert not unscaled and final_r2(*parts) > 0.97
+
+
+def test_a_network_that_all_signals_share_is_left_on_raw_readings():
+    def build_model():
+        return Net(
+            lambda m, x: m.along(x.transpose(1, 2) - x[:, :1].transpose(1, 2)).transpose(1, 2) + x[:, :1], along=L(6, 2)
+        )
+
+    *parts, unscaled = checked(build_model=build_model)
+    assert unscaled and final_r2(*parts, unscaled) > 0.97
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_model_that_would_train_badly_is_refused_with_a_remedy(name, monkeypatch):
+    monkeypatch.setattr(proof, "TRIAL_STEPS", (256,))
+    with pytest.raises(BadInput, match=r"raw units.*return skerry.Standardized\(model, features=3, targets=3\)"):
+        checked(**REFUSED[name])
+
+
+@pytest.mark.parametrize("name", [*PROVEN, *REFUSED])
+def test_the_remedy_works_for_any_model_and_loss(name):
+    hooks = (PROVEN | REFUSED)[name]
+    wrapped = hooks | {"build_model": lambda: skerry.Standardized(hooks["build_model"](), features=3, targets=3)}
+    *parts, unscaled = checked(**wrapped)
+    assert not unscaled and final_r2(*parts) > 0.95
+
+
+def test_the_remedy_names_the_axis_of_the_signals():
+    def site_data(site):
+        return rows(0)[0].mT, rows(0)[1][:, 0]
+
+    def build_model():
+        return nn.Sequential(nn.Dropout(0.05), nn.Conv1d(3, 16, 6), nn.Flatten(), L(16, 3))
+
+    with pytest.raises(BadInput, match=r"features=3, axis=-2, targets=3\)"):
+        checked(build_model=build_model, site_data=site_data)
+    assert not checked(build_model=lambda: skerry.Standardized(build_model(), 3, 3, axis=-2), site_data=site_data)[-1]
+
+
+def test_a_model_that_reads_a_category_from_a_column_is_not_refused_for_failing_on_standardised_rows():
+    def forward(m, x):
+        return m.rest(x) + m.table((x[:, 0, 1] // 200).long().clamp_max(9))[:, None]
+
+    assert not checked(build_model=lambda: Net(forward, rest=mlp(), table=nn.Embedding(10, 3)))[-1]
+
+
+def under_autocast(m, x):
+    with torch.autocast("cpu", torch.bfloat16):
+        return m.rest(x).float()
+
+
+def test_autocast_is_refused_where_the_final_model_would_lose_the_readings_to_it():
+    """690 ± 6 V has steps of 4 in bfloat16."""
+    with pytest.raises(BadInput, match=r"autocast.*return skerry.Standardized\(model, features=3, targets=3\)"):
+        checked(build_model=lambda: Net(under_autocast, rest=mlp()))
+    *parts, _ = checked(build_model=lambda: skerry.Standardized(Net(under_autocast, rest=mlp()), 3, 3))
+    assert final_r2(*parts) > 0.97
+
+    def wide(site):
+        return tuple(each - 0.9 * MEAN for each in rows(0))
+
+    assert not checked(build_model=lambda: Net(under_autocast, rest=mlp()), site_data=wide)[-1]

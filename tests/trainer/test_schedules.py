@@ -1,0 +1,63 @@
+"""Schedulers that a loop steps with every batch, where an update has three batches."""
+
+import pytest
+import torch
+from torch.optim import lr_scheduler as lr
+
+from skerry.trainer.schedules import Schedules, children
+
+UPDATES = 200
+KINDS = {
+    "cosine": lambda o: [lr.CosineAnnealingLR(o, 50)],
+    "polynomial": lambda o: [lr.PolynomialLR(o, 50)],
+    "linear decay": lambda o: [lr.LinearLR(o, 1.0, 0.0, 50)],
+    "function": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, max(0, (50 - step) / 45)))],
+    "one cycle": lambda o: [lr.OneCycleLR(o, 1.0, 50)],
+    "chained": lambda o: [lr.ChainedScheduler([lr.LinearLR(o, 0.01, total_iters=5), lr.CosineAnnealingLR(o, 50)])],
+    "sequential": lambda o: [lr.SequentialLR(o, [lr.LinearLR(o, 0.01, total_iters=5), lr.PolynomialLR(o, 45)], [5])],
+}
+
+
+def rates_of(build, after_batch=lambda optimizer, number: None):
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    stepped, rates = build(optimizer), []
+    schedules = Schedules([*(child for each in stepped for child in children(each)), *stepped])
+    for number in range(1, 3 * UPDATES + 1):
+        schedules.before_batch()
+        optimizer.step()
+        for each in stepped:
+            each.step()
+        after_batch(optimizer, number)
+        schedules.after_batch(number % 3 == 0, number / 3 / UPDATES)
+        rates.append(optimizer.param_groups[0]["lr"])
+    return rates[2::3]
+
+
+def plain_rates(build, steps):
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    stepped, rates = build(optimizer), []
+    for _ in range(steps):
+        optimizer.step()
+        for each in stepped:
+            each.step()
+        rates.append(optimizer.param_groups[0]["lr"])
+    return rates
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_schedule_with_an_end_is_stretched_over_the_run(kind):
+    assert rates_of(KINDS[kind])[4:-1:4] == pytest.approx(plain_rates(KINDS[kind], 49))
+
+
+def test_other_schedules_move_once_an_update_also_side_by_side():
+    def build(optimizer):
+        return [lr.LinearLR(optimizer, 0.01, total_iters=20), lr.ExponentialLR(optimizer, 0.99)]
+
+    assert rates_of(build) == pytest.approx(plain_rates(build, UPDATES))
+
+
+def test_a_rate_that_something_else_lowers_stays_lowered():
+    def halve(optimizer, number):
+        optimizer.param_groups[0]["lr"] /= 2 if number == 100 else 1
+
+    assert rates_of(lambda o: [lr.LinearLR(o, 0.01, total_iters=20)], halve)[-1] == pytest.approx(0.5)
