@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from skerry.cli.main import main
 from skerry.daemon.event_log import read_events
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.task_folder import content_digest
 from tests.trainer.sites import PATIENCE_S, free_ports, wait_until
 
 SITES = ("north", "east", "south", "west")
@@ -53,6 +54,14 @@ class Project:
 
     def site(self, name):
         return self.out / "sites" / name
+
+    def plant_task(self, name, text):
+        """As if it had been provisioned, and only behaved otherwise at this site."""
+        (self.site(name) / "task/task.py").write_text(text)
+        path = self.site(name) / "bundle.json"
+        settings = json.loads(path.read_text())
+        settings["task_files"]["task.py"] = content_digest(text.encode())
+        path.write_text(json.dumps(settings))
 
     def bundle(self, name):
         return Bundle.open(self.site(name))

@@ -42,7 +42,7 @@ def probe(*bundles):
 def edit_task(project, old, new):
     task = project.site("north") / "task/task.py"
     assert old in task.read_text()
-    task.write_text(task.read_text().replace(old, new))
+    project.plant_task("north", task.read_text().replace(old, new))
 
 
 def test_the_first_site_of_a_rollout_is_healthy_and_keeps_no_state(project):

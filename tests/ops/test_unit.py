@@ -43,7 +43,7 @@ def test_the_daemon_keeps_its_capability_and_the_task_gets_none(project):
     project.provision()
     folder = project.site("north")
     task, seen = folder / "task/task.py", folder / "task/seen"
-    task.write_text(task.read_text() + SPY)
+    project.plant_task("north", task.read_text() + SPY)
     node = project.processes["north"] = subprocess.Popen([*AS_THE_UNIT, sys.executable, "-m", "skerry", "node", folder])
     assert permitted(wait_until(lambda: seen.exists() and seen.read_text(), "the task to be imported")) == 0
     assert permitted(Path(f"/proc/{node.pid}/status").read_text()) == NET_ADMIN

@@ -21,6 +21,7 @@ from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, StateOwner, check_owner, record_owner
+from skerry.fleet.task_folder import keep_only
 from skerry.formats.documents import Versioned, read_json
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
@@ -34,6 +35,7 @@ PLAN_FILE = "plan.json"
 ADDRESSES_FILE = "addresses.json"
 IDENTITY_DIR = "identity"
 TASK_DIR = "task"
+UNLISTED_DIR = "unlisted"  # takes what was found in TASK_DIR, but was not provisioned
 EVENTS_FILE = "events.jsonl"
 STATUS_FILE = "status.json"
 AVERAGE_FILE = "average.safetensors"
@@ -56,6 +58,14 @@ class ParentFile(Struct, frozen=True):
     digest: str
 
 
+class StuckPlace(Struct, frozen=True):
+    """The run that a salvage merges, and where this site stood in it. A task may pick its rows by that."""
+
+    plan: str  # its digest
+    index: int
+    count: int
+
+
 class Settings(Struct, frozen=True, kw_only=True):
     """What is not in the plan, and so may differ between sites or change during a run."""
 
@@ -72,6 +82,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     addresses: list[tuple[str, int]] | None  # in a large fleet, they are in ADDRESSES_FILE
     torch_version: str | None = None
     columns: list[str] | None = None  # the features that `read_rows` must give; see `data.agreement.check_reads`
+    task_files: dict[str, str] | None = None  # each one's digest, by its path in TASK_DIR; None before version 3
+    stuck: StuckPlace | None = None  # with `salvages`, from version 3 on
 
 
 class Bundle:
@@ -92,6 +104,7 @@ class Bundle:
         self.average_path = path / AVERAGE_FILE
         self.final_path = path / FINAL_FILE
         self.fetched_parent_path = self.state_dir / PARENT_FILE
+        self._has_checked_task = False
 
     @classmethod
     def open(cls, path: Path | str) -> Self:
@@ -106,6 +119,12 @@ class Bundle:
         if plan.digest != settings.plan:
             raise BadInput(f"{path / PLAN_FILE} was edited, or belongs to another run; copy the whole bundle again")
         return cls(path, settings, plan)
+
+    def check_task(self) -> None:
+        """Comes before the task is imported. Only once, since a later bundle may be copied in while a trainer runs."""
+        if self.settings.task_files and not self._has_checked_task:
+            keep_only(self.path / TASK_DIR, self.settings.task_files, self.path / UNLISTED_DIR)
+        self._has_checked_task = True
 
     @property
     def init_from(self) -> Path | None:

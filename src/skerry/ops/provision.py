@@ -27,6 +27,7 @@ from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import StateOwner, check_owner
+from skerry.fleet.task_folder import content_digest, unlisted
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
@@ -39,7 +40,7 @@ from skerry.ops.run_records import (
     recorded_plan,
 )
 from skerry.ops.task_files import collect_task_files
-from skerry.storage.files import write_atomically
+from skerry.storage.files import remove, write_atomically
 
 UNIT_FILE = "skerry.service"
 ALERTS_FILE = "alerts.yml"
@@ -152,12 +153,19 @@ class _Bundles:
             addresses=None if is_large else self.addresses,
             torch_version=torch_version(),
             columns=self.columns,
+            task_files={
+                str(path.relative_to(TASK_DIR)): content_digest(content)
+                for path, content in self.extras.items()
+                if path.is_relative_to(TASK_DIR)
+            },
         )
         machines = [(observer_folder(self.out), observer)]
         for index, site in enumerate(self.fleet.sites):
             settings = msgspec.structs.replace(observer, index=index, data=site.data)
             machines.append((site_folder(self.out, site.name), settings))
         for folder, settings in machines:
+            for stray in list(unlisted(folder / TASK_DIR, settings.task_files or {})):
+                remove(stray)
             for name, content in common.items():
                 _write_or_link(folder / name, content, observer_folder(self.out) / name if is_large else None)
             for path, content in (dict(self.extras) | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():

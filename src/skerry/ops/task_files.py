@@ -7,6 +7,7 @@ from pathlib import Path
 from skerry.errors import BadInput
 from skerry.fleet.bundle import IDENTITY_DIR, TASK_DIR
 from skerry.fleet.config import Fleet
+from skerry.fleet.task_folder import BYTECODE_DIR
 from skerry.fleet.units import format_bytes
 from skerry.net.tls.identity import AUTHORITY_FILE, KEY_FILE
 from skerry.ops.overlay import CONFIG_FILE
@@ -19,7 +20,8 @@ def collect_task_files(fleet: Fleet) -> tuple[str, dict[Path, bytes]]:
     if not fleet.run.task.endswith(".py"):
         return fleet.run.task, {}
     task = Path(fleet.run.task)
-    files = {file for file in (*_imported(task), *_listed(fleet, task.parent)) if not _is_ours(file)}
+    found = *_imported(task), *_listed(fleet, task.parent)
+    files = {file for file in found if file.parent.name != BYTECODE_DIR and not _is_ours(file)}
     size_bytes = sum(file.stat().st_size for file in files)
     if size_bytes > LARGEST_TASK_BYTES:
         raise BadInput(

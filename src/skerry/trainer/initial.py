@@ -25,6 +25,7 @@ _ADVICE = "Use the model that the run was planned with, or provision the run aga
 
 def site_task(bundle: Bundle) -> Task:
     """Its `kind` is what the fleet file says, or else what the fleet has decided so far."""
+    bundle.check_task()
     task = load_task(bundle.task, check_names=False)
     decided = StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets
     task.kind = bundle.plan.training.loss or (cast(Kind, decided.read_text()) if decided.exists() else None)

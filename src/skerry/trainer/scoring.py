@@ -36,7 +36,10 @@ SPOTCHECK_SHARE = 0.05  # the most of the training time that they may take
 
 
 def site_info(bundle: Bundle) -> SiteInfo:
-    return SiteInfo(bundle.index, len(bundle.plan.sites), bundle.name, bundle.data, bundle.plan.seed)
+    """In a salvage, the site keeps its place in the stuck run, and so its rows and those that it withheld."""
+    stuck = bundle.settings.stuck
+    index, count = (stuck.index, stuck.count) if stuck else (bundle.index, len(bundle.plan.sites))
+    return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
 
 
 def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
