@@ -166,6 +166,7 @@ class StandInLearner:
         self._layout, self._site, self._steps, self._freeze_s = layout, site, steps, freeze_s
         self._disk, self._publish, self.loss = disk, publish, loss
         self.may_align = False  # until its trainer has started
+        self.is_trainer_lost = False  # a broken one only ever seems to be starting
         self.gradient_s = freeze_s / 4
         self.heard: list[int] = []  # for each pass that it applied, the fewest sites in any slice
         self._is_scoring = False

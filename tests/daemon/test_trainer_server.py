@@ -30,3 +30,37 @@ def test_a_trainer_that_vanishes_has_failed_only_if_the_site_still_needs_it(has_
 
     status = asyncio.run(vanish())
     assert (status.state, status.problem) == (state, problem)
+
+
+@pytest.mark.parametrize(
+    ("last_state", "is_there", "silent_s", "is_lost"),
+    [
+        ("training", True, 30, True),
+        ("aligning", True, 30, False),
+        ("aligning", True, 300, True),
+        ("aligning", False, 30, False),
+        ("aligning", False, 300, True),
+        ("stopped", False, 0, True),
+        ("done", False, 0, True),
+    ],
+)
+def test_a_trainer_is_lost_once_it_has_left_hung_or_stayed_away(last_state, is_there, silent_s, is_lost, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 1000.0)
+    monkeypatch.setattr("skerry.daemon.trainer_server.time", clock)
+
+    async def ask():
+        server = TrainerServer(PLAN, lambda *_, **__: None, TrainerStatus(state="stopped"), lambda: None)
+        assert not server.is_lost
+        ours, trainers = socket.socketpair()
+        serving = asyncio.create_task(server.serve(*await asyncio.open_unix_connection(sock=ours)))
+        with trainers:
+            for message in (messages.Attach(PLAN.digest), messages.Report(TrainerStatus(state=last_state, steps=1))):
+                trainers.sendall(messages.frame(message))
+            await server.wait_for(lambda: server.status.steps == 1, None)
+            if not is_there:
+                trainers.close()
+                await serving
+            clock.monotonic = lambda: 1000.0 + silent_s
+            return server.is_lost
+
+    assert asyncio.run(ask()) is is_lost

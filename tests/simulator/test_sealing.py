@@ -174,6 +174,32 @@ def test_bytes_that_no_trainer_scores_do_not_ship(quick):
         assert (sealing_s(fleet) < 300) == quick
 
 
+@pytest.mark.parametrize(("lost", "sealed", "reason"), [(1, [1000], None), (9, [], UNSCORED), (12, [], UNSCORED)])
+def test_nobody_waits_for_trainers_that_are_known_to_be_lost(lost, sealed, reason):
+    with sealing() as (fleet, _):
+        until_all(fleet, "averaged")
+        for machine in fleet.machines[:lost]:
+            machine.incarnation.learner.has_trainer.clear()
+            machine.incarnation.learner.is_trainer_lost = True
+            fleet.record(machine, "FAULT lost trainer")
+        assert (sealed_passes(fleet), final(fleet).cut_short) == (sealed, reason)
+        assert sealing_s(fleet) < fleet.plan.link.patience_s / 2
+
+
+def test_scores_count_although_their_cell_has_no_majority():
+    with sealing() as (fleet, trouble):
+        until_all(fleet, "averaged")
+        weights = {int(each.site[5:]): each.weight for each in fleet.averages[0].manifest.contributors}
+        light, middle, heavy = sorted(
+            (sorted(cell, key=weights.get) for cell in fleet.plan.cells), key=lambda cell: sum(map(weights.get, cell))
+        )
+        dead = [*heavy[:2], middle[-1]]
+        for site in dead:
+            trouble.crash(site, power_loss=True)
+        assert 2 * sum(map(weights.get, [*light, *middle[:-1]])) < sum(weights.values())
+        assert sealed_passes(fleet) == [1000] and final(fleet).withheld.sites == 9
+
+
 def test_sites_without_rows_to_judge_by_do_not_count_as_having_judged():
     with sealing() as (fleet, _):
         for machine in fleet.machines:

@@ -30,6 +30,10 @@ class FolderLearner:
     def may_align(self) -> bool:
         return self._trainer.attached and self._trainer.status.state in (*ACTIVE, *WRITING, "stalled")
 
+    @property
+    def is_trainer_lost(self) -> bool:
+        return self._trainer.is_lost
+
     async def freeze(self) -> Trained:
         """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
         trainer, merge = self._trainer, self._bundle.plan.merge

@@ -25,6 +25,7 @@ WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
 LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
 DISMISSAL_S = 60.0  # for writing a checkpoint
+COMEBACK_S = 120.0  # how long a trainer in trouble is expected back
 
 _decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
 
@@ -40,6 +41,7 @@ class TrainerServer:
         self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
         self._trainer: asyncio.StreamWriter | None = None
         self._heard_at_s = 0.0
+        self._first_failed_at_s = math.inf  # since the last step, gradient or score that a trainer gave
         self._standing: dict[type, messages.FromDaemon] = {}
         self._turns: dict[int, asyncio.Future[bytes | None]] = {}
         self._changed = Signal()
@@ -54,6 +56,16 @@ class TrainerServer:
     @property
     def attached(self) -> bool:
         return self._trainer is not None
+
+    @property
+    def is_lost(self) -> bool:
+        """A trainer that is starting is not, however long it takes. One long answer in aligning is no hang either."""
+        state, now_s = self.status.state, time.monotonic()
+        if state == "stalled" and self._status.state == "aligning":
+            return now_s - self._heard_at_s > COMEBACK_S + self.patience_s
+        if state == "failed":
+            return now_s - self._first_failed_at_s > COMEBACK_S
+        return state == "stalled" or (state in ("stopped", "done") and self.visits > 0 and not self.attached)
 
     @property
     def patience_s(self) -> float:
@@ -88,6 +100,7 @@ class TrainerServer:
         await self.wait_for(lambda: not self.attached or self.status.state not in WRITING, DISMISSAL_S)
 
     def record_failure(self, problem: str) -> None:
+        self._first_failed_at_s = min(self._first_failed_at_s, time.monotonic())
         if (self._status.state, self._status.problem) != ("failed", problem):
             self._update(replace(self._status, state="failed", problem=problem))
 
@@ -162,6 +175,8 @@ class TrainerServer:
         match message:
             case messages.Report(status):
                 before = self._status  # which may be that of an earlier trainer
+                if status.state == "training" and status.steps > before.steps:
+                    self._first_failed_at_s = math.inf
                 kept = {name: getattr(status, name) or getattr(before, name) for name in ("problem", "skip_cause")}
                 self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
                 self._on_report()
@@ -170,6 +185,8 @@ class TrainerServer:
             case messages.Said(exchange, payload):
                 self._answer(exchange, payload)
             case Offer() if self.align_port:
+                if message.addends or message.scores:
+                    self._first_failed_at_s = math.inf
                 self._end_exchange()
                 self._exchange = asyncio.create_task(self._answer_offer(self.align_port, message))
 

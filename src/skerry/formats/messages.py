@@ -248,6 +248,7 @@ class Assessment(Message, frozen=True):
     chunks: int = 0  # of the correction, that are held
     weight: int = 0  # in the average, of the sites that have scored
     withheld: Withheld | None = None
+    declined: int = 0  # the weight of those that hold the correction and cannot score it
 
 
 class Relay(Message, frozen=True, tag=14):

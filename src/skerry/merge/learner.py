@@ -34,6 +34,10 @@ class Learner(Protocol):
     def may_align(self) -> bool:
         """Whether a trainer is there to take part in aligning, as far as the daemon can tell."""
 
+    @property
+    def is_trainer_lost(self) -> bool:
+        """Whether it has left, hangs or keeps failing, so that nobody should wait for it. It may yet come back."""
+
     async def freeze(self) -> Trained:
         """Stop training and return the last sound weights, within a bounded time even if the trainer hangs."""
 

@@ -173,7 +173,7 @@ class TrainerPort:
     def may_come(self) -> bool:
         """Whether a trainer is at work, or may yet be starting."""
         patience_s = self._starting_s * (ATTACHED_PATIENCE if self._trainer.may_align else 1)
-        return self._stirred_at is None or now() < self._stirred_at + patience_s
+        return not self._trainer.is_trainer_lost and (self._stirred_at is None or now() < self._stirred_at + patience_s)
 
     async def offer(self, timeout_s: float) -> Offer | None:
         """Waits only for a trainer that is close behind, and ever more rarely if it is late."""

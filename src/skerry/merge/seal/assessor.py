@@ -41,6 +41,10 @@ class Assessor:
         candidate = next(reversed(self._work), None)
         return self._chunks.blockers(candidate.digest) if candidate else None
 
+    @property
+    def awaits_trainer(self) -> bool:
+        return self._trainer.locked() and not self._learner.is_trainer_lost
+
     def keep(self, candidate: Candidate | None) -> None:
         if candidate:
             self._chunks.keep(candidate.digest)
@@ -70,15 +74,22 @@ class Assessor:
             return Assessment(int(self.has_ended), int(not self.has_ended), outcome=self.outcome)
         candidate = request.candidate
         self.take_up(candidate)
-        await until(lambda: candidate in self._scores, self.changed, timeout_s=request.hold_s)
-        withheld = self._scores.get(candidate)
+        await until(lambda: self._is_through(candidate), self.changed, timeout_s=request.hold_s)
+        withheld, is_through, weight = self._scores.get(candidate), self._is_through(candidate), self.weight or 0
+        has_scored = bool(withheld and withheld.final)  # or it had no rows to judge by
         return Assessment(
             ready=int(self.holds(candidate)),
-            pending=int(candidate not in self._scores),
+            pending=int(not is_through),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
-            weight=(self.weight or 0) if withheld and withheld.final else 0,  # or it had no rows to judge by
+            weight=weight * has_scored,
             withheld=withheld,
+            declined=weight * (is_through and not has_scored),
         )
+
+    def _is_through(self, candidate: Candidate | None) -> bool:
+        """Without a trainer, the site's part is only to hold the bytes."""
+        is_ready = self.weight is not None and self.holds(candidate)
+        return candidate in self._scores or (is_ready and self._learner.is_trainer_lost)
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)

@@ -24,7 +24,10 @@ class NoQuorum(Exception):
 
 
 async def canvass(context: Context, request: Relay, *, spare_s: float = 0) -> dict[int, Relayed]:
-    """The answers of a majority of cells, and of those that follow within `spare_s`. Any refusal comes at once."""
+    """The answers of a majority of cells, and of those that follow within `spare_s`. Any refusal comes at once.
+
+    A cell without a majority has no say, but its members' scores are as true as any.
+    """
     cells, peers, seat = context.topology.cells, context.peers, context.topology.seat_of(context.me)
     answers: dict[int, Relayed] = {}
     asking, changed, tasks = set(range(len(cells))), Signal(), Background(context.tasks)
@@ -32,7 +35,7 @@ async def canvass(context: Context, request: Relay, *, spare_s: float = 0) -> di
     async def ask(cell: int) -> None:
         for relay in islice(filter(peers.is_up, rotated(cells[cell], seat)), RELAYS_TRIED):
             if answer := await peers.try_ask(relay, request, Relayed, Purpose.SEAL, hold_s=request.hold_s):
-                if answer.has_majority or answer.refused:
+                if answer.has_majority or answer.refused or isinstance(request.request, Assess):
                     answers[cell] = answer
                 break
         asking.remove(cell)
@@ -41,14 +44,17 @@ async def canvass(context: Context, request: Relay, *, spare_s: float = 0) -> di
     def is_refused() -> bool:
         return any(answer.refused for answer in answers.values())
 
+    def has_quorum() -> bool:
+        return sum(answer.has_majority for answer in answers.values()) >= majority(len(cells))
+
     try:
         for cell in sorted(asking):
             tasks.spawn(ask(cell))
-        await until(lambda: is_refused() or len(answers) >= majority(len(cells)) or not asking, changed)
+        await until(lambda: is_refused() or has_quorum() or not asking, changed)
         await until(lambda: is_refused() or not asking, changed, timeout_s=spare_s)
     finally:
         tasks.stop()
-    if not is_refused() and len(answers) < majority(len(cells)):
+    if not (is_refused() or has_quorum()):
         raise NoQuorum
     return answers
 
@@ -61,6 +67,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         pending=sum(part.pending for part in parts),
         chunks=sum(part.chunks for part in parts),
         weight=sum(part.weight for part in parts),
+        declined=sum(part.declined for part in parts),
         withheld=pool(part.withheld for part in parts),
         outcome=max(outcomes, key=lambda each: (bool(each.candidates), outcomes[each]), default=None),
     )

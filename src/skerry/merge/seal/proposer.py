@@ -2,7 +2,8 @@
 
 The survey keeps any one site's clock or budget from ending aligning: nothing follows it until a quorum has ended.
 Judging waits for what is merely late. It counts that time only while a quorum answers, and from the last progress.
-If sites with half of the weight stay away, nothing shows that a correction suits their rows, and none is sealed.
+If sites with half of the weight stay away or cannot score, nothing shows that a correction suits their rows, and none
+is sealed. A site that cannot score says so, and is not waited for.
 """
 
 import asyncio
@@ -117,11 +118,13 @@ class Proposer:
             by_cell = await self._assess(Assess(candidate, hold_s), spare_s=hold_s + context.patience_s / 2)
             found, is_held = added(by_cell.values()), self._is_quorum(by_cell)
             has_moved = found.chunks > before.chunks or found.weight > before.weight
+            if is_held and candidate and not self._is_most(self._total_weight - found.declined):
+                return found
             if is_held and (self._is_most(found.weight) or not candidate):
                 if not found.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
                 last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
-            may_come = found.pending > 0 or not self._is_most(_withheld(found).weight)  # or else most have abstained
+            may_come = found.pending > 0 or not self._is_most(found.weight + found.declined)
             limit_s = self._limit_s(for_trainers=is_held and may_come)
             if has_moved:
                 stalled_s, before = 0.0, found

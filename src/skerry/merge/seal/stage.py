@@ -105,6 +105,8 @@ class Sealing:
             return [Waiting(AWAITS_SEALED, down)]
         if (blockers := self._assessor.blockers()) is not None:
             return [Waiting(AWAITS_CANDIDATE, context.names(blockers))]
+        if self._assessor.awaits_trainer:
+            return [Waiting("its trainer to score the correction", context.names([context.me]))]
         if self._proposer and self._proposer.awaited:
             return [Waiting(f"{self._proposer.awaited} the correction", down)]
         return [Waiting("a majority of cells to judge the correction and vote", down)]
