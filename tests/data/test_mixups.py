@@ -70,10 +70,6 @@ def test_a_row_is_not_taken_for_a_header_and_does_not_leave_the_site(tmp_path, f
     assert not any(cell in shareable(refusal.value) for cell in ("88.4", "night", "Smith", "1412"))
 
 
-def test_rows_above_a_header_are_counted(tmp_path):
-    assert read(tmp_path, ["wind,power", "5,6"], "1,2\n3,4").notes == ["rows above a header, left out: 2 (a.csv)"]
-
-
 @pytest.mark.parametrize("form", ["%Y%m%d%H", "%y%m%d%H%M", "%d.%m.%Y %H:%M:%S.%f", "%d.%m.%Y %H:%M:%S,%f"])
 def test_times_are_read_by_the_format_that_the_refusal_names(tmp_path, form):
     lines = [f'"{time:{form}}",1,1' for time in TIMES]
@@ -126,7 +122,9 @@ def test_without_times_no_gap_is_filled_from_another_file(tmp_path):
 @pytest.mark.parametrize("options", [{}, {"missing": "fill"}, {"group": "<folder>"}])
 def test_without_times_a_split_does_not_follow_the_names_of_files(tmp_path, options):
     files = {"jan.csv": [f"{step},1" for step in range(10)], "feb.csv": [f"{step},1" for step in range(10, 15)]}
-    rows = read(tmp_path, files, "wind,power", **options)
+    with pytest.raises(BadInput, match=r'cannot know which file is the latest.*group="<file>"'):
+        read(tmp_path, files, "wind,power", **options).split(0.2)
+    rows = read(tmp_path, {}, **options | {"group": "<file>"})
     assert sorted(winds(rows.split(0.2)[1])) == [8, 9, 14]
     with pytest.raises(BadInput, match="needs a column of times"):
         rows.split("2025-01-02")

@@ -98,7 +98,7 @@ def test_without_times_a_window_stays_in_its_file(tmp_path):
     (tmp_path / "a.csv").write_text("x,label\n1,0\n2,0\n3,1\n")
     (tmp_path / "b.csv").write_text("x,label\n4,0\n5,1\n")
     assert pairs(read_rows(tmp_path, window=2)) == [([[1], [2]], 0), ([[2], [3]], 1), ([[4], [5]], 1)]
-    assert [pairs(half) for half in read_rows(tmp_path).split(0.2)][1] == [([3], 1), ([5], 1)]
+    assert [pairs(half) for half in read_rows(tmp_path, group="<file>").split(0.2)][1] == [([3], 1), ([5], 1)]
 
 
 def test_turbines_that_share_their_times_need_a_group(tmp_path):

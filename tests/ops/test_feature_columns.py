@@ -87,3 +87,19 @@ def test_files_that_provision_cannot_see(project, features, header, expected):
     write_files(project, header)
     status = 0 if expected.startswith("200") else 1
     assert expected in skerry("doctor", project.site("north"), "--wait", "1 s", status=status)
+
+
+def test_the_task_may_read_through_an_installed_library(project, tmp_path_factory, monkeypatch):
+    installed = tmp_path_factory.mktemp("installed")
+    (installed / "northwake.py").write_text("import skerry\nload = lambda path: skerry.read_rows(path, 'fault')\n")
+    monkeypatch.syspath_prepend(installed)
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    use_files(project, None)
+    task = (
+        TASK.partition("    return skerry.read_rows")[0]
+        + "    import northwake\n    return northwake.load(site.data)\n"
+    )
+    (project.folder / "task.py").write_text(task)
+    write_files(project, "rpm,temp_gear,wind")
+    project.provision()
+    assert "north has other feature columns than the fleet" in doctors_word(project, "north")

@@ -1,93 +1,226 @@
-"""Makes sure that the same column feeds the same input at every site, though no site sees another's files.
+"""Makes sure that each column, category and class means the same at every site, though no site sees another's files.
 
-`provision` learns the fleet's columns by running `site_data` as far as its call of `read_rows`, and writes them into
-each bundle. `read_rows` records what it reads in this process, and a site compares the two before it trains.
+`provision` learns the fleet's meaning by running `site_data` as far as its call of `read_rows`, and writes it into each
+bundle. `read_rows` records what it reads in this process, and a site compares the two before it trains. A list of names
+that the bundle says nothing of must stand in the program, which all sites share, and not come from a site's files.
 """
 
+import inspect
+import json
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import zip_longest
+from typing import Self
 
-from skerry.data.options import column_key
+from skerry.data.options import Options, column_key
 from skerry.errors import QuotingError
 
 MOST_NOTES = 10  # a task may read hundreds of sources, and each status carries their notes
-ADVICE = 'Pass the same features=[...] at every site, or map each to its column with features={"name": "column"}.'
+MOST_NAMES = 100_000  # a longer collection in a program is data
+ADVICE = (
+    "Pass the same features=[...], categories and classes at every site. A site may map the fleet's features to its "
+    'columns with features={"name": "column"}.'
+)
+WHOLE_FLEET = "<fleet>"  # in place of a site's name
+_FEATURE, _LABEL = "feature", "label"
+
+
+@dataclass(frozen=True)
+class Meaning:
+    """What each input and output stands for. The lists go by what they list, such as "feature" or "class of fault"."""
+
+    lists: Mapping[str, Sequence[str]]
+
+    @classmethod
+    def of(cls, features: Sequence[str], options: Options) -> Self:
+        """`features` are the fleet's names for the features of `options`."""
+        lists: dict[str, Sequence[str]] = {_FEATURE: list(features)}
+        for name, column in zip(features, options.features or features, strict=True):
+            if (words := options.categories.get(column_key(column))) is not None:
+                lists[f"category of {column_key(name)}"] = words
+        if options.classes is not None:
+            lists[f"class of {', '.join(map(column_key, options.labels))}"] = options.classes
+        return cls(lists | ({_LABEL: options.labels} if len(options.labels) > 1 else {}))
+
+    @classmethod
+    def from_bundle(cls, columns: Sequence[str]) -> Self:
+        if "" not in columns:
+            return cls({_FEATURE: columns} if columns else {})
+        return cls({_FEATURE: columns[:-2]} | json.loads(columns[-1]))
+
+    def for_bundle(self) -> list[str]:
+        """The features. Other lists follow as JSON, after an empty name, which no feature has."""
+        others = {what: names for what, names in self.lists.items() if what != _FEATURE}
+        return [*self.features, *(["", json.dumps(others)] if others else [])]
+
+    @property
+    def features(self) -> Sequence[str]:
+        return self.lists.get(_FEATURE, ())
+
+    @property
+    def key(self) -> tuple[tuple[str, ...], ...]:
+        return tuple(tuple(map(column_key, names)) for names in self.lists.values())
+
+    def difference(self, fleets: "Meaning", *, of_features: bool = True) -> str | None:
+        for what, names in self.lists.items():
+            usual_names = fleets.lists.get(what, names)
+            are_renamed = what == _LABEL and set(map(column_key, names)).isdisjoint(map(column_key, usual_names))
+            if are_renamed or (what in (_FEATURE, _LABEL) and not of_features):
+                continue
+            for number, (own, usual) in enumerate(zip_longest(names, usual_names), 1):
+                if own is None or usual is None or column_key(own) != column_key(usual):
+                    own_text, usual_text = (f'"{name}"' if name is not None else "absent" for name in (own, usual))
+                    kind, of, column = what.partition(" of ")
+                    return f"{kind} {number}{of}{column} is {own_text}, where the fleet's is {usual_text}"
+        return None
 
 
 @dataclass(frozen=True)
 class Read:
     source: str
-    columns: Sequence[str]
-    is_stated: bool  # by `features=`, and not taken from the files
+    site: str | None  # for which the task was asked, if the task made this read
+    meaning: Meaning
+    is_stated: bool  # the features are given by `features=`, and not taken from the files
+    unwritten: Sequence[str]  # those of the meaning's lists that are not in the program
     notes: Sequence[str]
 
+    @property
+    def columns(self) -> Sequence[str]:
+        return self.meaning.features
 
-class ColumnsFound(BaseException):
+
+class MeaningFound(BaseException):
     """Ends `site_data` early. It is no Exception, so that a task's own handlers let it pass."""
 
-    def __init__(self, columns: Sequence[str]) -> None:
-        self.columns = list(columns)
+    def __init__(self, meaning: Meaning) -> None:
+        self.meaning = meaning
 
 
-reads: dict[str, Read] = {}  # the last read of each source with each set of options
-only_columns = ContextVar("only_columns", default=False)
+reads: dict[tuple[str | None, str], Read] = {}  # never cleared, since a task may cache what it read
+only_meaning = ContextVar("only_meaning", default=False)
+_site: ContextVar[str | None] = ContextVar("site", default=None)
+_checked: dict[str, Sequence[str] | None] = {}  # the bundle's columns, of the site that this process trains
 
 
-def first_columns(load: Callable[[], object]) -> list[str] | None:
-    """The features of the first `read_rows` that `load` calls, without copying rows. None if it calls none."""
-    token = only_columns.set(True)
+def forget() -> None:
+    reads.clear()
+    _checked.clear()
+
+
+@contextmanager
+def reading_for(site: str, source: str | None = None) -> Iterator[None]:
+    """What was read from the site's `source` for someone else may now come from a cache."""
+    for (_, key), read in list(reads.items()):
+        if read.source == source:
+            reads.setdefault((site, key), replace(read, site=site))
+    token = _site.set(site)
+    try:
+        yield
+    finally:
+        _site.reset(token)
+
+
+def record(key: str, source: str, meaning: Meaning, is_stated: bool, notes: Sequence[str]) -> None:
+    written = _words_of_callers()
+    unwritten = [
+        what
+        for what, names in meaning.lists.items()
+        if not _are_numbered(names) and not (written.issuperset(names) and (is_stated or what != _FEATURE))
+    ]
+    late = [site for site in _checked if not _own_reads(site)]  # an own loop may join before it reads
+    reads[_site.get(), key] = Read(source, _site.get(), meaning, is_stated, unwritten, notes)
+    for site in late:
+        check_reads(site, _checked[site])
+
+
+def first_meaning(site: str, load: Callable[[], object]) -> Meaning | None:
+    """Of the first `read_rows` that `load` calls or has cached, without copying rows. None if there is none."""
+    token = only_meaning.set(True)
     try:
         load()
-    except ColumnsFound as found:
-        return found.columns
+    except MeaningFound as found:
+        return found.meaning
     finally:
-        only_columns.reset(token)
-    return None
+        only_meaning.reset(token)
+    return next((read.meaning for read in _own_reads(site)), None)
 
 
 def notes() -> list[str]:
-    """What the reads left out. These sentences may reach the observer."""
-    return list(dict.fromkeys(note for read in reads.values() for note in read.notes))[:MOST_NOTES]
+    """What the reads of the site that was checked left out. These sentences may reach the observer."""
+    own = (read for site in _checked for read in _own_reads(site))
+    return list(dict.fromkeys(note for read in own for note in read.notes))[:MOST_NOTES]
 
 
-def difference(ours: Sequence[str], fleets: Sequence[str]) -> str | None:
-    for number, (own, usual) in enumerate(zip_longest(ours, fleets), 1):
-        if own is None or usual is None or column_key(own) != column_key(usual):
-            own_text, usual_text = (f'"{name}"' if name is not None else "absent" for name in (own, usual))
-            return f"feature {number} is {own_text}, where the fleet's is {usual_text}"
-    return None
-
-
-def check_reads(site: str, fleets: Sequence[str] | None) -> None:
-    """`fleets` are the bundle's columns: empty if `provision` could not learn them, and None if it had no need to."""
-    if fleets is None or not reads:
+def check_reads(site: str, columns: Sequence[str] | None) -> None:
+    """`columns` are the bundle's: empty if `provision` could not learn them, and None in a rehearsal or a salvage."""
+    _checked.clear()
+    _checked[site] = columns
+    if columns is None:
         return
-    taken = [read for read in reads.values() if not read.is_stated]
-    if not fleets:
-        if named := [read for read in taken if not _are_numbered(read.columns)]:
-            raise QuotingError(
-                f"{site}: {named[0].source} is read without features=, and no site's files were there to compare with "
-                f"when the bundles were written. Pass features={list(named[0].columns)}, and provision again.",
-                f"{site}: {named[0].source} is read without features=. Pass it, and provision again.",
-            )
-        return
-    agreeing = [read for read in reads.values() if not difference(read.columns, fleets)]
-    # Beside the fleet's table, a task may read another whose columns it states, or that is one array.
-    suspects = [read for read in taken if len(read.columns) > 1] if agreeing else list(reads.values())
-    for read in suspects:
-        if found := difference(read.columns, fleets):
-            problem = f"{site} has other feature columns than the fleet: in {read.source}"
-            whole = f"{problem}, {found}. {ADVICE}"
-            raise QuotingError(whole, whole if read.is_stated else f"{problem}. {ADVICE}")
+    fleets, own = Meaning.from_bundle(columns), _own_reads(site)
+    is_found = any(Meaning({_FEATURE: read.columns}).difference(fleets) is None for read in own)
+    for read in own:
+        # Beside the fleet's table, a task may read another whose columns it states, or that is one array.
+        may_be_another = is_found and (read.is_stated or len(read.columns) == 1)
+        if found := read.meaning.difference(fleets, of_features=not may_be_another):
+            problem = f"{site} has other feature columns than the fleet, or other words: in {read.source}"
+            raise QuotingError(f"{problem}, {found}. {ADVICE}", f"{problem}. {ADVICE}")
+        for what in read.unwritten:
+            if what not in fleets.lists or Meaning({what: read.meaning.lists[what]}).difference(fleets):
+                raise _unchecked(site, read, what)
 
 
-def _are_numbered(columns: Sequence[str]) -> bool:
+def _unchecked(site: str, read: Read, what: str) -> QuotingError:
+    names, unseen = list(read.meaning.lists[what]), "`provision` had no site's files to compare it with"
+    if what == _FEATURE and not read.is_stated:
+        problem = f"{site}: {read.source} is read without features=, and {unseen}."
+        return QuotingError(
+            f"{problem} Pass features={names}, and provision again.", f"{problem} Pass it, and provision again."
+        )
+    problem = (
+        f"{site}: the list of each {what.partition(' of ')[0]} of {read.source} may differ from site to site, and "
+        f"{unseen}. Make it a constant at the top of the task, and provision again."
+    )
+    return QuotingError(f"{problem} Here it is {names}.", problem)
+
+
+def _own_reads(site: str) -> list[Read]:
+    """If the site made none, its rows may be cached from a read for the whole fleet."""
+    own = [read for read in reads.values() if read.site in (site, None)]
+    return own or [read for read in reads.values() if read.site == WHOLE_FLEET]
+
+
+def _words_of_callers() -> set[str]:
+    """What the calling code spells out, and what its modules and the modules and classes that it names hold."""
+    words: set[str] = set()
+    seen: set[int] = set()
+
+    def collect(value: object, depth: int) -> None:
+        if isinstance(value, str | int | float):
+            words.add(str(value))
+        elif depth and id(value) not in seen and isinstance(value, dict | list | tuple) and len(value) < MOST_NAMES:
+            seen.add(id(value))
+            for part in [*value, *value.values()] if isinstance(value, dict) else value:
+                collect(part, depth - 1)
+
+    frame = inspect.currentframe()
+    while frame := frame and frame.f_back:
+        if not frame.f_globals.get("__name__", "").startswith("skerry.data."):
+            collect(frame.f_code.co_consts, 3)
+            collect(frame.f_globals, 4)
+            for holder in map(frame.f_globals.get, frame.f_code.co_names):
+                for value in list(getattr(holder, "__dict__", {}).values()):
+                    collect(value, 3)
+    return words
+
+
+def _are_numbered(names: Sequence[str]) -> bool:
     """One array, or x1, x2, x3: such names say nothing that their order does not."""
-    found = re.fullmatch(r"(.*?)0*([01])", columns[0])
-    return len(columns) == 1 or (
+    found = re.fullmatch(r"(.*?)0*([01])", names[0]) if names else None
+    return len(names) <= 1 or (
         found is not None
-        and all(re.fullmatch(rf"{re.escape(found[1])}0*{n}", name) for n, name in enumerate(columns, int(found[2])))
+        and all(re.fullmatch(rf"{re.escape(found[1])}0*{n}", name) for n, name in enumerate(names, int(found[2])))
     )

@@ -7,19 +7,22 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from skerry.data import fields
 from skerry.data.batches import MOST_CLASSES
 from skerry.data.fields import BadField, Chunk, Column, NotANumber, require
+from skerry.data.files import folder_of
 from skerry.data.options import BY_FILE, BY_FOLDER, Options, column_key
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 
-Records = NDArray[np.void]  # features, and as needed label, time, group and position
+Records = NDArray[np.void]  # features, and as needed label, time, group, position and stretch
 
 POSITIONS_A_FILE = 2**36  # a reading's position is its file's number times this, plus its row
 POSITIONS_A_GAP = 2**56  # are added, so that the fullest of the readings that share a time comes first
+LARGEST_EXACT_FLOAT = 2**53
 _TURBINE = re.compile(
     r"(wind.?)?(turbine|wtg|wec|wea|anlage|unit|asset|device|machine|engine|station|serial).?"
     r"(id|name|no|nr|number|code)?\.?|id|name"
@@ -41,6 +44,14 @@ class Converter:
         self._groups: dict[tuple[str, int], int] = {}
         self._turbines: dict[str, set[str]] = {}  # the values of each unread column that may name one
         self._file, self._files_done, self._rows_done, self._has_decimal_point = Path(), -1, 0, False
+        self._nameless_rows = 0
+        self._kinds_of_time: set[bool] = set()
+
+    @property
+    def knows_order(self) -> bool:
+        """Without times, nothing says in which order a turbine's files were written."""
+        names = [name for name, _ in self._groups] or [""] * (self._files_done + 1)
+        return bool(self._options.time) or len(set(names)) == len(names)
 
     def convert(self, chunk: Chunk) -> Records:
         options = self._options
@@ -108,6 +119,7 @@ class Converter:
         if self._options.decimal or chunk.delimiter in (None, ",") or self._has_decimal_point:
             return
         names = [*self.features, *self._options.labels]
+        names += [self._options.time] if self._options.time and not self._options.time_format else []
         found = fields.doubtful_point([chunk[name] for name in names])
         if isinstance(found, tuple):
             problem = 'has a point that may group thousands. Pass decimal="," if it does, and decimal="." if not'
@@ -121,7 +133,7 @@ class Converter:
             is_named = bool(_TURBINE.fullmatch(column_key(name)))
             if column_key(name) in read or not (is_named or fields.is_text(column)):
                 continue
-            names, places = fields.distinct_names(column if is_named else column[:1000])
+            names, places = fields.distinct_names(column if is_named else column[:1000], self._options)
             count = len(names)
             take_turns = 1 < count <= len(places) / 3 and np.mean(places[count:] == places[:-count]) > 0.9
             if take_turns and np.mean(np.diff(places) != 0) > 0.9 and not self._holds_numbers(chunk, name):
@@ -170,18 +182,26 @@ class Converter:
         time, names, places = position.astype(np.float64), [""], np.zeros(len(chunk))
         if options.time:
             with self._column(chunk, options.time, "Name a column of times") as column:
-                time = self._stored(options.time, fields.seconds(column, options.for_column(options.time)), "float64")
+                time, is_number = fields.seconds(column, options.for_column(options.time))
+                time = self._stored(options.time, time, "float64")
+                self._kinds_of_time.update([is_number] if np.isfinite(time).any() else [])
+                require([len(self._kinds_of_time) < 2], "is of another kind than earlier times. Write all alike")
             gaps = sum(np.isnan(values).reshape(len(chunk), -1).sum(1) for values in read.values())
             position = position + np.minimum(gaps, 127) * POSITIONS_A_GAP
         if options.group in (BY_FILE, BY_FOLDER):
-            names = [str(chunk.file if options.group == BY_FILE else chunk.file.parent)]
+            names = [str(chunk.file if options.group == BY_FILE else folder_of(chunk.file))]
         elif options.group:
             with self._column(chunk, options.group, "") as column:
-                names, places = fields.distinct_names(column)
+                names, places = fields.distinct_names(column, options.for_column(options.group))
                 places = self._stored(options.group, places, "float64")
         keys = [(name, 0 if options.time else self._files_done) for name in names]  # only times can order files
         numbers = np.array([*(self._groups.setdefault(key, len(self._groups)) for key in keys), np.nan], np.float32)
-        return {"time": time, "group": numbers[np.nan_to_num(places, nan=-1).astype(int)], "position": position}
+        order = {"time": time, "group": numbers[np.nan_to_num(places, nan=-1).astype(int)], "position": position}
+        if not options.time:  # so only this shows where a row was left out
+            nameless = self._nameless_rows + np.cumsum(np.isnan(places))
+            self._nameless_rows = int(nameless[-1])
+            order["stretch"] = nameless + (0 if chunk.left_out is None else chunk.left_out)
+        return order
 
     def _stored(self, name: str, values: NDArray[Any], dtype: str) -> NDArray[Any]:
         with np.errstate(over="ignore", invalid="ignore"):
@@ -193,6 +213,9 @@ class Converter:
             require(present, _GAP)
         if not is_float:
             require((cast == values) | ~present, f"does not fit in {dtype}. Pass another dtype")
+            if self._options.missing or values.dtype.kind == "f":
+                is_exact = ~present | (np.abs(values.astype(np.float64)) < LARGEST_EXACT_FLOAT)
+                require(is_exact, f"is too large to stay exact in {dtype} beside gaps or fractions. Drop missing=")
             cast = values.astype(np.float64) if self._options.missing else cast
         if not is_complete:
             cast[~present] = np.nan
@@ -207,6 +230,8 @@ class Converter:
             raise self._fault(name, fault.row, f"{fault.problem}. {advice_for_words}") from None
         except BadField as fault:
             raise self._fault(name, fault.row, fault.problem) from None
+        except pa.ArrowException:  # its message may quote the cell
+            raise self._fault(name, 0, "is of a type that cannot be read. Save it as a number or as text") from None
 
     def _fault(self, name: str, row: int, problem: str) -> BadInput:
         return BadInput(f'{self._file}, data row {self._rows_done + row + 1}, column "{name}": the cell {problem}.')

@@ -17,14 +17,17 @@ import numpy as np
 from blake3 import blake3
 
 from skerry.data.columns import Converter, Records
+from skerry.data.fields import Chunk
+from skerry.data.files import label_files
 from skerry.data.options import BY_FILE, BY_FOLDER, Notes, Options
+from skerry.data.snapshot import Snapshot
 from skerry.data.sources import read_chunks
-from skerry.data.timeline import Timeline, Windows, has_gap
+from skerry.data.timeline import Timeline, Windows, has_gap, without_repeats
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 from skerry.storage.files import replacing
 
-COPY_VERSION = 3
+COPY_VERSION = 4
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 START = np.dtype("<i8")
@@ -33,7 +36,7 @@ Field = tuple[str, str, tuple[int, ...]]  # of a record: name, type and shape
 
 
 class Summary(msgspec.Struct):
-    sources: str  # a digest of the files' names, sizes and times
+    sources: str  # a digest of the files' names and stamps
     readings: int = 0
     rows: int = 0  # the readings, or their windows
     window: int | None = None
@@ -42,23 +45,22 @@ class Summary(msgspec.Struct):
     label_counts: list[int] | None = None
     notes: list[str] = []
     has_time: bool = False
-    file_ends: list[int] = []  # among the rows, of a copy without groups
+    knows_order: bool = True  # of each group's rows
 
 
-def make_copy(copy: Path, sources: str, source: str, files: list[Path], options: Options) -> None:
+def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options) -> None:
     shutil.rmtree(copy.parent)  # an older copy, or what a crash left of one
     copy.parent.mkdir(0o700)
     notes, converter = Notes(), Converter(options)
     with replacing(copy) as draft, draft.open("wb") as out, tempfile.TemporaryDirectory(dir=copy.parent) as scratch:
         writer = _Writer(out, Summary(sources, window=options.window, has_time=bool(options.time)), options, notes)
-        chunks = _without_copies(_records(files, converter, options, notes, Path(scratch)), options, notes)
+        read = _records(_chunks(files, snapshot, options, notes, Path(scratch)), converter, options)
+        chunks = _without_copies(read, options, notes)
         if options.needs_order:
             _write_in_order((records for _, records in chunks), writer, source, options, notes, Path(scratch))
         else:
-            for _, of_file in itertools.groupby(chunks, lambda chunk: chunk[0]):
-                for _, records in of_file:
-                    writer.write(records[writer.usable(records)] if options.missing else records)
-                writer.summary.file_ends.append(writer.summary.rows)
+            for _, records in chunks:
+                writer.write(records[writer.usable(records)] if options.missing else records)
         gaps = [f"{name} {count:,}" for name, count in sorted(converter.gaps.items(), key=lambda gap: -gap[1])]
         if not writer.summary.rows:
             if gaps:
@@ -66,7 +68,7 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], options:
                     f"{source}: every row has a gap ({list_names(gaps, 5)}). Leave out the emptiest columns."
                 )
             raise BadInput(f"{source}: there are no rows. Give the site data, or take it off the roster.")
-        writer.summary.columns = converter.features
+        writer.summary.columns, writer.summary.knows_order = converter.features, converter.knows_order
         writer.summary.notes = notes.sentences() + [f"gaps by column: {list_names(gaps, 5)}"] * bool(gaps)
         text = msgspec.json.encode(writer.summary)
         out.write(text + len(text).to_bytes(LENGTH_BYTES))
@@ -76,31 +78,35 @@ def first_features(files: list[Path], options: Options) -> list[str]:
     """The columns that `make_copy` would take as features, from the first rows alone."""
     converter = Converter(options)
     with tempfile.TemporaryDirectory() as scratch:
-        if next(_records(files, converter, options, Notes(), Path(scratch)), None) is None:
+        chunks = (read_chunks(file, file, options, Notes(), Path(scratch), Snapshot([])) for file in files)
+        if next(_records(itertools.chain.from_iterable(chunks), converter, options), None) is None:
             raise BadInput(f"{files[0]}: there are no rows.")
     return converter.features
 
 
-def _records(
-    files: list[Path], converter: Converter, options: Options, notes: Notes, scratch: Path
-) -> Iterator[tuple[Path, Records]]:
-    first = None
+def _chunks(files: list[Path], snapshot: Snapshot, options: Options, notes: Notes, scratch: Path) -> Iterator[Chunk]:
     for file in files:
-        for chunk in filter(len, read_chunks(file, file, options, notes, scratch)):
-            try:
-                records = converter.convert(chunk)
-            except BadInput as error:
-                if options.features or options.names or not chunk.delimiter:
-                    raise
-                # The message may name the file's columns, and those may be a row that was mistaken for the header.
-                place = re.match(rf"{re.escape(str(chunk.file))}, data row \d+", str(error))
-                shared = f"{place[0] if place else file} is refused. `skerry doctor` at the site says why."
-                raise QuotingError(str(error), shared) from None
-            first = records.dtype if first is None else first
-            if records.dtype != first:
-                shapes = records.dtype["features"].shape, first["features"].shape
-                raise BadInput(f"{file}: rows of shape {shapes[0]} follow rows of {shapes[1]}. Make them alike.")
-            yield chunk.file, records
+        yield from read_chunks(file, file, options, notes, scratch, snapshot)
+        snapshot.check([file, *label_files(file, options).values()])
+
+
+def _records(chunks: Iterable[Chunk], converter: Converter, options: Options) -> Iterator[tuple[Path, Records]]:
+    first = None
+    for chunk in filter(len, chunks):
+        try:
+            records = converter.convert(chunk)
+        except BadInput as error:
+            if options.features or options.names or not chunk.delimiter:
+                raise
+            # The message may name the file's columns, and those may be a row that was mistaken for the header.
+            place = re.match(rf"{re.escape(str(chunk.file))}, data row \d+", str(error))
+            shared = f"{place[0] if place else chunk.file} is refused. `skerry doctor` at the site says why."
+            raise QuotingError(str(error), shared) from None
+        first = records.dtype if first is None else first
+        if records.dtype != first:
+            shapes = records.dtype["features"].shape, first["features"].shape
+            raise BadInput(f"{chunk.file}: rows of shape {shapes[0]} follow rows of {shapes[1]}. Make them alike.")
+        yield chunk.file, records
 
 
 def _without_copies(
@@ -165,7 +171,8 @@ def _write_in_order(
         timeline.fill()
     windows = Windows(options, options.every_s or (timeline.usual_interval() if options.window else 1), notes)
     with (scratch / "starts").open("w+b") as all_starts:
-        for records in timeline.drain():
+        parts = timeline.drain()
+        for records in without_repeats(parts, notes) if options.time and not options.window else parts:
             kept, starts = windows.advance(records, writer.usable(records))
             writer.write(kept, starts + (options.window or 1) - 1 - writer.summary.readings)
             all_starts.write(starts[: None if options.window else 0].astype(START).data)

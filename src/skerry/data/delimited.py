@@ -1,52 +1,56 @@
-"""Reads delimited text. pyarrow parses it; this module finds the header, and is strict where pyarrow is lenient.
+"""Reads delimited text. pyarrow parses it; this module accounts for every line, and is strict where pyarrow is lenient.
 
 pyarrow lets a stray quote swallow the rows after it, so each block's quoting is checked first. The blocks are cut here
 and not by pyarrow's streaming reader, whose read-ahead thread may call into Python while the process exits.
 """
 
-import csv
+import codecs
 import io
 import itertools
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any, BinaryIO, TextIO
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
+from numpy.typing import NDArray
 
 from skerry.data.fields import BOOLEANS, GAPS, Chunk
-from skerry.data.files import open_bytes
+from skerry.data.header import STAMP, Header, find_header, split_rows
 from skerry.data.options import Notes, Options, column_key
-from skerry.errors import BadInput, QuotingError
-from skerry.fleet.units import list_names
+from skerry.errors import BadInput
 
 BLOCK_CHARACTERS = 4 << 20
-MOST_HEAD_LINES, MOST_UNIT_ROWS = 1000, 3
-DELIMITERS = ",;\t|"
-_UNCLEAR = "the header is unclear. Pass features=[...], and names=[...] if there is no header."
-_BLANK_LINE = re.compile(r"\n[ \t,;|\0\x1a]+(?=\n)")
-_NUMBER_LIKE = re.compile(r"[-+]?[.,]?\d(?!/)")  # 1/min is a unit
-_NUMBER = re.compile(r"[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?")
+MOST_HEAD_LINES, MOST_FOOT_LINES = 1000, 10
+_LEFT_OUT = "\x1a"  # stands for a line that is no row, and so keeps its place
+_CUT_LETTER = "\ufffd"
+_OPEN_QUOTE = 'a quote is left open, or text follows it. Close it, or write it as ""'
+_EMPTY_ROW = re.compile(r"\n[ \0\x1a]*[\t,;|][ \t,;|\0\x1a]*(?=\n)")
+_BLANK_LINE = re.compile(r"\n[ \0\x1a]+(?=\n)")
+_COMMENT = re.compile(r"\n#(?!N/A|[A-Z/0]+[!?])[^\n]*")  # a spreadsheet's errors are cells
 
 
-@dataclass(frozen=True)
-class Header:
-    delimiter: str
-    names: list[str]
-    lines: int  # from the top of the file to the first row
+def _mark_cut_letter(error: UnicodeError) -> tuple[str, int]:
+    if isinstance(error, UnicodeDecodeError) and re.match("unexpected end|truncated|incomplete", error.reason):
+        return _CUT_LETTER, error.end
+    raise error
 
 
-def read_delimited(path: Path, shown: Path, options: Options, notes: Notes) -> Iterator[Chunk]:
+codecs.register_error("skerry-cut-letter", _mark_cut_letter)
+
+
+def read_delimited(content: BinaryIO, shown: Path, options: Options, notes: Notes) -> Iterator[Chunk]:
     """Every cell comes as text, so that no type is guessed from the first rows."""
     try:
-        with io.TextIOWrapper(open_bytes(path), options.encoding) as text:
+        with io.TextIOWrapper(content, options.encoding, "skerry-cut-letter") as text:
             head = list(itertools.islice(iter(lambda: _read_line(text, shown), ""), MOST_HEAD_LINES))
             if not any(line.strip() for line in head):
                 notes.add("empty files", file=shown)
                 return
-            header = _find_header(head, shown, options, notes)
+            header = find_header(head, shown, options, notes)
             yield from _Body(shown, header, head, options, notes).chunks(text)
     except UnicodeError as error:
         likely = "utf-16" if getattr(error, "object", b"")[:2] in (b"\xff\xfe", b"\xfe\xff") else "cp1252"
@@ -60,95 +64,17 @@ def _read_line(text: TextIO, shown: Path) -> str:
     return line.removeprefix("\ufeff")
 
 
-def _rows(lines: list[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """The rows that are not blank, each with the number of its last line."""
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=delimiter != " ")
-    try:
-        yield from ((reader.line_num, [cell.strip() for cell in row]) for row in reader if "".join(row).strip())
-    except csv.Error:
-        return
-
-
-def _find_header(head: list[str], shown: Path, options: Options, notes: Notes) -> Header:
-    header = _stated_header(head, shown, list(options.names)) if options.names else _best_header(head, shown, options)
-    wanted = {column_key(name) for name in options.features or header.names} - set(options.categories)
-    wanted -= {column_key(name) for name in (*options.ordering_columns, *(options.labels if options.classes else ()))}
-    absent = {*GAPS, *map(column_key, itertools.chain(options.missing_values, *options.missing_by_column.values()))}
-    names, lines = header.names, header.lines
-    places = [place for place, name in enumerate(names) if column_key(name) in wanted]
-    for _, cells in _rows(head[:lines], header.delimiter):
-        if len(cells) == len(names) and places and all(_NUMBER.fullmatch(cells[place]) for place in places):
-            if options.features is None:
-                raise BadInput(f"{shown}: {_UNCLEAR}")
-            notes.add("rows above a header, left out", file=shown)
-    for number, (line, cells) in enumerate(_rows(head[header.lines :], header.delimiter)):
-        words = [cell.lower() for name, cell in zip(names, cells, strict=False) if column_key(name) in wanted]
-        numeric = [bool(_NUMBER_LIKE.match(word)) or word in BOOLEANS for word in words if word not in absent]
-        is_units = 2 * sum(numeric) < len(numeric) or set(cells) <= {"", "-"}  # a unit may be "1"
-        if not is_units or number == MOST_UNIT_ROWS:
-            while not names[-1] and len(names) > len(cells):
-                names = names[:-1]
-            if not any(cells[len(names) :]):  # rows that end in a delimiter
-                names = names + [""] * (len(cells) - len(names))
-            break
-        lines = header.lines + line
-        notes.add("rows of words under a header, taken as units", file=shown)
-    return Header(header.delimiter, names, lines)
-
-
-def _stated_header(head: list[str], shown: Path, names: list[str]) -> Header:
-    for delimiter in DELIMITERS + " ":
-        for _, cells in itertools.islice(_rows(head, delimiter), 1):
-            if len(cells) >= len(names) and not any(cells[len(names) :]):
-                return Header(delimiter, names, 0)
-    raise BadInput(f"{shown}: the first row does not have the {len(names)} columns of names=[...]. Name each one.")
-
-
-def _best_header(head: list[str], shown: Path, options: Options) -> Header:
-    """The first row that has all the columns asked for. If none is, the first row with most cells filled.
-
-    Any row may be mistaken for the header, so no message that leaves the site may quote one.
-    """
-    wanted = set(map(column_key, options.named_columns))
-    best, best_merit = None, (0, False, False)
-    for delimiter in DELIMITERS:
-        for line, names in _rows(head, delimiter):
-            is_comment = names[0].startswith("#")
-            names[0] = names[0] if column_key(names[0]) in wanted else names[0].lstrip("# ")
-            merit = len(wanted.intersection(map(column_key, names))) if wanted else sum(map(bool, names))
-            if merit and (merit, not is_comment, len(names) > 1) > best_merit:
-                best, best_merit = Header(delimiter, names, line), (merit, not is_comment, len(names) > 1)
-            if wanted and best_merit == (len(wanted), True, True):
-                break
-    found = set(map(column_key, best.names if best else ()))
-    if best is None or wanted - found:
-        absent = next((name for name in options.named_columns if column_key(name) not in found), "label")
-        problem = (
-            f'{shown}: there is no column "{absent}" in any header. Name the columns with label="..." and '
-            "features=[...], pass names=[...] if the file has no header, or choose the files with a pattern like *.csv."
-        )
-        if best and not any(map(_NUMBER_LIKE.match, best.names)):
-            raise QuotingError(f"{problem} It has: {list_names(best.names)}.", problem)
-        raise BadInput(problem)
-    numbers = list(filter(_NUMBER.fullmatch if wanted else _NUMBER_LIKE.match, best.names))
-    if options.features is None and numbers and not (wanted and _is_axis(numbers)):
-        raise BadInput(f"{shown}: {_UNCLEAR}")
-    return best
-
-
-def _is_axis(numbers: list[str]) -> bool:
-    """Columns may be numbered, or be named by a spectrum's rising frequencies."""
-    rising = all((len(one), one) < (len(other), other) for one, other in itertools.pairwise(numbers))
-    return rising and (len(numbers) >= 8 or numbers[0] == "0")
-
-
 class _Body:
     """The lines under a header."""
 
     def __init__(self, shown: Path, header: Header, head: list[str], options: Options, notes: Notes) -> None:
         self._shown, self._header, self._options, self._notes = shown, header, options, notes
         self._top, self._unread = head[: header.lines], "".join(head[header.lines :])
-        self._lines_done = header.lines
+        self._lines_done = self._rows_done = self._rows_with_digits = self._rows_with_stamps = self._stretch = 0
+        self._last_block = ""
+        rows = head[header.lines :]
+        self._has_comments = 2 * sum(bool(re.match(r"#[^\s#]", line)) for line in rows) <= len(rows)  # or names, as #1
+        self._read = set(map(column_key, [*options.named_columns, *(options.features or header.names)]))
         edge = re.escape(header.delimiter) + r"\n"
         many = len(header.names) - 1
         # A quoted cell may span lines, unless it holds a whole row's delimiters: then two stray quotes have met.
@@ -158,28 +84,94 @@ class _Body:
         self._well_quoted = re.compile(rf'(?:[^"]++|(?<![^{edge}])(?:{cell})|(?<=[^{edge}])"|(?!))*+')
 
     def chunks(self, text: TextIO) -> Iterator[Chunk]:
-        while block := self._unread + text.read(BLOCK_CHARACTERS) + _read_line(text, self._shown):
-            is_last = len(block) - len(self._unread) < BLOCK_CHARACTERS or not block.endswith("\n")
-            block = self._whole_rows(self._with_last_line(block) if is_last else block, is_last)
-            table = self._parse(self._without_filler(block))
+        self._check_top()
+        self._lines_done, is_last = self._header.lines, False
+        while not is_last:
+            block = self._unread + text.read(BLOCK_CHARACTERS) + _read_line(text, self._shown)
+            following = "".join(_read_line(text, self._shown) for _ in range(2 * MOST_FOOT_LINES))
+            if is_last := following.count("\n") < 2 * MOST_FOOT_LINES:  # so the last block has all of a footer
+                block, following = block + following, ""
+            block = self._with_last_line(block) if is_last else block
+            block = self._whole_rows(block, is_last)
+            self._unread, self._last_block = self._unread + following, block
+            table, places = self._parse(self._without_filler(block))
             self._lines_done += block.count("\n")
-            if table.num_rows:
-                columns = [column.combine_chunks() for column in table.columns]
-                yield Chunk.of(self._shown, zip(self._header.names, columns, strict=True), self._header.delimiter)
+            yield self._chunk(table, places, is_last)
+
+    def _check_top(self) -> None:
+        """A cell above the rows may span lines too, but a quote that is left open there would hide rows."""
+        first = 0
+        for last, cells in split_rows(self._top, self._header.delimiter):
+            quote = self._first_bad_quote("".join(self._top[first:last]))
+            if quote is not None and any("\n" in cell for cell in cells):
+                raise self._fault("".join(self._top), len("".join(self._top[:first])) + quote, _OPEN_QUOTE)
+            first = last
+
+    def _chunk(self, table: Any, places: NDArray[np.int64], is_last: bool) -> Chunk:
+        """`places` number the table's rows among the block's, and end with the count of those."""
+        firsts = table.column(0).combine_chunks()
+        is_row = np.asarray(pc.not_equal(firsts, _LEFT_OUT)).copy()
+        is_row[is_row] = ~self._are_summaries(pc.utf8_trim_whitespace(firsts.filter(is_row)), is_last)
+        left_out = self._stretch + np.append(places[:-1][is_row], places[-1]) - np.arange(is_row.sum() + 1)
+        self._stretch = int(left_out[-1])
+        columns = [column.combine_chunks() for column in (table if is_row.all() else table.filter(is_row)).columns]
+        named = zip(self._header.names, columns, strict=True)
+        return Chunk.of(self._shown, named, self._header.delimiter, left_out[:-1])
+
+    def _are_summaries(self, firsts: Any, is_last: bool) -> NDArray[np.bool_]:
+        """Lines such as totals. They begin with a word where rows begin with a time, or end a file of numbered rows."""
+        found, name = np.zeros(len(firsts), bool), column_key(self._header.names[0])
+        if name and name in self._read and name != column_key(self._options.time or ""):
+            return found
+
+        def match(pattern: str) -> NDArray[np.bool_]:
+            return np.asarray(pc.match_substring_regex(firsts, pattern))
+
+        has_digit = match(r"\d")
+        self._rows_done += len(firsts)
+        self._rows_with_digits += int(has_digit.sum())
+        self._rows_with_stamps += int(match(f"^(?:{STAMP})").sum())
+        if name not in self._read and 2 * self._rows_with_stamps > self._rows_done:
+            found = match(r"^\pL") & ~match(STAMP) & ~np.asarray(pc.is_in(pc.utf8_lower(firsts), pa.array(GAPS)))
+        foot = self._rows_done - self._rows_with_digits
+        if is_last and 0 < foot <= min(MOST_FOOT_LINES, self._rows_with_digits) and not has_digit[-foot:].any():
+            found[-foot:] |= len(firsts[-foot:].unique()) == foot
+        self._notes.add("lines that begin unlike the rows, such as totals, left out", int(found.sum()), self._shown)
+        return found
 
     def _with_last_line(self, block: str) -> str:
         """A logger may be writing the last line, if it has no line break. So may a person have left it."""
         whole, line_break, last = block.rstrip("\0\x1a").rpartition("\n")
         if not last.strip() or self._first_bad_quote(whole + line_break) is not None:
             return whole + line_break + last + "\n"
-        cells = next((cells for _, cells in _rows([last], self._header.delimiter)), [])
+        cells = next((cells for _, cells in split_rows([last], self._header.delimiter)), [])
         final = max(place for place, name in enumerate(self._header.names) if name)
-        is_short = len(cells) < len(self._header.names) or cells[final] in ("", "-")
+        is_short = len(cells) < len(self._header.names) or cells[final] in ("", "-") or last.endswith(_CUT_LETTER)
         if is_short or self._first_bad_quote(last + "\n") is not None:
             self._notes.add("half-written last lines, left out", file=self._shown)
-            return whole + line_break
-        self._notes.add("last lines without a line break, read as they stand", file=self._shown)
-        return whole + line_break + last + "\n"
+        elif not last.endswith('"') and self._may_be_cut(cells[-1], whole or self._last_block):
+            self._notes.add("last lines that lack a line break and may be half-written, left out", file=self._shown)
+        else:
+            self._notes.add("last lines without a line break, read as they stand", file=self._shown)
+            return whole + line_break + last + "\n"
+        return whole + line_break
+
+    def _may_be_cut(self, cell: str, before: str) -> bool:
+        """Whether the file's last cell is read, and could be the start of one like those `before` it."""
+        name, cell = column_key(self._header.names[-1]), column_key(cell)
+        if not name or name not in self._read:
+            return False
+        rows = split_rows(before.split("\n")[-MOST_HEAD_LINES:], self._header.delimiter)
+        others = {column_key(cells[-1]) for _, cells in rows if len(cells) == len(self._header.names)}
+        is_label = name in map(column_key, self._options.labels)
+        known = self._options.classes if is_label else self._options.categories.get(name)
+        if known or not re.search(r"\d", cell):
+            words = {*map(column_key, known or [*BOOLEANS, *others])}
+            return any(word != cell and word.startswith(cell) for word in words)
+        mark = re.search(r"[.,](?=[^.,]*$)", cell)
+        if mark:
+            return any(len(other.partition(mark[0])[2]) > len(cell) - mark.end() for other in others)
+        return any(len(other.lstrip("-")) > len(cell.lstrip("-")) for other in others if re.search(r"\d", other))
 
     def _whole_rows(self, block: str, is_last: bool) -> str:
         """Keeps back a last row whose quoted cell goes on in the next block."""
@@ -190,7 +182,7 @@ class _Body:
         while self._first_bad_quote(block[:line_start]) is not None:  # an earlier cell of the row spans lines too
             line_start = block.rfind("\n", 0, line_start - 1) + 1
         if is_last or not line_start:
-            raise self._fault(block, quote, 'a quote is left open, or text follows it. Close it, or write it as ""')
+            raise self._fault(block, quote, _OPEN_QUOTE)
         self._unread = block[line_start:]
         return block[:line_start]
 
@@ -199,16 +191,24 @@ class _Body:
         return found.end() if found and found.end() < len(block) else None
 
     def _without_filler(self, block: str) -> str:
-        """Empties rows of bare delimiters, and the headers that joining files leaves. Lines keep their numbers."""
+        """Marks comments, rows of bare delimiters, and the headers that joining files leaves."""
         block = _BLANK_LINE.sub("\n", "\n" + block.replace("\n\ufeff", "\n"))
+        kinds = {"rows of empty cells, left out": _EMPTY_ROW}
         top = [line for line in self._top if line.strip()]
-        if top and any("\n" + line in block for line in {top[0], top[-1]}):
+        if top and any("\n" + line in block for line in top):
             repeats = re.compile(rf"\n(?:{'|'.join(re.escape(line[:-1]) for line in top)})(?=\n)")
-            block, count = repeats.subn("\n", block)
-            self._notes.add("repeated header lines, left out", count, self._shown)
+            kinds["repeated header lines, left out"] = repeats
+        if len(self._header.names) == 1:
+            kinds["empty lines, left out"] = re.compile(r"\n(?=\n+[^\n])")
+        if self._has_comments:
+            kinds["lines that begin with #, left out"] = _COMMENT
+        mark = "\n" + _LEFT_OUT + self._header.delimiter * (len(self._header.names) - 1)
+        for what, lines in kinds.items():
+            block, count = lines.subn(mark, block)
+            self._notes.add(what, count, self._shown)
         return block[1:]
 
-    def _parse(self, block: str) -> Any:
+    def _parse(self, block: str) -> tuple[Any, NDArray[np.int64]]:
         misfits: list[Any] = []
 
         def skip(row: Any) -> str:
@@ -232,7 +232,7 @@ class _Body:
             problem = f"Expected {len(places)} columns, got {misfits[0].actual_columns}. {advice}"
             raise self._fault(block, ("\n" + block).find(f"\n{misfits[0].text}\n"), problem)
         self._notes.add("rows with too few or too many cells, left out", len(misfits), self._shown)
-        return table
+        return table, np.delete(np.arange(table.num_rows + len(misfits) + 1), [row.number - 1 for row in misfits])
 
     def _fault(self, block: str, position: int, problem: str) -> BadInput:
         line = self._lines_done + block.count("\n", 0, position) + 1

@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import UTC, datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Self, TypeAlias
@@ -30,6 +30,7 @@ _DATE = re.compile(
     r"(\d{1,4})([-./ ])(\d{1,2}|[A-Za-z]{3,9})[-./ ](\d{1,4})"
     r"(?:(,? |T)\d{1,2}:\d\d(:\d\d)?([.,]\d+)?( [AP]M)?)?"
 )
+_SHORTHANDS = {"%F": "%Y-%m-%d", "%T": "%H:%M:%S", "%R": "%H:%M", "%D": "%m/%d/%y", "%e": "%d"}  # of C's strptime
 _COMPACT_ENDS = "%m%d%H%M%S", "%m%d%H%M", "%m%d%H", "%m%d"  # of stamps in digits, after the year
 
 
@@ -40,12 +41,19 @@ class Chunk:
     file: Path
     columns: list[tuple[str, Column]]  # with the names as the file spells them
     delimiter: str | None
+    left_out: NDArray[np.int64] | None  # for each row, how many of the file's lines were left out before it
 
     @classmethod
-    def of(cls, file: Path, columns: Iterable[tuple[str, Column]], delimiter: str | None = None) -> Self:
+    def of(
+        cls,
+        file: Path,
+        columns: Iterable[tuple[str, Column]],
+        delimiter: str | None = None,
+        left_out: NDArray[np.int64] | None = None,
+    ) -> Self:
         """Leaves out a table's row numbers, which pandas saves unnamed or under a name of its own."""
         named = [each for each in columns if not re.fullmatch("|__index_level_.*|unnamed: .*", column_key(each[0]))]
-        return cls(file, named, delimiter)
+        return cls(file, named, delimiter, left_out)
 
     def __len__(self) -> int:
         return len(self.columns[0][1]) if self.columns else 0
@@ -90,9 +98,9 @@ def numbers(column: Column, options: Options) -> NDArray[Any]:
     for text in options.missing_values:
         with suppress(ValueError):
             sentinels.append(float(text.replace(",", ".") if options.decimal == "," else text))
-    if sentinels:
-        stored = np.array(sentinels, values.dtype if values.dtype.kind == "f" else None)
-        return np.where(np.isin(values, stored), np.nan, values)
+    stored = np.array(sentinels, values.dtype if values.dtype.kind == "f" else None)
+    if sentinels and (is_gap := np.isin(values, stored)).any():
+        return np.where(is_gap, np.nan, values)
     return values
 
 
@@ -111,6 +119,9 @@ def _parse(given: Column, options: Options) -> NDArray[Any]:
         column = _present(pc.utf8_trim_whitespace(column), options)
     if is_text(column) and options.decimal == ",":
         column = pc.replace_substring(pc.replace_substring(_ungrouped(column, "."), ".", "!"), ",", ".")
+    if np.dtype(options.dtype).kind in "iu" and (is_text(column) or pa.types.is_integer(column.type)):
+        with suppress(pa.ArrowException):  # floats would round the large ones
+            return _numpy(column.cast(pa.int64()))
     try:
         return _numpy(column.cast(pa.float64(), safe=False))
     except pa.ArrowException:
@@ -167,54 +178,62 @@ def positions(column: Column, known: Sequence[str], problem: str, options: Optio
     return _numpy(found.cast(pa.float64()))
 
 
-def distinct_names(column: Column) -> tuple[list[str], NDArray[np.float64]]:
-    """The names that occur, and each cell's position among them."""
-    words = pc.utf8_trim_whitespace(_arrow(column).cast(pa.string()))
-    encoded = pc.if_else(pc.equal(words, ""), None, words).dictionary_encode()
-    return encoded.dictionary.to_pylist(), _numpy(encoded.indices.cast(pa.float64()))
+def distinct_names(column: Column, options: Options) -> tuple[list[str], NDArray[np.float64]]:
+    """The names that occur, and each cell's position among them. 1, 01 and 1.0 are one name, as are A and a."""
+    spelt = _arrow(column).cast(pa.string()).dictionary_encode()
+    words = _present(_folded(spelt.dictionary), options)
+    words = _present(pc.replace_substring_regex(words, r"^(-?)0*(\d+)([.,]0+)?$", r"\1\2"), options)
+    encoded = words.dictionary_encode()
+    return encoded.dictionary.to_pylist(), _numpy(encoded.indices.take(spelt.indices).cast(pa.float64()))
 
 
-def seconds(given: Column, options: Options) -> NDArray[np.float64]:
-    """Seconds since 1970, with UTC for times that name no zone. Plain numbers, such as cycles, stay as they are."""
+def seconds(given: Column, options: Options) -> tuple[NDArray[np.float64], bool]:
+    """Seconds since 1970, with UTC for times that name no zone, and whether they are plain numbers, such as cycles.
+
+    Those stay as they are.
+    """
     column = _arrow(given)
     if not is_text(column) and not pa.types.is_temporal(column.type) and not options.time_format:
         column = pa.array(numbers(column, options).astype(np.float64))
     elif not pa.types.is_temporal(column.type):
-        column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options.time_format)
+        column = _times(_present(pc.utf8_trim_whitespace(column.cast(pa.string())), options), options)
     if pa.types.is_temporal(column.type):
         require([not pa.types.is_time(column.type)], "is a time of day. Name a column that has the date too")
         kind = pa.duration("us") if pa.types.is_duration(column.type) else pa.timestamp("us")
         column = column.cast(kind, safe=False).cast(pa.int64()).cast(pa.float64(), safe=False)
-        column = pc.divide(column, 1e6)
-    elif options.window and (form := _compact_format(_numpy(column))):
+        return _numpy(pc.divide(column, 1e6)), False
+    if options.window and (form := _compact_format(_numpy(column))):
         raise BadField(0, f'is a date in digits, so each new day would look like a gap. Pass time_format="{form}"')
-    return _numpy(column)
+    return _numpy(column), True
 
 
-def _times(words: Any, time_format: str | None) -> Any:
-    if time_format:
-        times = pc.strptime(words, time_format, "s", error_is_null=True)
-        if times.null_count == words.null_count:
-            return times
-        distinct = words.dictionary_encode()  # Python knows more, such as %f, and is far slower
-        parsed = (_strptime(word, time_format) for word in distinct.dictionary.to_pylist())
+def _times(words: Any, options: Options) -> Any:
+    if stated := options.time_format:
+        form = re.sub("%.", lambda code: _SHORTHANDS.get(code[0], code[0]), stated)
+        distinct = words.dictionary_encode()  # pyarrow is quicker, but takes 26 for a year and 31 February for a day
+        parsed = (_strptime(word, form) for word in distinct.dictionary.to_pylist())
         times = pa.array(parsed, pa.timestamp("us")).take(distinct.indices)
-        require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{time_format}". Change that')
+        require(pc.equal(times.is_valid(), words.is_valid()), f'does not fit time_format="{stated}". Change that')
         return times
-    kinds = (pa.timestamp("ns"), pa.timestamp("ns", "UTC"), pa.float64())
+    kinds = (pa.timestamp("ns"), pa.timestamp("ns", "UTC"))
     for kind in kinds:
-        try:
+        with suppress(pa.ArrowInvalid):
             return words.cast(kind)
-        except pa.ArrowInvalid:
-            continue
-    row = max(_first_failure(words, kind) for kind in kinds)
+    try:
+        return pa.array(numbers(words, options).astype(np.float64))
+    except BadField as fault:
+        row = max(fault.row, *(_first_failure(words, kind) for kind in kinds))
+        if options.decimal is None and re.fullmatch(r"\d+,\d+", str(words[row])):
+            raise
     raise BadField(row, f"is not an ISO 8601 time. Say how it is written, as in {_likely_formats(str(words[row]))}")
 
 
 def _strptime(word: str, time_format: str) -> datetime | None:
     try:
+        if time_format == "%s":
+            return datetime.fromtimestamp(int(word), UTC)
         return datetime.strptime(word, time_format)
-    except (ValueError, re.error):
+    except (ValueError, OverflowError, re.error):
         return None
 
 
@@ -246,6 +265,8 @@ def is_text(column: Column) -> bool:
 
 
 def _arrow(column: Column) -> Any:
+    if isinstance(column, np.ndarray) and column.dtype.kind in "mM":
+        column = column.astype(f"{column.dtype.kind}8[us]")  # pyarrow has no minutes or hours
     array = pa.array(column) if isinstance(column, np.ndarray) else column
     array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
     return array.cast(pa.string()) if array.type in (pa.large_string(), pa.string_view(), pa.binary()) else array

@@ -5,7 +5,8 @@ import math
 import os
 import weakref
 from collections.abc import Iterator
-from datetime import UTC, date, datetime
+from contextlib import suppress
+from datetime import UTC, date
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from skerry.data.batches import Table, add_counts, count_classes
 from skerry.data.columns import Records
 from skerry.data.copying import LENGTH_BYTES, START, Summary
 from skerry.errors import BadInput
+from skerry.fleet.units import parse_time
 
 TIME_SAMPLES = 10_000  # from which `split` finds the time that holds out a share
 SCAN_BYTES = 8 << 20
@@ -28,8 +30,8 @@ Span = tuple[int, int]  # of the copy's rows: the first, and the one past the la
 class FileRows(Table):
     """`columns` names the features, in order. `notes` says which rows and files were left out, and why."""
 
-    def __init__(self, copy: Path, spans: list[Span] | None = None) -> None:
-        self._copy, self._descriptor = copy, os.open(copy, os.O_RDONLY)
+    def __init__(self, path: Path) -> None:
+        self._path, self._descriptor = path, os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
         end = os.fstat(self._descriptor).st_size - LENGTH_BYTES
         length = min(end, int.from_bytes(os.pread(self._descriptor, LENGTH_BYTES, end)))
@@ -37,13 +39,24 @@ class FileRows(Table):
         self.columns, self.notes = self.summary.columns, self.summary.notes
         self._record, self._readings_a_row = np.dtype(self.summary.fields), self.summary.window or 1
         self._fields = self._record.names or ()
-        self._spans = spans or [(0, self.summary.rows)]
-        firsts, ends = np.array(self._spans).T
+        self._choose([(0, self.summary.rows)])
+
+    def _choose(self, spans: list[Span]) -> None:
+        self._spans = spans
+        firsts, ends = np.array(spans).T
         self._ends = np.cumsum(ends - firsts)  # of each span, among our own rows
         self._shifts = ends - self._ends
 
+    def _part(self, spans: list[Span]) -> "FileRows":
+        """Of this very copy, though a newer one may have taken its name."""
+        part = object.__new__(FileRows)
+        vars(part).update(vars(self), _whole=self)  # which keeps the file open
+        part._choose(spans)
+        return part
+
     def __reduce__(self) -> tuple[Any, ...]:
-        return FileRows, (self._copy, self._spans)
+        still_open = Path(f"/proc/{os.getpid()}/fd/{self._descriptor}")
+        return _reopen, (self._path, still_open, self.summary.sources, self._spans)
 
     def __len__(self) -> int:
         return int(self._ends[-1])
@@ -71,13 +84,18 @@ class FileRows(Table):
     def split(self, at: float | str | date = 0.1) -> tuple["FileRows", "FileRows"]:
         """The earlier rows and the later ones, such as for training and for holding out. No reading is in both.
 
-        `at` is the later rows' share, or the time at which they begin. Without a `time` column nothing orders the
-        files, so the later rows are that share of each file, and of each group in it.
+        `at` is the later rows' share, or the time at which they begin. Without a `time` column, the later rows are that
+        share of each group, which must stand in one file.
         """
         is_share, has_time = isinstance(at, float) and 0 < at < 1, self.summary.has_time
         series = list(self._series())
         if not (has_time or is_share or (isinstance(at, int) and len(series) == 1)):
             raise BadInput(f'split({at!r}) needs a column of times. Give read_rows time="...", or split by a share.')
+        if not self.summary.knows_order:
+            raise BadInput(
+                f'split({at!r}) cannot know which file is the latest. Give read_rows time="...", or group="<file>" to '
+                "hold out the end of each file."
+            )
         cut = self._time_of_share(at) if isinstance(at, float) and is_share else _seconds(at)
         earlier: list[Span] = []
         later: list[Span] = []
@@ -87,21 +105,17 @@ class FileRows(Table):
                 cut = self._value(end - count, "time", 0) if count else math.inf
             earlier.append((first, self._first_with(first, end, "time", cut, self._readings_a_row - 1)))
             later.append((self._first_with(first, end, "time", cut, 0), end))
-        halves = FileRows(self._copy, earlier), FileRows(self._copy, later)
+        halves = self._part(earlier), self._part(later)
         for half, side in zip(halves, ("before", "after"), strict=True):
             if not len(half):
                 raise BadInput(f"split({at!r}) leaves no rows {side} that time. Choose another.")
         return halves
 
     def _series(self) -> Iterator[Span]:
-        """The rows of each group, or else of each file."""
-        ends = self.summary.file_ends
+        """The rows of each group."""
         for first, end in self._spans:
             while first < end:
-                if ends:
-                    last = min(end, ends[bisect.bisect_right(ends, first)])
-                else:
-                    last = self._first_with(first, end, "group", self._value(first, "group", 0) + 1, 0)
+                last = self._first_with(first, end, "group", self._value(first, "group", 0) + 1, 0)
                 yield first, last
                 first = last
 
@@ -143,11 +157,20 @@ class FileRows(Table):
         return np.frombuffer(os.pread(self._descriptor, count * size, first * size), self._record)
 
 
+def _reopen(path: Path, still_open: Path, sources: str, spans: list[Span]) -> FileRows:
+    """In another process. If the copy was replaced meanwhile, the process that read it still has it open."""
+    for place in (path, still_open):
+        with suppress(OSError, msgspec.DecodeError):
+            if (rows := FileRows(place)).summary.sources == sources:
+                return rows._part(spans)
+    raise BadInput("These rows' files have changed since read_rows returned them. Call read_rows again.")
+
+
 def _seconds(at: float | str | date) -> float:
     if isinstance(at, int | float):
         return at
     try:
-        moment = datetime.fromisoformat(str(at))
+        moment = parse_time(str(at))
     except ValueError:
         raise BadInput(f'split({at!r}): give a share such as 0.1, or a time such as "2026-11-01".') from None
     return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()

@@ -1,53 +1,42 @@
 """Finds the files of a source. Every file in a folder counts, unless it is hidden, a backup or the system's own."""
 
-import bz2
-import glob
-import gzip
-import lzma
+import fnmatch
 import re
-from collections.abc import Callable, Iterator
+import stat
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
-import pyarrow as pa
-
+from skerry.data.compressed import uncompressed_name
 from skerry.data.options import Notes, Options
 from skerry.errors import BadInput
 
-DECOMPRESSORS: dict[str, Callable[[Path], Any]] = {
-    ".gz": gzip.open,
-    ".bz2": bz2.open,
-    ".xz": lzma.open,
-    ".zst": lambda path: pa.input_stream(path, "zstd"),
-    ".lz4": lambda path: pa.input_stream(path, "lz4"),
-}
 BACKUP = re.compile(r"#?(.+?)(~|#|\.~\d+~|[._-](?:bak\d*|bkp|backup|orig|save|te?mp|part|partial|crdownload))", re.I)
+HIDDEN, _HIDDEN_NOTE = (".", "~$"), "hidden files and folders, not read"
 SYSTEM_FILES = ("_success", "_metadata", "_common_metadata", "thumbs.db", "desktop.ini", "__macosx", "lost+found")
 
 
-def uncompressed_name(path: Path) -> Path:
-    return path.with_suffix("") if path.suffix.lower() in DECOMPRESSORS else path
-
-
-def open_bytes(path: Path) -> Any:
-    decompress = DECOMPRESSORS.get(path.suffix.lower())
-    return decompress(path) if decompress else path.open("rb")
+def folder_of(file: Path) -> Path:
+    """An archive's members are read as if they were unpacked beside it."""
+    parents = [parent for parent in file.parents if parent.suffix.lower() == ".zip" or ".zip." in parent.name.lower()]
+    archives = {len(parent.parts) - 1 for parent in parents if not parent.is_dir()}
+    return Path(*(part for depth, part in enumerate(file.parent.parts) if depth not in archives))
 
 
 def label_files(path: Path, options: Options) -> dict[str, Path]:
     """The files that hold the labels, times and groups of a .npy file's rows."""
-    if path.suffix.lower() != ".npy":
-        return {}
     beside = {name: path.parent / f"{name}.npy" for name in (*options.labels, *options.ordering_columns)}
+    if path.suffix.lower() != ".npy" or path in beside.values():
+        return {}
     return {name: file for name, file in beside.items() if file.is_file()}
 
 
 def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]:
     if not source:
         raise BadInput("read_rows was given no path. Fill in this site's `data` column in the roster.")
-    path = Path(source).expanduser().absolute()
-    matches = [path] if path.exists() else map(Path, glob.glob(str(path), recursive=True))  # noqa: PTH207 - skips hidden
+    given = Path(source).expanduser()
+    path = given.absolute()
     try:
+        matches = _matches(Path(given.anchor).absolute(), given.parts[bool(given.anchor) :], notes)
         found = {file.resolve(): file for match in matches for file in _files_in(match, notes)}
     except OSError as error:
         raise BadInput(f"{error.filename}: {error.strerror}. Make it readable, or move it away.") from None
@@ -64,6 +53,33 @@ def find_files(source: str | Path, options: Options, notes: Notes) -> list[Path]
     return files
 
 
+def _matches(path: Path, pattern: tuple[str, ...], notes: Notes) -> Iterator[Path]:
+    """As `glob`, but a folder that cannot be read raises, and a name that exists as it is written is no pattern."""
+    if not pattern:
+        yield path
+        return
+    if not stat.S_ISDIR(path.stat().st_mode):
+        return
+    part, rest = pattern[0], pattern[1:]
+    try:
+        (path / part).lstat()
+    except FileNotFoundError:
+        if not re.search(r"[*?[]", part):
+            return
+    else:
+        yield from _matches(path / part, rest, notes)
+        return
+    if part == "**":
+        yield from _matches(path, rest, notes)
+    for entry in sorted(path.iterdir()) if rest or part != "**" else ():
+        if entry.name.lower() in SYSTEM_FILES or not fnmatch.fnmatchcase(entry.name, part):
+            continue
+        if entry.name.startswith(HIDDEN) and not part.startswith(HIDDEN):
+            notes.add(_HIDDEN_NOTE, file=entry)
+        else:
+            yield from _matches(entry, pattern if part == "**" else rest, notes)
+
+
 def _files_in(path: Path, notes: Notes) -> Iterator[Path]:
     if path.name.lower() in SYSTEM_FILES:
         return
@@ -74,8 +90,8 @@ def _files_in(path: Path, notes: Notes) -> Iterator[Path]:
             notes.add("empty files", file=path)
         return
     for entry in sorted(path.iterdir()):
-        if entry.name.startswith((".", "~$")):
-            notes.add("hidden files and folders, not read", file=entry)
+        if entry.name.startswith(HIDDEN):
+            notes.add(_HIDDEN_NOTE, file=entry)
         else:
             yield from _files_in(entry, notes)
 
@@ -89,7 +105,8 @@ def _refuse_doubles(files: list[Path], options: Options) -> None:
     plain: dict[Path, Path] = {}
     labelled: dict[Path, Path] = {}
     for file in files:
-        if (twin := plain.setdefault(uncompressed_name(file), file)) != file:
+        inner = file.with_suffix("") if file.suffix.lower() == ".zip" else uncompressed_name(file)
+        if (twin := plain.setdefault(inner, file)) != file:
             raise BadInput(f"{file}: {twin.name} is there too, so its rows would count twice. Keep one.")
         for labels in label_files(file, options).values():
             if labelled.setdefault(labels, file) != file:

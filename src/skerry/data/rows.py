@@ -23,8 +23,11 @@ from skerry.data.copying import COPY_VERSION, first_features, make_copy
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options, column_key
+from skerry.data.snapshot import FileChanged, Snapshot
 from skerry.errors import BadInput
 from skerry.fleet.units import parse_duration
+
+READS_OF_CHANGING_FILES = 3
 
 log = logging.getLogger(__name__)
 
@@ -97,12 +100,13 @@ def read_rows(
     except (LookupError, TypeError, ValueError) as error:
         raise BadInput(f"read_rows was given a wrong argument: {error}.") from None
     stated = list(map(str, features)) if isinstance(features, Mapping) else options.features
-    if agreement.only_columns.get():
-        raise agreement.ColumnsFound(stated or first_features(find_files(source, options, Notes()), options))
+    if agreement.only_meaning.get():
+        columns = stated or first_features(find_files(source, options, Notes()), options)
+        raise agreement.MeaningFound(agreement.Meaning.of(columns, options))
     key = _digest([COPY_VERSION, str(Path(source or "").absolute()), options])
     rows = _copy_of(source, key, options, cache)
     rows.columns = list(stated or rows.columns)
-    agreement.reads[key] = agreement.Read(str(source), rows.columns, stated is not None, rows.notes)
+    agreement.record(key, str(source), agreement.Meaning.of(rows.columns, options), stated is not None, rows.notes)
     for note in rows.notes:
         log.warning("%s: %s", source, note)
     return rows
@@ -125,6 +129,9 @@ def _check(options: Options) -> None:
         raise ValueError(f"window={options.window}; pass 1 or more")
     for name in options.missing_by_column.keys() - map(column_key, options.named_columns):
         raise ValueError(f'missing_values has the column "{name}"; name it in features=[...] too')
+    for words in (options.classes or (), *options.categories.values()):
+        if len(set(map(column_key, words))) < len(words):
+            raise ValueError("a class or category is listed twice, whatever its letter case; list each once")
     if options.features == []:
         raise ValueError("features=[]; name at least one column")
     if not options.time and (options.every_s or options.time_format):
@@ -132,21 +139,35 @@ def _check(options: Options) -> None:
 
 
 def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path | None) -> FileRows:
-    notes = Notes()
-    files = find_files(source, options, notes)
-    root = Path(cache or Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "skerry")).expanduser()
-    folder = root / key
+    root = Path(cache or Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "skerry")).expanduser().absolute()
     try:
-        beside = [labels for file in files for labels in label_files(file, options).values()]
-        sources = _digest([(str(file), file.stat().st_size, file.stat().st_mtime_ns) for file in files + beside])
-        folder.mkdir(0o700, parents=True, exist_ok=True)
-        with folder.with_suffix(".lock").open("w") as lock:
+        (root / key).mkdir(0o700, parents=True, exist_ok=True)
+        with (root / key).with_suffix(".lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            if (rows := _open_copy(folder / "rows", sources)) is None:
-                make_copy(folder / "rows", sources, str(source), files, options)
-                rows = FileRows(folder / "rows")
+            for _ in range(READS_OF_CHANGING_FILES):
+                try:
+                    return _current_copy(source, root / key / "rows", options)
+                except FileChanged as change:
+                    changed = change.file
     except OSError as error:
         raise BadInput(f"Cannot copy {source} into {root}: {error.strerror}. Pass another folder as cache=.") from error
+    raise BadInput(f"{changed} was replaced or rewritten each time that it was read. Read a copy that stands still.")
+
+
+def _current_copy(source: str | Path, copy: Path, options: Options) -> FileRows:
+    files = find_files(source, options, notes := Notes())
+    snapshot = Snapshot(files + [labels for file in files for labels in label_files(file, options).values()])
+    sources = _digest([(bytes(file), stamp) for file, stamp in snapshot.stamps.items()])
+    if (rows := _open_copy(copy, sources)) is None:
+        snapshot.prepare()
+        if moved := set(find_files(source, options, Notes())) ^ set(files):
+            raise FileChanged(min(moved))
+        try:
+            make_copy(copy, sources, str(source), files, snapshot, options)
+        except BadInput:
+            snapshot.check(snapshot.stamps)  # which would be the true cause
+            raise
+        rows = FileRows(copy)
     rows.notes = notes.sentences() + rows.notes
     return rows
 

@@ -12,10 +12,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
+from skerry.data.compressed import uncompressed_name, unpacked
 from skerry.data.delimited import read_delimited
 from skerry.data.fields import Chunk, Column
-from skerry.data.files import find_files, label_files, open_bytes, uncompressed_name
+from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options
+from skerry.data.snapshot import Snapshot
 from skerry.errors import BadInput
 
 CHUNK_BYTES = 8 << 20
@@ -23,7 +25,9 @@ SPREADSHEETS = (".xls", ".xlsx", ".xlsm", ".ods")
 DAMAGE = (ValueError, EOFError, RuntimeError, pa.ArrowException, zipfile.BadZipFile, zlib.error, lzma.LZMAError)
 
 
-def read_chunks(path: Path, shown: Path, options: Options, notes: Notes, scratch: Path) -> Iterator[Chunk]:
+def read_chunks(
+    path: Path, shown: Path, options: Options, notes: Notes, scratch: Path, snapshot: Snapshot
+) -> Iterator[Chunk]:
     """Messages call the file `shown`, which differs from `path` inside an archive."""
     inner = uncompressed_name(path)
     suffix = inner.suffix.lower()
@@ -32,23 +36,27 @@ def read_chunks(path: Path, shown: Path, options: Options, notes: Notes, scratch
             raise BadInput(f"{shown}: a spreadsheet cannot be read. Save it as CSV, or move it away.")
         if inner != path and suffix in (".parquet", ".pq", ".npy", ".npz", ".zip"):
             with tempfile.TemporaryDirectory(dir=scratch) as folder:
-                with open_bytes(path) as packed, Path(folder, inner.name).open("wb") as unpacked:
-                    shutil.copyfileobj(packed, unpacked)
-                yield from read_chunks(Path(folder, inner.name), shown, options, notes, scratch)
+                with snapshot.open(path) as packed, Path(folder, inner.name).open("wb") as plain:
+                    shutil.copyfileobj(unpacked(path, packed), plain)
+                yield from read_chunks(Path(folder, inner.name), shown, options, notes, scratch, snapshot)
         elif suffix in (".parquet", ".pq") or ".parquet" in path.suffixes:  # pandas' manual writes a.parquet.gzip
             yield from _read_parquet(path, shown)
         elif suffix == ".npy":
             yield from _read_arrays(shown, {"features": path} | label_files(path, options))
         elif suffix in (".npz", ".zip"):
             with zipfile.ZipFile(path) as archive, tempfile.TemporaryDirectory(dir=scratch) as folder:
-                archive.extractall(folder)
+                members = [archive.extract(member, folder) for member in archive.infolist() if not member.is_dir()]
+                if len(set(members)) < len(members):
+                    raise BadInput(f"{shown}: several of its files have one name. Give each a name of its own.")
                 if suffix == ".npz":
                     yield from _read_arrays(shown, {Path(name).stem: Path(folder, name) for name in archive.namelist()})
                 else:
                     for member in find_files(folder, options, notes):
-                        yield from read_chunks(member, shown / member.relative_to(folder), options, notes, scratch)
+                        inside = shown / member.relative_to(folder)
+                        yield from read_chunks(member, inside, options, notes, scratch, snapshot)
         else:
-            yield from read_delimited(path, shown, options, notes)
+            with snapshot.open(path) as content:
+                yield from read_delimited(unpacked(path, content), shown, options, notes)
     except (OSError, *DAMAGE) as error:  # a library's own message may quote the file
         cause = getattr(error, "strerror", None) or f"it is damaged, cut short, or no {path.suffix} file"
         raise BadInput(f"{shown}: cannot be read: {cause}. Mend it, or move it away.") from None

@@ -3,7 +3,6 @@
 import ipaddress
 import time
 from dataclasses import dataclass, replace
-from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
@@ -43,7 +42,7 @@ def parse_start(text: str) -> Start:
         delay_s = units.parse_duration(text[3:])
         return Start(round(time.time() + delay_s), delay_s)
     try:
-        start = datetime.fromisoformat(text.upper().replace(" UTC", "Z"))
+        start = units.parse_time(text.upper().replace(" UTC", "Z"))
     except ValueError:
         raise ValueError(f'"{text}" is not a time; write it like 2027-01-10T06:00:00Z, or "in 10 min"') from None
     if start.tzinfo is None:

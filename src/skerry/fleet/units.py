@@ -55,6 +55,13 @@ class Span:
         return self.seconds / speedup + self.multiple * unit_s
 
 
+def parse_time(text: str) -> datetime:
+    """As in ISO 8601. Python would take the 30 of 06.30 for a fraction of a second."""
+    if re.search(r"\d[T ]\d\d?(:?\d\d)?[.,]", text.upper()):
+        raise ValueError(f'"{text}" has a point where a colon belongs')
+    return datetime.fromisoformat(text)
+
+
 def parse_bytes(text: str) -> int:
     return round(_parse_size(text, '"800 MB" or "1.5 GiB"'))
 

@@ -75,15 +75,16 @@ class Task:
         return Objective.of(self.loss, model, data, self.kind)
 
     def site_data(self, site: SiteInfo) -> Data:
-        agreement.reads.clear()
-        return self._data(f"site_data() for {site.name}", self._module.site_data, site)
+        with agreement.reading_for(site.name, site.data):
+            return self._data(f"site_data() for {site.name}", self._module.site_data, site)
 
     def heldout(self, fleet: FleetInfo) -> Data | None:
         """The rows that the whole fleet's model is scored on."""
         if (heldout := self._hook("heldout")) is None:
             return None
         arguments = [fleet] if _takes_an_argument(heldout) else []
-        return self._data("heldout()", heldout, *arguments)
+        with agreement.reading_for(agreement.WHOLE_FLEET):
+            return self._data("heldout()", heldout, *arguments)
 
     @property
     def has_site_heldout(self) -> bool:
@@ -93,7 +94,8 @@ class Task:
         """The rows that one site scores the final model on."""
         if (site_heldout := self._hook("site_heldout")) is None:
             return self.heldout(FleetInfo(site.count, site.seed))
-        return self._data(f"site_heldout() for {site.name}", site_heldout, site)
+        with agreement.reading_for(site.name, site.data):
+            return self._data(f"site_heldout() for {site.name}", site_heldout, site)
 
     @contextmanager
     def blamed(self, doing: str) -> Iterator[None]:

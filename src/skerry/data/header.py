@@ -1,0 +1,167 @@
+"""Finds the header of delimited text, and the first row under it. A line that could be a row is never passed over.
+
+Any row may be mistaken for the header, so no message that leaves the site may quote one.
+"""
+
+import csv
+import itertools
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from skerry.data.fields import BOOLEANS, GAPS
+from skerry.data.options import Notes, Options, column_key
+from skerry.errors import BadInput, QuotingError
+from skerry.fleet.units import list_names
+
+DELIMITERS = ",;\t|"
+MOST_UNIT_ROWS = 3
+STAMP = r"\d{1,4}[-./ ](\d{1,2}|[A-Za-z]{3,9})[-./ ]\d{1,4}|\d{1,2}:\d\d|(19|20)\d\d[01]\d[0-3]\d"  # how one begins
+_UNCLEAR = "the header is unclear. Pass features=[...], and names=[...] if there is no header."
+_NUMBER_LIKE = re.compile(r"[-+]?[.,]?\d(?!/)")  # 1/min is a unit
+_NUMBER = re.compile(r"[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?")
+
+Line = tuple[int, list[str]]  # the number of a row's last line, and its cells
+
+
+@dataclass(frozen=True)
+class Header:
+    delimiter: str
+    names: list[str]
+    lines: int  # from the top of the file to the first row
+
+
+def split_rows(lines: list[str], delimiter: str) -> Iterator[Line]:
+    """The rows that are not blank."""
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=delimiter != " ")
+    try:
+        yield from ((reader.line_num, [cell.strip() for cell in row]) for row in reader if "".join(row).strip())
+    except csv.Error:
+        return
+
+
+def find_header(head: list[str], shown: Path, options: Options, notes: Notes) -> Header:
+    header = _stated_header(head, shown, options) if options.names else _best_header(head, shown, options)
+    rows = list(split_rows(head, header.delimiter))
+    above, below = [row for row in rows if row[0] <= header.lines], [row for row in rows if row[0] > header.lines]
+    under = list(itertools.takewhile(lambda row: not _is_reading(row[1], header.names, options), below))
+    if len([row for row in under if not row[1][0].startswith("#")]) > MOST_UNIT_ROWS:
+        under = []  # they are rows, and the refusal of their words will say what helps
+    names, first = header.names, next((cells for _, cells in below[len(under) :]), None)
+
+    wanted, place = set(map(column_key, options.named_columns)), len(above) - 1
+    for number, (_, cells) in enumerate(under, len(above)):
+        if wanted and wanted <= set(map(column_key, cells)):  # so what stood above it was a title
+            names, place = cells, number
+        elif options.names and _moves_a_name(cells, names):
+            raise BadInput(f"{shown}: its header has another order than names=[...]. Mend the header, or drop names=.")
+    for line, cells in above[:-1]:
+        if _could_be_row(cells, names, first, options):
+            raise BadInput(
+                f"{shown}, line {line}: this could be a row, but stands above the header. Move the header to the top, "
+                "or begin the line with #."
+            )
+    notes.add("lines above a header, left out", max(0, place), shown)
+    notes.add("lines of words above the first row, taken as units", len(above) + len(under) - place - 1, shown)
+
+    if first is not None:
+        while not names[-1] and len(names) > len(first):
+            names = names[:-1]
+        if not any(first[len(names) :]):  # rows that end in a delimiter
+            names = names + [""] * (len(first) - len(names))
+    return Header(header.delimiter, names, under[-1][0] if under else header.lines)
+
+
+def _moves_a_name(cells: list[str], names: list[str]) -> bool:
+    keys = list(map(column_key, names))
+    return any(cell and cell in keys and cell != key for cell, key in zip(map(column_key, cells), keys, strict=False))
+
+
+def _read_cells(cells: list[str], names: list[str], options: Options) -> Iterator[tuple[str, list[str] | None]]:
+    """Each cell of a feature or label, with the words that its column may hold, if it holds words."""
+    labels = set(map(column_key, options.labels))
+    read = set(map(column_key, options.features or names)) - {"", *map(column_key, options.ordering_columns)}
+    for name, cell in zip(map(column_key, names), cells, strict=False):
+        if name in labels or name in read:
+            words = options.classes if name in labels else options.categories.get(name)
+            yield column_key(cell), None if words is None else list(map(column_key, words))
+
+
+def _gaps(options: Options) -> set[str]:
+    return {*GAPS, *map(column_key, itertools.chain(options.missing_values, *options.missing_by_column.values()))}
+
+
+def _is_reading(cells: list[str], names: list[str], options: Options) -> bool:
+    """Whether anything in the line is a time or a value. Among units, a 1 or a dash is neither."""
+    if cells[0].startswith("# "):
+        return False
+    read = list(_read_cells(cells, names, options))
+    values = [
+        cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
+        for cell, words in read
+        if cell not in ("", "-", "1")
+    ]
+    only_gaps = {cell for cell, _ in read} <= {"1", *_gaps(options)} and not set(cells) <= {"", "-"}
+    return any(values) or only_gaps or any(re.match(STAMP, cell) for cell in cells)
+
+
+def _could_be_row(cells: list[str], names: list[str], first: list[str] | None, options: Options) -> bool:
+    """Whether the line fits each column that is read, and has a time wherever the `first` row has."""
+    width = len(first or names)
+    if cells[0].startswith("#") or len(cells) < min(width, len(names)) or any(cells[max(width, len(names)) :]):
+        return False
+    stamps = [re.match(STAMP, own) for own, usual in zip(cells, first or (), strict=False) if re.match(STAMP, usual)]
+    gaps = _gaps(options)
+    fits = [
+        cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
+        for cell, words in _read_cells(cells, names, options)
+        if cell not in gaps
+    ]
+    return bool(fits) and all(fits) and all(stamps)
+
+
+def _stated_header(head: list[str], shown: Path, options: Options) -> Header:
+    """Commas and spaces come last, since they also stand within numbers and times."""
+    names = list(options.names or ())
+    for delimiter in "\t;|" + (" ," if options.decimal == "," else ", "):
+        rows = (cells for _, cells in split_rows(head, delimiter) if not " ".join(cells).startswith("# "))
+        for cells in itertools.islice(rows, 1):
+            if len(cells) >= len(names) and not any(cells[len(names) :]) and (len(names) > 1 or delimiter in ", "):
+                return Header(delimiter, names, 0)
+    raise BadInput(f"{shown}: the first row does not have the {len(names)} columns of names=[...]. Name each one.")
+
+
+def _best_header(head: list[str], shown: Path, options: Options) -> Header:
+    """The first row that has all the columns asked for. If none is, the first row with most cells filled."""
+    wanted = set(map(column_key, options.named_columns))
+    best, best_merit = None, (0, False, False)
+    for delimiter in DELIMITERS:
+        for line, names in split_rows(head, delimiter):
+            is_comment = names[0].startswith("#")
+            names[0] = names[0] if column_key(names[0]) in wanted else names[0].lstrip("# ")
+            merit = len(wanted.intersection(map(column_key, names))) if wanted else sum(map(bool, names))
+            if merit and (merit, not is_comment, len(names) > 1) > best_merit:
+                best, best_merit = Header(delimiter, names, line), (merit, not is_comment, len(names) > 1)
+            if wanted and best_merit == (len(wanted), True, True):
+                break
+    found = set(map(column_key, best.names if best else ()))
+    if best is None or wanted - found:
+        absent = next((name for name in options.named_columns if column_key(name) not in found), "label")
+        problem = (
+            f'{shown}: there is no column "{absent}" in any header. Name the columns with label="..." and '
+            "features=[...], pass names=[...] if the file has no header, or choose the files with a pattern like *.csv."
+        )
+        if best and not any(map(_NUMBER_LIKE.match, best.names)):
+            raise QuotingError(f"{problem} It has: {list_names(best.names)}.", problem)
+        raise BadInput(problem)
+    numbers = list(filter(_NUMBER.fullmatch if wanted else _NUMBER_LIKE.match, best.names))
+    if options.features is None and numbers and not (wanted and _is_axis(numbers)):
+        raise BadInput(f"{shown}: {_UNCLEAR}")
+    return best
+
+
+def _is_axis(numbers: list[str]) -> bool:
+    """Columns may be numbered, or be named by a spectrum's rising frequencies."""
+    rising = all((len(one), one) < (len(other), other) for one, other in itertools.pairwise(numbers))
+    return rising and (len(numbers) >= 8 or numbers[0] == "0")

@@ -1,0 +1,96 @@
+"""Every line of a text file is a row, the header, or counted in a note."""
+
+import pytest
+import torch
+
+from skerry import read_rows
+from skerry.errors import BadInput
+
+HEADER = "time,wind,power\n"
+
+
+def lines(numbers):
+    return "".join(f"2026-03-01 {number // 60:02}:{number % 60:02},{number},1234.5\n" for number in numbers)
+
+
+def read(folder, text, **options):
+    (folder / "a.csv").write_bytes(text if isinstance(text, bytes) else text.encode())
+    return read_rows(folder, **{"label": "power", "regression": True, "features": ["wind"]} | options)
+
+
+def winds(rows):
+    return rows.take(torch.arange(len(rows)))[0].squeeze(-1).tolist()
+
+
+@pytest.mark.parametrize("top", ["", "time,wind_avg,power\n"])
+def test_rows_above_a_header_are_refused(tmp_path, top):
+    with pytest.raises(BadInput, match=r"a\.csv, line \d: this could be a row, but stands above the header"):
+        read(tmp_path, top + lines(range(9)) + HEADER + lines(range(9, 12)))
+
+
+@pytest.mark.parametrize("title", ["Signals,Power,Wind", "Height,80,80"])
+def test_a_title_is_neither_the_header_nor_a_row(tmp_path, title):
+    rows = read(tmp_path, f"{title}\n{HEADER}{lines(range(3))}")
+    assert (winds(rows), rows.notes) == ([0, 1, 2], ["lines above a header, left out: 1 (a.csv)"])
+
+
+def test_a_quote_that_is_left_open_among_the_units_hides_no_row(tmp_path):
+    with pytest.raises(BadInput, match="line 2: a quote is left open"):
+        read(tmp_path, HEADER + ',"Hg,kW\n' + lines(range(99)))
+
+
+def test_a_first_row_of_words_is_no_row_of_units(tmp_path):
+    with pytest.raises(BadInput, match='data row 1, column "wind"'):
+        read(tmp_path, HEADER + "2026-02-28 23:59,Bad,Bad\n" + lines(range(3)))
+
+
+def test_a_header_counts_for_more_than_names(tmp_path):
+    names = ["time", "power", "wind"]
+    assert winds(read(tmp_path, HEADER + lines(range(3)), names=names)) == [0, 1, 2]
+    with pytest.raises(BadInput, match="another order than names="):
+        read(tmp_path, "time,wind,kw\n" + lines(range(3)), names=names)
+
+
+def test_a_file_without_a_header_is_not_cut_at_its_decimal_commas(tmp_path):
+    assert winds(read(tmp_path, "7,5;2;1012,3\n", names=["wind", "state", "power"], decimal=",")) == [7.5]
+
+
+@pytest.mark.parametrize("count", [3, 75, 76, 77, 300])
+@pytest.mark.parametrize("options", [{}, {"time": "time"}])
+@pytest.mark.parametrize(
+    ("line", "note"),
+    [
+        ("Total,9999,9999", "such as totals, left out: 1"),
+        (",9999,9999", "such as totals, left out: 1"),
+        ("# 2026-03-02 00:00,9999,9999", "begin with #, left out: 1"),
+        (",,", "rows of empty cells, left out: 1"),
+    ],
+)
+def test_a_line_that_is_no_reading_is_counted(tmp_path, line, note, count, options):
+    rows = read(tmp_path, f"{HEADER}{lines(range(count))}{line}\n", **options)
+    assert winds(rows) == list(range(count))
+    assert [note in each for each in rows.notes] == [True]
+
+
+def test_a_turbine_may_be_called_by_a_hash_or_a_word(tmp_path):
+    for names in (["#1", "#2"], ["WTG1", "Spare"]):
+        text = "turbine,wind,power\n" + "".join(f"{names[number % 2]},{number},1\n" for number in range(8))
+        assert len(read(tmp_path, text)) == 8
+
+
+@pytest.mark.parametrize(("end", "count"), [("12", 9), ("1234.", 9), ("1234.5", 10)])
+def test_a_last_cell_that_may_be_cut_is_left_out(tmp_path, end, count):
+    assert len(read(tmp_path, f"{HEADER}{lines(range(9))}2026-03-02 00:00,9,{end}")) == count
+
+
+@pytest.mark.parametrize("end", [b"St", "Stö".encode()[:-1]])
+def test_a_last_word_that_is_cut_stops_no_read(tmp_path, end):
+    rows = read(tmp_path, "wind,power\n1,Störung\n2,".encode() + end, regression=False, classes=["ok", "Störung"])
+    assert winds(rows) == [1]
+
+
+@pytest.mark.parametrize("bad", ["A,9", ",,", ",9,9", "# A,9,9", "turbine,wind,power"])
+def test_without_times_no_window_spans_a_line_that_was_left_out(tmp_path, bad):
+    text = "".join(f"{bad}\n" if number % 20 == 10 else f"A,{number},1\n" for number in range(600))
+    rows = read(tmp_path, "turbine,wind,power\n" + text, window=3, missing="drop", group="turbine")
+    assert winds(rows) == [[n, n + 1, n + 2] for n in range(598) if not 8 <= n % 20 <= 10]
