@@ -39,7 +39,7 @@ def withheld_rows(fleet, adjusts):
     for site, data in fleet._rows.items():
         gradients = TaskGradients(fleet._task, model, data, site)
         gradients.shift.adjust(adjusts)
-        if site.index in fleet._deaths or not (batches := list(gradients.withheld)):
+        if site.index in fleet._deaths or not (batches := list(gradients.judging)):
             continue
         features, labels = (torch.cat(part) for part in zip(*batches, strict=True))
         with torch.no_grad():

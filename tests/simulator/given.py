@@ -19,7 +19,7 @@ def sealing(sites=12, cell_size=4, passes=lambda site: (1000,), makers=lambda pa
     """`passes` gives those of each site's candidates, and `makers` the cells that made one: by default all."""
 
     def align(context, schedule, store, chunks, *_):
-        async def run():
+        async def run(_):
             await asyncio.sleep(fleet.aligning_s(context.me))
             candidates = []
             for count in passes(context.me):

@@ -266,6 +266,14 @@ def test_a_region_that_goes_dark_is_found_in_a_few_rounds_time():
         assert fleet.now_s - began_s < 12 * fleet.plan.align.pass_s
 
 
+def test_the_passes_do_not_wait_for_sites_that_never_came():
+    with aligning(6) as (fleet, trouble):
+        for site in (4, 5):
+            trouble.crash(site, power_loss=True)
+        assert has_all_passes(fleet)
+        assert duration_s(fleet) < 1.5 * fleet.plan.align.expected_s
+
+
 def test_passes_that_cost_far_more_than_planned_still_come_to_a_last_one():
     with story(6, passes=96, budget_models=3, rate_bytes_s=10**6, round_trip_s=0.02) as (fleet, _):
         run_to(fleet, "aligning")

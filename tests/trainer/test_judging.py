@@ -1,6 +1,7 @@
 """What sites find on their withheld rows, pooled as the seal pools it."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -44,7 +45,7 @@ def judge(monkeypatch):
             gradients = TaskGradients(task, model, data, SiteInfo(index, len(sites), NAMES[index], "", 0))
             for batch in in_order(data, 32) if isinstance(data, IterableDataset) else ():
                 gradients.see(batch, 32)
-            bundle = SimpleNamespace(plan=plan, index=index, name=NAMES[index], data="")
+            bundle = SimpleNamespace(plan=plan, index=index, name=NAMES[index], data="", settings=Mock(stuck=None))
             with pytest.raises(StopIteration) as end:
                 next(judging.judge(bundle, model, len(data), gradients, state_of(average), state_of(final)))
             found.append(msgspec.msgpack.decode(msgspec.msgpack.encode(end.value.value), type=Withheld))
@@ -123,7 +124,7 @@ def leading(standard_errors, rows, loss=0.5, **others):
 
 @pytest.mark.parametrize(
     ("rows", "loss", "too_little", "enough"),
-    [(24, 0.5, 1.8, 2.1), (24, 1.5, 3.9, 4.1), (400, 0.5, 0.0, 0.5), (8192, 0.5, -1.0, 0.0), (8192, 1.5, 1.0, 2.0)],
+    [(24, 0.5, 1.8, 2.1), (24, 1.5, 3.9, 4.1), (144, 0.5, 0.0, 0.5), (8192, 0.5, -1.0, 0.0), (8192, 1.5, 1.0, 2.0)],
 )
 def test_the_fewer_the_rows_the_clearer_a_lead_must_be(rows, loss, too_little, enough):
     assert not leading(too_little, rows, loss).improves and leading(enough, rows, loss).improves
@@ -146,8 +147,36 @@ def test_two_small_sites_can_prove_a_gain_by_their_own_loss_alone(judge, slope, 
     def in_tens(model, batch):
         return (model(batch[0]) - batch[1] / 10).square().mean()
 
-    pooled = pool(judge([climate(1, 400), climate(2, 400)], linear([[1.5]]), linear([[slope]]), loss=in_tens))
+    pooled = pool(judge([climate(1, 130), climate(2, 130)], linear([[1.5]]), linear([[slope]]), loss=in_tens))
     assert pooled.final.tally is None and pooled.rows < 40 and pooled.improves is ships
+
+
+def test_a_model_that_suits_only_the_rows_that_picked_it_does_not_ship(judge):
+    sites = [climate(centre) for centre in range(1, 5)]
+    for index, rows in enumerate(sites):
+        rows.labels[withheld_rows(rows, site=index, sites=4, seed=0)[0]] *= 1.2
+    assert not pool(judge(sites, linear([[10]]), linear([[12]]))).improves
+
+
+def test_a_fleet_of_700_rows_does_not_throw_away_a_gain_of_14_points(judge):
+    def ships():
+        features = (torch.randn(rows, 4) for rows in (100, 150, 200, 250))
+        rough, exact = linear(torch.eye(4).tolist(), [0.57, 0, 0, 0]), linear(torch.eye(4).tolist())
+        return pool(judge([Rows(each, each.argmax(1)) for each in features], rough, exact)).improves
+
+    assert all(ships() for _ in range(20))
+
+
+def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
+    def found(copies):
+        monkeypatch.setattr(TaskGradients, "repeats", copies)
+        parts = [], copies * [0, 1, 2, 3], []
+        monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: parts)
+        (sums,) = judge([Rows(torch.eye(3)[[0, 0, 0, 1] * 25], torch.tensor([0, 0, 0, 1] * 25))], lazy, good)
+        return sums.rows, sums.lead.standard_errors
+
+    good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [1.0, 0, 0])
+    assert found(8) == found(1) == (4, 1)
 
 
 def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
@@ -168,7 +197,7 @@ def test_a_wild_reading_among_the_withheld_rows_moves_no_score(judge, column, mo
     """Even one that passed the screen."""
     monkeypatch.setattr("skerry.tasks.conversion.screen_of", lambda _: lambda batch: batch)
     sites = [climate(centre, noise=1) for centre in range(4)]
-    getattr(sites[1], column)[withheld_rows(sites[1], site=1, sites=4, seed=0)[0][0]] = 999_999
+    getattr(sites[1], column)[withheld_rows(sites[1], site=1, sites=4, seed=0).judging[0]] = 999_999
     pooled = pool(parts := judge(sites, linear([[8]]), linear([[10]])))
     assert parts[1].average.loss > 1e9
     assert pooled.improves and pooled.scores(None, NAMES).final > 98
@@ -181,7 +210,8 @@ def test_only_a_clearly_worse_model_trails_its_parent(judge, slope, trails):
     assert scores.parent > scores.final and scores.trails_parent is trails
 
 
-def test_the_sums_of_one_withheld_row_do_not_give_its_target_away(judge):
+def test_the_sums_of_one_withheld_row_do_not_give_its_target_away(judge, monkeypatch):
+    monkeypatch.setattr("skerry.learning.align.withheld.FEW_FLEET_ROWS", 0)
     sites = [Rows(torch.zeros(25, 1), torch.randn(25, 1))]
     (found,) = judge(sites, linear([[1]]), linear([[2]]))
     count, _, _, total, squares = (row[0] for row in found.final.tally.sums)
@@ -200,7 +230,7 @@ def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch)
     good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [0, 1.0, 0])
     sites = [one_class(label) for label in range(3)]
     withheld = judge(sites, good, lazy)
-    monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: ([], []))
+    monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: ([], [], []))
     sampled = judge(sites, good, lazy)
     assert pool(sampled).sampled_rows == pool(sampled).rows > 0 and not pool(sampled).improves
     mixed = pool([sampled[0], withheld[1], sampled[2]])

@@ -75,6 +75,7 @@ def trained(model, optimizer, body):
 def gradients_of(model, watch=None, withheld=(), schedulers=(), errors=None, **loop):
     loop = Loop(model, watch or OptimizerWatch(model), **loop)
     on_error = pytest.fail if errors is None else errors.append
+    withheld = MagicMock(__iter__=lambda _, batches=withheld: iter(batches), judging=withheld.__iter__)
     return LoopGradients(loop, itertools.cycle(BATCHES), withheld, Schedules(schedulers), MagicMock(), on_error), loop
 
 

@@ -19,23 +19,28 @@ def split(loader):
 @pytest.mark.parametrize("rows", [32, 33, 100, 1000, 1027])
 def test_withheld_rows_never_train_and_batches_keep_their_sizes(rows, drop_last):
     loader = DataLoader(range(rows), 32, shuffle=True, drop_last=drop_last)
-    training, withheld = split(loader)
+    training, parts = split(loader)
+    withheld = [*parts, *parts.judging()]
+    assert rows_of(parts).isdisjoint(rows_of(parts.judging()))
+    assert parts.repeats == sum(map(len, parts.judging())) / len(rows_of(parts.judging()))
     trained = set().union(*(rows_of(training) for _ in range(10)))
     assert trained.isdisjoint(rows_of(withheld)) and trained | rows_of(withheld) == set(range(rows))
-    assert len(rows_of(withheld)) == pytest.approx(0.04 * rows, abs=1)
+    assert len(rows_of(parts)) == pytest.approx(0.04 * rows, abs=1)
     assert {len(batch) for batch in [*training, *withheld]} == {len(batch) for batch in loader}
-    assert torch.equal(torch.cat(list(withheld)), torch.cat(list(withheld)))
+    assert torch.equal(torch.cat(withheld), torch.cat([*parts, *parts.judging()]))
 
 
 def test_a_loader_that_does_not_shuffle_loses_whole_batches():
     loader = DataLoader(range(4010), 32)
-    training, withheld = ([batch.tolist() for batch in part] for part in split(loader))
-    assert len(withheld) == 5 and training == sorted(training)
+    training, parts = split(loader)
+    training, withheld = ([batch.tolist() for batch in part] for part in (training, [*parts, *parts.judging()]))
+    assert len(withheld) == 10 and training == sorted(training)
     assert sorted(training + withheld) == [batch.tolist() for batch in loader]
 
 
 def test_rows_that_the_sampler_leaves_out_judge_nothing():
-    training, withheld = split(DataLoader(range(2000), 32, sampler=SubsetRandomSampler(range(1000))))
+    training, parts = split(DataLoader(range(2000), 32, sampler=SubsetRandomSampler(range(1000))))
+    withheld = [*parts, *parts.judging()]
     assert rows_of(withheld) and rows_of(withheld) | rows_of(training) == set(range(1000))
 
 

@@ -19,8 +19,8 @@ from skerry.formats.tally import CLEARLY, Tally
 
 WORST_SITES = 5
 PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of the loss
-DOUBT, MOST_DOUBT = 24.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
-MIX_ROWS = 4  # the most that a site counts for, if it is scored on classes that its rows lack
+DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
+MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 _FEW_ROWS = 8  # a site with so few counts half in the ranking of the worst
 
 
@@ -127,17 +127,18 @@ class Withheld(Struct, frozen=True, array_like=True):
 
     @property
     def improves(self) -> bool:
-        """Whether the candidate should ship in place of the average. With nothing to judge by, it should.
+        """Whether the candidate should ship in place of the average. With nothing to judge by, it should not.
 
-        The evidence is its lead in standard errors, with one more for a lower loss or one less for a higher. The same
-        rows have picked it, and the fewer they are the more that can cost. So few rows must show a clear gain, and
-        many only that nothing is lost.
+        The evidence is its lead in standard errors, with one more for a lower loss or one less for a higher. The fewer
+        the rows, the larger the loss that they can overlook. So few rows must show a clear gain, and many only that
+        nothing is lost.
         """
         if not (self.final and self.average):
-            return True
+            return False
         evidence = self.lead.standard_errors + np.sign(self.gain)
-        rows = min(self._effective_rows, MIX_ROWS * self.sites if self.wanted else self.rows)
-        return math.isfinite(self.final.loss) and bool(evidence > min(MOST_DOUBT, DOUBT / math.sqrt(rows)))
+        doubt = DOUBT / math.sqrt(min(self._effective_rows, self.rows))
+        doubt = max(doubt, MIX_DOUBT / math.sqrt(self.sites)) if self.wanted else doubt
+        return math.isfinite(self.final.loss) and bool(evidence > min(MOST_DOUBT, doubt))
 
     @property
     def gain(self) -> float:

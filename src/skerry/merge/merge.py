@@ -118,12 +118,12 @@ class Merge:
         context.account.ledger.start_aligning()
         context.account.review()
         context.peers.share_standing(replace(context.peers.standing, averaged=True), Purpose.SPREAD)
-        seal = await self.sealing.run(average, self._align)
+        seal = await self.sealing.run(average, lambda: self._align(average))
         assert self.align
         self.align.stop()
         return seal
 
-    async def _align(self) -> Outcome:
+    async def _align(self, average: Manifest) -> Outcome:
         align = self.align
         assert align
 
@@ -133,7 +133,8 @@ class Merge:
 
         await self._member.caught_up.wait()
         self._context.tasks.spawn(close_when_ordered())
-        return await align.run()
+        names = {entry.site for entry in average.excluded}
+        return await align.run({index for index, site in enumerate(self._context.plan.sites) if site.name in names})
 
     async def _assemble(self, decisions: list[Decision], totals: list[bytes]) -> State:
         initial = await self._learner.initial()

@@ -20,10 +20,10 @@ def numbers(batches):
 
 def test_a_small_sites_passes_are_shuffled_and_never_see_the_batches_that_judge():
     sample = sample_of(100, epochs=3)
-    judging, others = numbers(sample), numbers(itertools.islice(sample.others(), 180))
-    assert len(judging) == 10 and numbers(sample) == judging
+    judging, others = numbers([*sample, *sample.judging()]), numbers(itertools.islice(sample.others(), 160))
+    assert len(set(judging)) == 20 and numbers([*sample, *sample.judging()]) == judging
     assert sorted(others) == sorted(2 * [number for number in range(100) if number not in judging])
-    assert others[:90] != sorted(others[:90])
+    assert others[:80] != sorted(others[:80])
 
 
 def test_a_large_site_is_judged_on_batches_from_all_over_its_rows():

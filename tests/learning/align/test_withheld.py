@@ -16,18 +16,35 @@ def windows(lengths, step=1, form=lambda x: x):
 
 def test_withheld_rows_are_few_and_apart_from_the_training_rows():
     data = TensorDataset(torch.arange(1000))
-    training, withheld = ([int(row[0]) for row in part] for part in split_rows(data, site=3, sites=16, seed=1))
-    assert len(withheld) == 40
-    assert sorted(training + withheld) == list(range(1000))
-    assert len(withheld_rows(range(16_000_000), site=0, sites=600, seed=1)[0]) == 32
+    training, steering, judging = ([int(row[0]) for row in part] for part in split_rows(data, site=3, sites=16, seed=1))
+    assert len(steering) == len(judging) == 40
+    assert sorted(training + steering + judging) == list(range(1000))
+    assert list(map(len, withheld_rows(range(16_000_000), site=0, sites=600, seed=1))) == [32, 32, 64]
+
+
+@pytest.mark.parametrize(("rows", "judging"), [(200, 24), (1000, 64), (2000, 80)])
+def test_a_small_fleet_withholds_more_to_judge_by(rows, judging):
+    assert len(withheld_rows(range(rows), site=0, sites=4, seed=1).judging) == judging
+
+
+@pytest.mark.parametrize("together", [1, 8])
+@pytest.mark.parametrize("rows", [100, 510, 1500, 2000, 60_000])
+def test_no_row_that_has_trained_is_withheld_once_more_are_added(rows, together):
+    before, *later = (
+        withheld_rows(range(rows + more), site=1, sites=4, seed=0, together=together) for more in (0, 1, 77, 9 * rows)
+    )
+    for after in later:
+        for old, new in zip(before, after, strict=True):
+            assert {row for row in new if row < rows - together} <= set(old)
 
 
 @pytest.mark.parametrize("step", [1, 5])
 @pytest.mark.parametrize("form", [lambda x: x, lambda x: x.mT, lambda x: x.mT.flatten(1)])
 def test_withheld_windows_of_a_long_series_share_no_reading_with_those_that_are_trained_on(step, form):
     data = windows([5000 * step], step, form)
-    withheld, untrained = withheld_rows(data, site=0, sites=16, seed=1)
-    trained = np.setdiff1d(np.arange(len(data)), untrained)
+    steering, judging, untrained = withheld_rows(data, site=0, sites=16, seed=1)
+    trained, withheld = np.setdiff1d(np.arange(len(data)), untrained), steering + judging
+    assert np.abs(np.array(steering)[:, None] - judging).min() >= 30 // step
     assert len(withheld) >= 32 and len(trained) > 4500
     assert np.abs(trained[:, None] - withheld).min() == 30 // step
 
@@ -35,14 +52,15 @@ def test_withheld_windows_of_a_long_series_share_no_reading_with_those_that_are_
 def test_short_series_are_withheld_whole_by_nearly_every_site():
     data, counts = windows([130, 160, 190, 200, 220, 250]), []
     for site in range(32):
-        training, withheld = ({int(row[1]) for row in part} for part in split_rows(data, site=site, sites=16, seed=1))
+        training, *parts = ({int(row[1]) for row in part} for part in split_rows(data, site=site, sites=16, seed=1))
+        withheld = set().union(*parts)
         assert training.isdisjoint(withheld) and len(training | withheld) == 6
         counts.append(len(withheld))
     assert max(counts) == 1 and sum(counts) > 24
 
 
 def test_small_sites_withhold_their_share_by_chance():
-    counts = [len(withheld_rows(range(5), site=site, sites=1000, seed=1)[0]) for site in range(1000)]
+    counts = [len(withheld_rows(range(5), site=site, sites=1000, seed=1).steering) for site in range(1000)]
     assert max(counts) == 1
     assert 150 < sum(counts) < 250
-    assert not any(len(withheld_rows(range(1), site=site, sites=1000, seed=1)[0]) for site in range(200))
+    assert not any(len(withheld_rows(range(1), site=site, sites=1000, seed=1)[2]) for site in range(200))

@@ -44,7 +44,11 @@ class Gradients(Protocol):
     shift: ClassShift
 
     @property
-    def withheld(self) -> Iterable[Any]: ...
+    def repeats(self) -> float:
+        """How often a row is in the judging batches, on average."""
+
+    @property
+    def judging(self) -> Iterable[Any]: ...
     @property
     def batches(self) -> Iterator[Any]: ...
     @property
@@ -64,7 +68,7 @@ class Judging:
 
     def by_task(self, gradients: TaskGradients) -> Withheld:
         """Where the site withheld no rows, a batch of the others stands in."""
-        model, tried, withheld = self.model, dict[str, Tried](), self._readable(lambda: gradients.withheld)
+        model, tried, withheld = self.model, dict[str, Tried](), self._readable(lambda: gradients.judging)
         if not (batches := withheld or self._readable(lambda: islice(gradients.batches, 1))):
             return Withheld(self.rows, 1)
         objective, guesses = gradients.objective, list[Prediction]()
@@ -73,14 +77,14 @@ class Judging:
                 if objective.kind and predicts_targets(objective, model, batches[0]):
                     guesses = list(predictions(objective, model, (screened(model, each) for each in batches)))
             with evaluating(model):
-                total, terms = gradients.withheld_loss()
-                tried[name], guesses = (total / terms if terms else math.nan, gradients.withheld_parts(), guesses), []
+                total, terms = gradients.judging_loss()
+                tried[name], guesses = (total / terms if terms else math.nan, gradients.judging_parts(), guesses), []
         return self._sums(gradients, objective.kind, batches, tried, stands_in=not withheld)
 
     def by_loop(
         self, gradients: Gradients, kind: Kind | None, try_model: Callable[[], Generator[Any, None, Tried]]
     ) -> Generator[Any, None, Withheld]:
-        batches, tried = self._readable(lambda: gradients.withheld), dict[str, Tried]()
+        batches, tried = self._readable(lambda: gradients.judging), dict[str, Tried]()
         for name in self._each_model(gradients, tried) if batches else ():
             tried[name] = yield from try_model()
         return self._sums(gradients, kind, batches, tried)
@@ -116,7 +120,7 @@ class Judging:
         rows, wanted, tried = self.rows, gradients.shift.adjust(self.adjusts), {"final": tried["average"]} | tried
         losses = {name: each[0] for name, each in tried.items()}
         guesses = {name: [g._replace(targets=with_gaps(g.targets)) for g in each[2]] for name, each in tried.items()}
-        count, has_loss = sum(map(rows_in, batches)), math.isfinite(losses["average"])
+        count, has_loss = round(sum(map(rows_in, batches)) / gradients.repeats), math.isfinite(losses["average"])
         tallies, errors = dict[str, Tally](), dict[str, Tensor]()
         if kind and all(guesses.values()):
             tallies, errors = _tallies(kind, guesses, self.training.least_rows, gradients)
@@ -124,10 +128,10 @@ class Judging:
             return Withheld(rows, 1)
         are_paired = tried["average"][1] and len({len(each[1]) for each in tried.values()}) == 1
         parts = {name: _column(each[1] if are_paired else [each[0]]) for name, each in tried.items()}
-        errors, scored = errors or parts, {}
+        errors, scored, repeats = errors or parts, {}, gradients.repeats if errors else 1.0
         for name, loss in losses.items():
             tally = tallies[name].times(rows / len(errors[name])) if tallies else None
-            scored[name] = Scored(rows * loss if has_loss else 0.0, tally, _excess(errors, name, rows))
+            scored[name] = Scored(rows * loss if has_loss else 0.0, tally, _excess(errors, name, rows, repeats))
         # Errors on a site's own mix of classes favour a model that guesses it.
         metric = headline(tallies["final"].scores() if tallies else None, self.training.metric)
         errors_count = wanted is None and metric and metric.name in OF_ERRORS
@@ -150,7 +154,7 @@ class Judging:
             final=scored["final"],
             average=scored["average"],
             parent=scored.get("parent"),
-            lead=_excess(errors if errors_count else parts, "average", rows),
+            lead=_excess(errors, "average", rows, repeats) if errors_count else _excess(parts, "average", rows),
         )
 
 
@@ -158,10 +162,10 @@ def _column(values: list[float]) -> Tensor:
     return torch.tensor(values, dtype=torch.float64)
 
 
-def _excess(errors: Mapping[str, Tensor], name: str, rows: int) -> Paired:
-    """Over the final model's, where these errors stand for so many rows."""
+def _excess(errors: Mapping[str, Tensor], name: str, rows: int, repeats: float = 1.0) -> Paired:
+    """Over the final model's, where these errors stand for so many rows. A row that repeats is no more evidence."""
     excess = rows / len(errors[name]) * (errors[name] - errors["final"]).nan_to_num(0, 1e100, -1e100)
-    return Paired(float(excess.sum()), float(excess @ excess))
+    return Paired(float(excess.sum()), repeats * float(excess @ excess))
 
 
 def _tallies(

@@ -14,7 +14,7 @@ from typing import Any
 from skerry.data import nested
 
 MOST_BATCHES, MOST_BYTES = 512, 64 << 20
-JUDGING_SHARE, MOST_JUDGING = 0.1, 16  # of the batches
+JUDGING_SHARE, MOST_JUDGING = 0.1, 16  # of the batches, to steer by, and again to judge by
 
 
 class BatchSample:
@@ -40,12 +40,16 @@ class BatchSample:
             del self._batches[self._room :]
 
     def __iter__(self) -> Iterator[Any]:
-        """The batches that judge."""
+        """The batches that steer the passes."""
         return map(copy.deepcopy, self._batches[: self._judging])
+
+    def judging(self) -> Iterator[Any]:
+        """As many others, for the seal. The same must do where there are none."""
+        return map(copy.deepcopy, self._batches[self._judging : 2 * self._judging] or self._batches)
 
     def others(self) -> Iterator[Any] | None:
         """All the site's other batches, shuffled and without end. None if the sample does not hold them all."""
-        others = self._batches[self._judging :]
+        others = self._batches[2 * self._judging :]
         if self._rows_left > 0 or len(self._batches) < self._seen or not others:
             return None
         epochs = (self._random.sample(others, len(others)) for _ in itertools.count())

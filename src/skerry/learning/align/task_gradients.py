@@ -22,6 +22,8 @@ from skerry.tasks.objective import Objective
 
 PARTS = 32  # of a site's withheld rows, whose losses show how sure their mean is
 
+Sampled = Callable[[], Iterator[Any]]  # the batches that stand in for a stream's withheld rows
+
 
 class TaskGradients:
     """`data` is all of the site's rows, of which it must train only on `training_rows`.
@@ -30,9 +32,12 @@ class TaskGradients:
     the task wants it adjusted. No batch has more than `batch_rows`. One that fails goes to `on_error`.
     """
 
+    repeats = 1.0
+
     def __init__(self, task: Task, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> None:
         self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
-        self.training_rows, self._withheld = split_rows(data, site=site.index, sites=site.count, seed=site.seed)
+        parts = split_rows(data, site=site.index, sites=site.count, seed=site.seed)
+        self.training_rows, self._steering, self._judging = parts
         self._batches: Iterator[Any] | None = None
         self._sample, self._sampled_rows = BatchSample(row_count(data)), 0
         self._rows, self.shift = 0, ClassShift(lambda: task, model, site, data)
@@ -68,22 +73,29 @@ class TaskGradients:
                 return
 
     def withheld_loss(self) -> tuple[float, int]:
-        """Summed over the withheld rows, with their number. Some losses work only in training mode, with gradients."""
+        """Summed over the rows that steer the passes, with their number."""
+        return self._any_loss(self._steering, self._sample.__iter__)
+
+    def judging_loss(self) -> tuple[float, int]:
+        return self._any_loss(self._judging, self._sample.judging)
+
+    def _any_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
+        """Some losses work only in training mode, with gradients."""
         with suppress(Exception):
-            return self._summed_loss()
+            return self._summed_loss(rows, sampled)
         set_modes(self._model, dropout=False)
         try:
             with torch.enable_grad():
-                return self._summed_loss()
+                return self._summed_loss(rows, sampled)
         except Exception as error:
             self.on_error(error)
             return 0.0, 0
 
-    def withheld_parts(self) -> list[float]:
-        """The loss of each few withheld rows, or none if it needs whole batches. It may compare two rows."""
+    def judging_parts(self) -> list[float]:
+        """The loss of each few judging rows, or none if it needs whole batches. It may compare two rows."""
         with suppress(Exception):
-            parts = in_order(self._withheld, max(2, math.ceil(row_count(self._withheld) / PARTS)))
-            return [self._loss(batch).item() for batch in (self.withheld if self.is_sampled else parts)]
+            parts = in_order(self._judging, max(2, math.ceil(row_count(self._judging) / PARTS)))
+            return [self._loss(batch).item() for batch in (self.judging if self.is_sampled else parts)]
         return []
 
     @property
@@ -91,20 +103,23 @@ class TaskGradients:
         return bool(self._sampled_rows)
 
     @property
-    def withheld(self) -> Iterator[Any]:
-        """In batches of equal size."""
-        if self.is_sampled:
-            return iter(self._sample)
-        rows = row_count(self._withheld)
-        return in_order(self._withheld, math.ceil(rows / math.ceil(rows / self._batch_rows)) if rows else 1)
+    def judging(self) -> Iterator[Any]:
+        return self._batches_of(self._judging, self._sample.judging)
 
     @property
     def batches(self) -> Iterator[Any]:
         return shuffled(self.training_rows, min(self._batch_rows, row_count(self.training_rows)), (self._site.seed,))
 
-    def _summed_loss(self) -> tuple[float, int]:
-        losses = [self._loss(batch).item() for batch in self.withheld]
-        count = len(losses) if self.is_sampled else row_count(self._withheld)
+    def _batches_of(self, rows: Data, sampled: Sampled) -> Iterator[Any]:
+        """Of equal size."""
+        if self.is_sampled:
+            return sampled()
+        count = row_count(rows)
+        return in_order(rows, math.ceil(count / math.ceil(count / self._batch_rows)) if count else 1)
+
+    def _summed_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
+        losses = [self._loss(batch).item() for batch in self._batches_of(rows, sampled)]
+        count = len(losses) if self.is_sampled else row_count(rows)
         return count * math.fsum(losses) / max(1, len(losses)), count
 
     @cached_property

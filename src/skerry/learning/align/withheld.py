@@ -1,4 +1,7 @@
-"""Which of a site's training rows are withheld from its first step on, so that the fleet can judge its passes.
+"""Which of a site's training rows are withheld from its first step on.
+
+Some *steer* the passes and pick the best one. They flatter what they have picked, so others *judge* it in the seal.
+Rows that are added at the end change nothing for the earlier ones: none that has trained is withheld later.
 
 They must be as unseen as rows of another day or engine. Windows of a series share readings with their neighbours, and
 a model can know a short series, such as one engine's life, by heart. So a short series is withheld whole, and of a long
@@ -10,9 +13,10 @@ import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import cast
+from typing import NamedTuple, cast
 
 import numpy as np
+import numpy.typing as npt
 import torch
 from torch import Tensor
 from torch.utils.data import IterableDataset, Subset
@@ -20,44 +24,75 @@ from torch.utils.data import IterableDataset, Subset
 from skerry.data.batches import Data, row_count, unguarded
 from skerry.data.nested import leaves
 
-SHARE = 0.04
-WINDOWS_SHARE = 0.08  # with the windows around them
+BLOCK = 25  # of every so many rows, one steers and one judges
+MORE_JUDGING = 2  # of each block, while the fleet has fewer than `FEW_FLEET_ROWS` to judge by
+WINDOWS_SHARE = 0.08  # of whole series
 SERIES_SHARE = 0.18  # that a site gives up for one whole series: a fleet judges badly by only a few
-FLEET_ROWS = 8192  # about as many as a fleet needs to tell two passes apart
+FLEET_ROWS, FEW_FLEET_ROWS = 8192, 256  # about as many as a fleet needs to tell two passes apart, and to show a gain
 SITE_ROWS = 32  # the limit for each site is never below this
 LONGEST_SERIES, FEWEST_SERIES = 2048, 3  # in windows, and at a site, for one to be withheld whole
 PROBES = 4
 
 Follows = Callable[[int], bool]  # whether the row with this index is the next window after the one before it
+Indexes = npt.NDArray[np.int64]
 
 
-def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, Data]:
-    """The rows to train on, and those withheld. A stream has no indexes, so it withholds none."""
+class WithheldRows(NamedTuple):
+    """Indexes, in order."""
+
+    steering: list[int]
+    judging: list[int]
+    untrained: list[int]  # those, and the windows around them
+
+
+def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, Data, Data]:
+    """The rows to train on, to steer by and to judge by. A stream has no indexes, so it withholds none."""
     if isinstance(data, IterableDataset):
-        return data, Subset(data, [])
-    withheld, untrained = withheld_rows(data, site=site, sites=sites, seed=seed)
-    return Subset(data, cast(Sequence[int], _Others(row_count(data), untrained))), Subset(data, withheld)
+        return data, Subset(data, []), Subset(data, [])
+    steering, judging, untrained = withheld_rows(data, site=site, sites=sites, seed=seed)
+    training = Subset(data, cast(Sequence[int], _Others(row_count(data), untrained)))
+    return training, Subset(data, steering), Subset(data, judging)
 
 
-def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int = 1) -> tuple[list[int], list[int]]:
-    """The indexes of the withheld rows, and of all that are not trained on, in order.
-
-    Rows that are no windows go `together` in runs. A small site withholds only by chance, and never most of its rows.
-    """
+def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int = 1) -> WithheldRows:
+    """Rows that are no windows go `together` in runs. A small site withholds only by chance, and at most half."""
     rows, most = row_count(data), max(SITE_ROWS, FLEET_ROWS / sites)
-    random, (window, follows) = np.random.default_rng([seed, site, rows]), _windows(unguarded(data))
-    if follows and (series := _series_at(int(random.integers(rows)), rows, follows)):
-        wanted = max(min(1, SERIES_SHARE * rows / len(series)), min(WINDOWS_SHARE * rows, most) / len(series))
-        count = int(wanted + random.random())
-        more = (_series_at(int(row), rows, follows) for row in random.integers(rows, size=max(0, count - 1)))
-        untrained = sorted({row for each in [series, *more][:count] for row in each})
-        return untrained[:: math.ceil(len(untrained) / most) or 1], untrained
+    window, follows = _windows(unguarded(data))
+    if follows and (found := _whole_series(rows, most, follows, [seed, site])):
+        return found
     margin, run = window - 1, math.ceil(window / 4) if follows else together
-    stretch = run + 2 * margin
-    wanted = min((WINDOWS_SHARE if margin else SHARE) * rows / stretch, most / run)
-    count = min(int(wanted + random.random()), rows // stretch // 2)
-    starts = stretch * np.sort(random.choice(rows // stretch, count, replace=False))[:, None]
-    return (starts + margin + np.arange(run)).ravel().tolist(), (starts + np.arange(stretch)).ravel().tolist()
+    stretch, most_runs = run + 2 * margin, math.ceil(most / run)
+    steering, judging, *more = _drawn(rows // stretch, 2 + MORE_JUDGING, [seed, site])
+    spare = np.concatenate(more)[: 0 if follows else max(0, math.ceil(FEW_FLEET_ROWS / sites / run) - len(judging))]
+    judging = np.concatenate([judging, spare])[: min(most_runs, rows // stretch // 2)]
+    steering = steering[: min(most_runs, rows // stretch // 2 - len(judging))]
+
+    def indexes(stretches: Indexes, first: int, count: int) -> list[int]:
+        return cast(list[int], (stretch * np.sort(stretches)[:, None] + first + np.arange(count)).ravel().tolist())
+
+    untrained = indexes(np.concatenate([steering, judging]), 0, stretch)
+    return WithheldRows(indexes(steering, margin, run), indexes(judging, margin, run), untrained)
+
+
+def _drawn(places: int, lists: int, seed: list[int]) -> list[Indexes]:
+    """Disjoint lists with one place of each block, in a random order. More places only add to each list."""
+    blocks = math.ceil(places / BLOCK)
+    offsets, ranks = np.random.default_rng(seed).random((blocks, 2)).T
+    starts, offsets = BLOCK * np.argsort(ranks), (BLOCK * offsets[np.argsort(ranks)]).astype(np.int64)
+    drawn = (starts + (offsets + number * (BLOCK // lists)) % BLOCK for number in range(lists))
+    return [each[each < places] for each in drawn]
+
+
+def _whole_series(rows: int, most: float, follows: Follows, seed: list[int]) -> WithheldRows | None:
+    """None if they are too long. One half steers, and chance says which, since a series' ends may differ."""
+    (places,), (chance, side) = _drawn(rows, 1, seed), np.random.default_rng([*seed, 1]).random(2)
+    if not (len(places) and (series := _series_at(int(places[0]), rows, follows))):
+        return None
+    wanted = max(min(1, SERIES_SHARE * rows / len(series)), min(WINDOWS_SHARE * rows, 2 * most) / len(series))
+    untrained = sorted({row for at in places[: int(wanted + chance)].tolist() for row in _series_at(at, rows, follows)})
+    kept = untrained[:: math.ceil(len(untrained) / (2 * most)) or 1]
+    first, second = kept[: len(kept) // 2], kept[len(kept) // 2 :]
+    return WithheldRows(first, second, untrained) if side < 0.5 else WithheldRows(second, first, untrained)
 
 
 def _windows(data: Data) -> tuple[int, Follows | None]:

@@ -1,6 +1,7 @@
 """What a member says for itself in each round of its turn, and what the root makes of all that members said."""
 
 import math
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -46,14 +47,19 @@ class Part:
         owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
         self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
         self._least_room_bytes, self.began_at = 0, -math.inf
+        self._excluded: Container[int] = ()
         self.has_average = self.is_leaving = False
         self.is_closing = False  # by the observer's order
         self.changed = Signal()
 
-    def begin(self) -> None:
-        self.has_average, self.began_at = True, now()
+    def begin(self, excluded: Container[int]) -> None:
+        self.has_average, self.began_at, self._excluded = True, now(), excluded
         self._least_room_bytes = min(0, self._ledger.align_room) - self._overdraft_bytes
         self.changed.fire()
+
+    def missed_since(self, site: int) -> float:
+        """A restart forgets who was heard. But a site that is not in the average has nothing there to be unlearned."""
+        return -math.inf if site in self._excluded else self.began_at
 
     def leave(self) -> None:
         """For lack of bytes."""
@@ -165,10 +171,10 @@ class Attendance:
 
     def _misses_many(self) -> bool:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
-        end, peers = self._log.end, self._context.peers
+        end, peers, part = self._log.end, self._context.peers, self._part
         since = now() - min(REBOOT_S, 2 * self._schedule.duration_s)
-        heard_at = (peers.heard_at(site, -math.inf) for site in end.absent - end.spent)
-        return self._log.has_many_absent(end) and max(self._part.began_at, *heard_at) > since
+        heard_at = (max(peers.heard_at(site, -math.inf), part.missed_since(site)) for site in end.absent - end.spent)
+        return self._log.has_many_absent(end) and max(heard_at) > since
 
     def _roll_call_s(self) -> float:
         has_handover = self._turn.number > 0 and self._log.end.progress < 1

@@ -7,6 +7,7 @@ and the turn's log. Each new baton clears away the rest.
 
 import asyncio
 from collections import deque
+from collections.abc import Container
 from statistics import median_low
 
 from msgspec.structs import replace
@@ -79,10 +80,10 @@ class Align:
         self._has_joined = False
         self._changed = Signal()
 
-    async def run(self) -> Outcome:
+    async def run(self, excluded: Container[int]) -> Outcome:
         """Call once the average is on disk. Cancelling it ends the site's part."""
         self._context.emit("aligning", turn=self.batons.current.handover.course.turns)
-        self._part.begin()
+        self._part.begin(excluded)
         self._join()
         try:
             await race(until(lambda: self._outcome, self._changed), self._leave_early())

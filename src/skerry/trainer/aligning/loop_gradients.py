@@ -29,7 +29,7 @@ from skerry.tasks.conversion import screened
 from skerry.tasks.objective import Loss
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
-from skerry.trainer.feed import one_epoch
+from skerry.trainer.aligning.loop_rows import WithheldBatches
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.schedules import Schedules
 
@@ -59,7 +59,7 @@ class LoopGradients:
         self,
         loop: Loop,
         batches: Iterator[Any],
-        withheld: Iterable[Any],
+        withheld: WithheldBatches | BatchSample,
         schedules: Schedules,
         shift: ClassShift,
         on_error: Callable[[Exception | str], None],
@@ -84,8 +84,16 @@ class LoopGradients:
         return None if loop.is_running else "its loop left early, and its loss is unknown: give skerry.join a loss"
 
     @cached_property
-    def withheld(self) -> list[Any]:
-        return [screened(self._model, batch) for batch in self._readable(one_epoch(self._withheld))]
+    def judging(self) -> list[Any]:
+        return [screened(self._model, batch) for batch in self._readable(self._withheld.judging())]
+
+    @property
+    def repeats(self) -> float:
+        return self._withheld.repeats if isinstance(self._withheld, WithheldBatches) else 1.0
+
+    @cached_property
+    def _steering(self) -> list[Any]:
+        return [screened(self._model, batch) for batch in self._readable(self._withheld)]
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
         """This pass's gradients, and then the losses on withheld rows that the aligner wants."""
@@ -102,24 +110,24 @@ class LoopGradients:
             if wanted_rows <= 0 or not has_time():
                 break
         if math.isfinite(step.loss):
-            for each in aligner.unscored_passes() if self.withheld else ():
+            for each in aligner.unscored_passes() if self._steering else ():
                 if self._constraints:
                     yield from self.settle()
-                losses = yield from self._withheld_losses()
+                losses = yield from self._withheld_losses(self._steering)
                 aligner.add_withheld_loss(each, sum(losses), len(losses))
 
     def score(self, watching: AbstractContextManager[Any] | None = None) -> Generator[Any, None, list[float]]:
-        """The loss of each withheld batch, with all of a step's given to its first. Score the average first.
+        """The loss of each judging batch, with all of a step's given to its first. Score the average first.
 
         The loss is infinite for weights that break the loop's constraints, and by more than the average does.
-        `watching` is entered while the withheld batches pass, in order.
+        `watching` is entered while those batches pass, in order.
         """
-        if self.absence or not self.withheld:
+        if self.absence or not self.judging:
             return []
         with self._weights_kept():
             breach = yield from self.settle()
         self._first_breach = breach if self._first_breach is None else self._first_breach
-        losses = yield from self._withheld_losses(watching)
+        losses = yield from self._withheld_losses(self.judging, watching)
         return [math.inf] * len(losses) if breach > self._first_breach + LARGEST_BREACH else losses
 
     def settle(self) -> Generator[Any, None, float]:
@@ -143,7 +151,7 @@ class LoopGradients:
         return breach
 
     def _withheld_losses(
-        self, watching: AbstractContextManager[Any] | None = None
+        self, withheld: list[Any], watching: AbstractContextManager[Any] | None = None
     ) -> Generator[Any, None, list[float]]:
         """Every model meets the same batches and the same random numbers. The last step may take some batches twice."""
         set_modes(self._model, dropout=False)
@@ -151,10 +159,10 @@ class LoopGradients:
         with random_state_kept():
             seed_random_state([0])
             if not self._loop.loss:  # the loop may be a batch behind
-                yield from self._step(map(copy.deepcopy, itertools.cycle(self.withheld)))
-            batches = map(copy.deepcopy, itertools.cycle(self.withheld))
+                yield from self._step(map(copy.deepcopy, itertools.cycle(withheld)))
+            batches = map(copy.deepcopy, itertools.cycle(withheld))
             with watching or ExitStack():
-                while len(losses) < len(self.withheld):
+                while len(losses) < len(withheld):
                     step = yield from self._step(batches)
                     losses += [step.loss, *[0.0] * (step.batches - 1)]
         if not self._loop.loss:

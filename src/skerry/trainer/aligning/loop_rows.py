@@ -2,16 +2,39 @@
 
 import itertools
 from collections.abc import Iterable, Iterator
+from typing import Any
 
-from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
 
 from skerry.data.batches import row_count
 from skerry.learning.align.withheld import withheld_rows
 from skerry.tasks.undo import random_state_kept
-from skerry.trainer.feed import Batch, Loader, is_plain, rebuilt
+from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
 
 
-def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], Iterable[Batch] | None]:
+class WithheldBatches:
+    """Gives those that steer the passes. `judging` gives those for the seal."""
+
+    def __init__(self, loader: DataLoader[Any], steering: "_Only", judging: "_Only") -> None:
+        self._steering, self._judging = (
+            rebuilt(loader, batch_sampler=each, persistent_workers=False) for each in (steering, judging)
+        )
+        self._judged = judging
+
+    def __iter__(self) -> Iterator[Any]:
+        return one_epoch(self._steering)
+
+    def judging(self) -> Iterator[Any]:
+        return one_epoch(self._judging)
+
+    @property
+    def repeats(self) -> float:
+        """Rows come again to fill a batch, or because the sampler drew them again."""
+        indexes = [index for batch in self._judged for index in batch]
+        return len(indexes) / len(set(indexes)) if indexes else 1.0
+
+
+def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], WithheldBatches | None]:
     """The batches to train on, and those withheld. All have sizes that the loader itself gives.
 
     Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
@@ -25,10 +48,10 @@ def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loade
     # Without shuffling, one batch may carry on from the last, row by row. So only whole batches go.
     together = size if isinstance(batches.sampler, SequentialSampler) else 1
     with random_state_kept():  # reading a row may draw on it
-        withheld, untrained = withheld_rows(data, site=0, sites=sites, seed=seed, together=together)
+        steering, judging, untrained = withheld_rows(data, site=0, sites=sites, seed=seed, together=together)
     training = BatchSampler(_Without(batches.sampler, set(untrained), size), size, batches.drop_last)
-    judged = _Only(batches.sampler, set(withheld), min(size, rows), rows)
-    return rebuilt(loader, batch_sampler=training), rebuilt(loader, batch_sampler=judged, persistent_workers=False)
+    withheld = (_Only(batches.sampler, set(each), min(size, rows), rows) for each in (steering, judging))
+    return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, *withheld)
 
 
 class _Without:

@@ -1,6 +1,6 @@
 """Where a site's gradients for aligning come from: its task, or a user's loop, which is watched while it trains."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any
@@ -14,7 +14,7 @@ from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
 from skerry.trainer.aligning.loop_losses import StandIn
-from skerry.trainer.aligning.loop_rows import split_loader
+from skerry.trainer.aligning.loop_rows import WithheldBatches, split_loader
 from skerry.trainer.feed import Batch, Loader
 from skerry.trainer.initial import site_task
 from skerry.trainer.intake import Intake
@@ -40,7 +40,7 @@ class GradientSource:
         self._task_gradients: TaskGradients | None = None
         self._stand_in, self._sample = StandIn(partial(site_task, bundle), trainee.model), BatchSample(trainee.rows)
         self._batches: Iterator[Any] = iter(())
-        self._withheld: Iterable[Any] = ()
+        self._withheld: WithheldBatches | BatchSample = BatchSample(0)
 
     def take_task(self, gradients: TaskGradients | None) -> None:
         self.loop, self._task_gradients = None, gradients
