@@ -154,3 +154,23 @@ def test_a_substitute_that_returns_after_a_day_to_a_cell_that_stays_degraded_kee
         restart()
         fleet.run_for(HOUR_S)
         assert fleet.events("saved", 0)
+
+
+def test_sites_with_nothing_to_store_do_not_make_the_slow_rest_late():
+    with story(4, **SHORT_RUN) as (fleet, trouble):
+        for site in (2, 3):
+            trouble.break_trainer(site)
+            trouble.crash(site)()
+        run_to(fleet, "cutoff")
+        for site in range(4):
+            trouble.slow_down(site, 0.02)
+        assert contributors(fleet) == {0, 1}
+
+
+def test_a_site_that_waits_for_its_trainer_as_long_as_it_may_still_contributes():
+    with story(8, **SHORT_RUN) as (fleet, _):
+        run_to(fleet, "cutoff")
+        merge = fleet.plan.merge
+        fleet.machines[0].incarnation.learner._freeze_s = (merge.grace_s + merge.store_deadline_s) / 2
+        fleet.record(fleet.machines[0], "FAULT stalled trainer")
+        assert 0 in contributors(fleet)

@@ -14,7 +14,9 @@ class RunClock:
         self._start_unix_s = plan.start_unix_s
         self._tolerance_s = plan.link.patience_s / 2
         self._offset_s: float | None = None  # from monotonic to Unix time
-        self.moved = Signal()
+        self._own_offset_s = 0.0  # the same for this machine's wall clock, when it was last looked at
+        self.is_doubted = False
+        self.moved, self.doubted = Signal(), Signal()
 
     def elapsed_s(self) -> float:
         """Since the run's start. Until the site has caught up, by its own wall clock."""
@@ -39,15 +41,36 @@ class RunClock:
         self.cutoff_s = min(self.cutoff_s, cutoff_s)
         self.moved.fire()
 
-    def set(self, offsets_s: Sequence[float]) -> None:
-        """Take peers' wall clocks, each less our monotonic one. A small difference is only the network's delay."""
-        own_s = self.wall_clock() - now()
-        agreed_s = median_low([own_s, *offsets_s])
+    def set(self, offsets_s: Sequence[float]) -> bool:
+        """Take peers' wall clocks, each less our monotonic one. Returns whether that has moved the run's."""
         if self._offset_s is None:
-            self._offset_s = own_s
-        if abs(agreed_s - self._offset_s) > self._tolerance_s:
-            self._offset_s = agreed_s
+            self._offset_s = self._own_offset_s = self.wall_clock() - now()
+        if has_moved := not self.fits(offsets_s):
+            self._offset_s = self._median_s(offsets_s)
         self.moved.fire()
+        return has_moved
+
+    def fits(self, offsets_s: Sequence[float]) -> bool:
+        """A small difference is only the network's delay."""
+        return self._offset_s is not None and abs(self._median_s(offsets_s) - self._offset_s) <= self._tolerance_s
+
+    def are_alike(self, offsets_s: Sequence[float]) -> bool:
+        """Whether these peers' clocks all agree with this machine's."""
+        return all(abs(now() + each - self.wall_clock()) <= self._tolerance_s for each in offsets_s)
+
+    def doubt(self) -> None:
+        self.is_doubted = True
+        self.doubted.fire()
+
+    def note_step(self) -> bool:
+        """Whether this machine's wall clock has jumped against its monotonic one since the last time that it did."""
+        own_s = self.wall_clock() - now()
+        if has_stepped := abs(own_s - self._own_offset_s) > self._tolerance_s:
+            self._own_offset_s = own_s
+        return has_stepped
+
+    def _median_s(self, offsets_s: Sequence[float]) -> float:
+        return median_low([self.wall_clock() - now(), *offsets_s])
 
     def _unix_s(self) -> float:
         return self.wall_clock() if self._offset_s is None else now() + self._offset_s

@@ -11,9 +11,9 @@ from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.first_contact import FirstContact
 from skerry.cell.poll import Poll
+from skerry.cell.timekeeping import keep_clock_right
 from skerry.cell.voter import Voter, VoteRequest
 from skerry.errors import RunFailed
-from skerry.fleet.cells import majority
 from skerry.formats.manifest import SEAL_SLOT, Decision, Seal
 from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Witness
 from skerry.waiting import now, until
@@ -43,6 +43,7 @@ class Member:
         self._context.peers.may_call_members.set()
         self._context.peers.may_call_others.set()
         self._context.tasks.spawn(self._keep_members_informed())
+        self._context.tasks.spawn(self._keep_clock_right())
         for _ in range(INCARNATIONS_BEFORE_YIELDING):
             await self._catch_up(incarnation)
             await until(lambda: not self._voter.incarnation, self._voter.changed)
@@ -50,14 +51,19 @@ class Member:
         raise RunFailed("another copy of this site is running, so this one has stopped")
 
     async def witness(self, ceiling_bytes: Callable[[], int]) -> int:
-        """Have a majority record how many bytes this site may have sent. Also sets the run's clock."""
+        """Have a majority record how many bytes this site may have sent. Also checks the run's clock."""
         while True:
             incarnation = await self._incarnation()
             request = Witness(ceiling_bytes(), incarnation)
             poll = await self._poll(request, Purpose.UPKEEP, incarnation, narrow=True)
             if self._voter.incarnation == incarnation:
-                self._set_clock(poll)
+                if (offsets_s := poll.clock_offsets_s()) and not self._clock.fits(offsets_s):
+                    self._clock.doubt()
                 return request.ceiling_bytes
+
+    async def _keep_clock_right(self) -> None:
+        await self.caught_up.wait()
+        await keep_clock_right(self._context, self._clock)
 
     async def _keep_members_informed(self) -> None:
         """Without a quorum, control bytes run ahead of the cell's mark. Whoever answers is told of them."""
@@ -157,9 +163,13 @@ class Member:
     async def _join(self, incarnation: Incarnation) -> bool:
         poll = Poll(self._context, Join(incarnation), Purpose.UPKEEP)
         tally = poll.tally
-        joined = await poll.run(
-            lambda: tally.meets_every_majority() or (poll.is_exhausted() and tally.likely_meets_every_majority())
-        )
+
+        def is_enough() -> bool:
+            if poll.is_exhausted():
+                return tally.likely_meets_every_majority()
+            return tally.meets_every_majority() and poll.has_heard_enough_clocks(self._clock)
+
+        joined = await poll.run(is_enough)
         self._joined_at = poll.voted_at
         for vote in (*tally.votes.values(), poll.refusal):
             if vote and vote.memory:
@@ -169,7 +179,6 @@ class Member:
 
     def _set_clock(self, poll: Poll) -> bool:
         """Returns whether enough of the readings were fresh."""
-        if len(poll.clock_offsets_s) + 1 < majority(len(self._context.members)):
-            return False
-        self._clock.set(poll.clock_offsets_s)
-        return True
+        if offsets_s := poll.clock_offsets_s():
+            self._clock.set(offsets_s)
+        return bool(offsets_s)

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.tally import Tally
 from skerry.cell.voter import VoteRequest
@@ -24,11 +25,20 @@ class Poll:
         self._answered = Signal()
         self.tally = Tally(context.members)
         self.refusal: Vote | None = None
-        self.clock_offsets_s: list[float] = []  # the other members'
+        self._clock_offsets_s: dict[int, float] = {}  # one for each other member, however often it answers
 
     def is_exhausted(self) -> bool:
         """Every member has voted, or has had its chance to."""
         return len(self.tally.votes) == len(self._retry_at) or now() >= self._began + self._context.patience_s
+
+    def clock_offsets_s(self) -> list[float]:
+        """None at all, unless they make a majority with this site's own."""
+        is_enough = len(self._clock_offsets_s) + 1 >= majority(len(self._context.members))
+        return list(self._clock_offsets_s.values()) if is_enough else []
+
+    def has_heard_enough_clocks(self, clock: RunClock) -> bool:
+        """Where clocks differ, the wrong ones may only have been quicker to answer."""
+        return self.is_exhausted() or clock.are_alike(list(self._clock_offsets_s.values()))
 
     async def run(self, enough: Callable[[], bool], *, narrow: bool = False) -> bool:
         """Returns False as soon as a member refuses. A narrow poll asks few more than a majority, at first."""
@@ -59,7 +69,7 @@ class Poll:
             self.voted_at = max(self.voted_at, asked_at)  # at the earliest
             if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
                 # From the call's middle, so that no delay makes a reading wrong by more than the clock's tolerance.
-                self.clock_offsets_s.append(vote.clock_unix_s - (asked_at + now()) / 2)
+                self._clock_offsets_s[member] = vote.clock_unix_s - (asked_at + now()) / 2
         elif vote and (vote.incarnation or vote.memory):
             self.refusal = vote
         if context.peers.is_up(member):  # otherwise its probes do the backing off

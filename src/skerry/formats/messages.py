@@ -90,6 +90,7 @@ class Join(Message, frozen=True, tag=1):
 class Witness(Message, frozen=True, tag=2):
     ceiling_bytes: Count
     incarnation: int = 0
+    clock_moved: bool = False  # the sender's run clock has, so the receiver should read its own again
 
 
 class Prepare(Message, frozen=True, tag=3):

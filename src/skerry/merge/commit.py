@@ -40,10 +40,9 @@ class Commit:
     ) -> None:
         self._context = context
         self._voter, self._member, self._clock, self._piece_store = voter, member, clock, piece_store
-        self._checking_clock = False
         self.copies = Copies(context, piece_store, voter, offload)
         self.store = Store(context, piece_store, voter, member, self.copies, learner, codec, offload)
-        self.decide = Decide(context, voter, member, self.copies, self.store.has_frozen)
+        self.decide = Decide(context, voter, member, self.copies, self.store.is_stuck)
         self.sum = Sum(context, piece_store, self.copies, codec, offload)
         self.spread = Spread(context, piece_store, self.decide, self.sum)
         self.server = Server(context, piece_store, voter, self.copies, self._fetcher, self.decide.learn_from)
@@ -82,8 +81,8 @@ class Commit:
         if not self._voter.decided(record.site):
             self.copies.of(record).set_keepers(notice.keepers)
             self.sum.prefetch(record, self.sum.own_pieces())
-        if self._clock.cutoff_s - self._clock.elapsed_s() > context.patience_s and not self._checking_clock:
-            context.tasks.spawn(self._check_clock())
+        if self._clock.cutoff_s - self._clock.elapsed_s() > context.patience_s:
+            self._clock.doubt()  # a peer is past the cutoff, and we are not
 
     def has_disk_failed(self) -> bool:
         return bool(self._piece_store.failure)
@@ -138,12 +137,6 @@ class Commit:
     def _fetcher(self, series: str) -> PieceFetcher | None:
         fetchers = self.spread.decisions, self.spread.totals, *self.sum.by_cell.values()
         return next((fetcher for fetcher in fetchers if fetcher and fetcher.series == series), None)
-
-    async def _check_clock(self) -> None:
-        """A peer is past the cutoff and we are not. If this machine was suspended, it is we who are wrong."""
-        self._checking_clock = True
-        await self._member.witness(lambda: 0)
-        self._checking_clock = False
 
     async def _take_part(self) -> None:
         context = self._context

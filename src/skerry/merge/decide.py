@@ -17,7 +17,7 @@ from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import KEEPERS, majority
-from skerry.formats.manifest import Decision, Exclusion
+from skerry.formats.manifest import Decision, Exclusion, Record
 from skerry.formats.messages import AskOpinion, Opinion
 from skerry.merge.keeping.copies import Copies
 from skerry.net.health import Pace
@@ -32,10 +32,10 @@ OWN_FAULT_FACTOR = 2  # the same, for the first deadline
 
 class Decide:
     def __init__(
-        self, context: Context, voter: Voter, member: Member, copies: Copies, has_frozen: Callable[[], bool]
+        self, context: Context, voter: Voter, member: Member, copies: Copies, is_stuck: Callable[[], bool]
     ) -> None:
-        """`has_frozen` says whether this site has its contribution on its disk."""
-        self._has_frozen = has_frozen
+        """`is_stuck` says whether this site has failed to get its contribution onto its disk."""
+        self._is_stuck = is_stuck
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._began_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
@@ -67,7 +67,8 @@ class Decide:
                 await until(context.reaches_quorum, context.peers.changed)
             if not self._waited_s:  # a site's silence counts only if we have been asking
                 context.peers.probe_again()
-            if len(undecided) <= len(context.members) / 2:
+            stored = sum(isinstance(self._voter.decided(site), Record) for site in context.members)
+            if len(undecided) <= stored:  # an exclusion says nothing about how long storing takes
                 self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
                 first_s = max(merge.own_fault_deadline_s or self._deadline_s, OWN_FAULT_FACTOR * self._waited_s)
                 self._own_fault_deadline_s = min(self._own_fault_deadline_s, first_s)
@@ -187,7 +188,7 @@ class Decide:
         """Whether this site has a reason of its own for not having stored, as against keepers that failed."""
         context = self._context
         is_late = context.health.pace(context.me) is Pace.LATE
-        return is_late or not self._has_frozen() or not context.reaches_quorum() or context.peers.is_own_link_slow()
+        return is_late or self._is_stuck() or not context.reaches_quorum() or context.peers.is_own_link_slow()
 
 
 def _can_be_saved(opinions: list[Opinion]) -> bool:

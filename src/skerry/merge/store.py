@@ -6,6 +6,7 @@ one of its keepers takes over. If its pieces go bad, it makes them again from it
 """
 
 import asyncio
+import math
 from contextlib import suppress
 
 import msgspec
@@ -21,7 +22,7 @@ from skerry.merge.keeping.placement import Placement
 from skerry.merge.learner import Learner, NothingToContribute, Offload, Trained
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.tensors.codec import Codec
-from skerry.waiting import race, until
+from skerry.waiting import now, race, until
 
 FROZEN = "frozen"  # a series whose one piece is the record of this site's contribution
 SAVED = "saved"  # and one whose piece lists the three keepers that acknowledged it
@@ -42,6 +43,7 @@ class Store:
         self._context, self._piece_store, self._voter, self._member = context, piece_store, voter, member
         self._copies, self._learner, self._codec, self._offload = copies, learner, codec, offload
         self._frozen: Record | None = None
+        self._due_at = -math.inf  # when its contribution should be on its disk
         self.saved = False
 
     async def contribute(self) -> None:
@@ -57,6 +59,10 @@ class Store:
 
     def has_frozen(self) -> bool:
         return self._frozen is not None
+
+    def is_stuck(self) -> bool:
+        """Without a contribution on its disk. The wait for a trainer is no fault, since a checkpoint follows it."""
+        return not self._frozen and (now() > self._due_at or bool(self._piece_store.failure))
 
     def waiting(self) -> Waiting:
         """What keeps this site's own contribution from being decided."""
@@ -113,7 +119,11 @@ class Store:
         return None
 
     async def _freeze(self) -> Record:
-        trained = await self._learner.freeze()
+        self._due_at = math.inf
+        try:
+            trained = await self._learner.freeze()
+        finally:
+            self._due_at = now() + self._context.plan.merge.store_s
         pieces, digest = await self._encode(trained)
         record = Record(self._context.me, digest, trained.weight, trained.steps, correction=trained.correction)
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))

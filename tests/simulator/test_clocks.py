@@ -1,0 +1,59 @@
+"""Stories of wall clocks that are wrong, or that step. Every one also passes the checkers."""
+
+import pytest
+
+from simulator.plans import HOUR_S
+from skerry.budget.meter import Purpose
+from tests.simulator.telling import DAY_S, contributors, status, story
+
+
+def is_on_time(fleet, site):
+    return status(fleet, site).elapsed_s == pytest.approx(fleet.now_s, abs=fleet.plan.link.patience_s)
+
+
+def test_a_wrong_clock_counts_once_however_often_it_answers():
+    with story(4) as (fleet, trouble):
+        trouble.shift_clock(1, 5 * HOUR_S)
+        starts = [trouble.crash(site) for site in range(4)]
+        starts[0](), starts[1]()
+        fleet.run_for(60)
+        starts[2](), starts[3]()
+        assert contributors(fleet) == set(range(4))
+
+
+def test_wrong_clocks_do_not_win_by_answering_first():
+    with story(7) as (fleet, trouble):
+        for site in (0, 1, 2):
+            trouble.shift_clock(site, 5 * HOUR_S)
+        start = trouble.crash(0)
+        resumes = [trouble.pause(site) for site in (5, 6)]
+        start()
+        fleet.run_for(fleet.plan.link.patience_s / 2)
+        for resume in resumes:
+            resume()
+        assert contributors(fleet) == set(range(7))
+
+
+@pytest.mark.parametrize("corrected", [5, 4])
+def test_a_fleet_that_starts_before_its_clocks_are_set_follows_them_once_most_are(corrected):
+    with story(5) as (fleet, trouble):
+        corrections = [trouble.shift_clock(site, -3650 * DAY_S) for site in range(5)]
+        for start in [trouble.crash(site) for site in range(5)]:
+            start()
+        fleet.run_for(60)
+        assert all(status(fleet, site).phase == "waiting_for_start" for site in range(5))
+        for correct in corrections[:corrected]:
+            correct()
+            fleet.run_for(90)
+        assert all(is_on_time(fleet, site) for site in range(5))
+        assert contributors(fleet) == set(range(5))
+
+
+def test_a_clock_that_keeps_stepping_costs_few_bytes():
+    with story(5) as (fleet, trouble):
+        while fleet.now_s < fleet.plan.cutoff_s - 60:
+            trouble.shift_clock(0, -fleet.now_s)
+            fleet.run_for(10)
+        sent = [each[Purpose.UPKEEP] for each in fleet.network.sent_bytes]
+        assert sent[0] < 1.5 * sent[1] + 40_000 and is_on_time(fleet, 0)
+        assert contributors(fleet) == set(range(5))
