@@ -46,7 +46,14 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
     assert {entry.site for entry in manifest.contributors} == set(running)
     assert project.bundle("new").fetched_parent_path.read_bytes() == (result / "final.safetensors").read_bytes()
     verdict = skerry_json("verify", second)
-    assert [each["number"] for each in verdict["promises"] if each["status"] == "passed"] == [1, 2, 4]
+    checks = [check for promise in verdict["promises"] for check in promise["checks"]]
+    assert {check["name"] for check in checks if check["unseen"] == ["away"]} == {
+        "identical",
+        "counted",
+        "told",
+        "budget",
+    }
+    assert {check["name"] for check in checks if check["status"] == "passed"} == {"file", "average", "correction"}
     assert list(verdict["unseen"]) == ["away"] and not verdict["notes"]
     fleet = skerry_json("status", project.observer)
     assert not fleet["problems"] and not any(project.events(name, "drift_warning") for name in running)

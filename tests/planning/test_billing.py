@@ -3,7 +3,7 @@ import pytest
 from skerry.budget.ledger import Ledger
 from skerry.daemon.rounded_model import affordable_bits
 from skerry.fleet.config import load_fleet
-from skerry.ops.provision import plan_run
+from skerry.ops.pinning import pinned
 from tests.fleets import write_fleet
 from tests.ops.projects import skerry, skerry_json
 
@@ -42,5 +42,5 @@ def test_an_overlays_own_bytes_come_off_what_a_site_may_send(tmp_path):
 @pytest.mark.parametrize("core", [True, False])
 def test_the_observers_allowance_pays_for_a_snapshot(tmp_path, core):
     tables = {"run": {"task": "skerry.tasks.turbine", "budget": "5 models"}, "link": {"packet_overhead": "80 B"}}
-    plan = plan_run(load_fleet(write_fleet(tmp_path, 96, "6h", gossip={"core": core}, **tables)))
+    plan = pinned(load_fleet(write_fleet(tmp_path, 96, "6h", gossip={"core": core}, **tables)), tmp_path).plan
     assert affordable_bits(plan, Ledger(plan.budget, plan.sites[0].budget_bytes)) >= 1.75

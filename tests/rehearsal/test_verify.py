@@ -232,12 +232,19 @@ def test_a_survivor_is_not_excused_for_lacking_its_disk_or_its_log(run):
     assert "budget" not in passed(run.folder)
 
 
-def test_a_contributor_that_did_not_answer_fetch_passes_nothing_by_its_silence(run, tmp_path):
+def test_a_site_without_a_model_or_an_answer_to_fetch_passes_nothing(run, tmp_path):
     ashore = tmp_path / "ashore"
     ashore.mkdir()
     for path in (run.finished[0].final_path, run.folder / "plan.json"):
         shutil.copy(path, ashore)
     summaries = {site.name: site.snapshot for site in run.sites}
+    killed = summaries["site-3"]
+    summaries["site-3"] = replace(killed, site=replace(killed.site, outcome="unknown"))
+    (ashore / "summaries.json").write_bytes(msgspec.json.encode(summaries))
+    assert (failed(ashore), passed(ashore)) == (set(), {"file", "counted", "budget"})
+    assert list(verify(ashore).unseen) == ["site-3"] and "no model" in verify(ashore).unseen["site-3"]
+
+    summaries["site-3"] = replace(killed, site=replace(summaries["site-1"].site, site="site-3"))
     (ashore / "summaries.json").write_bytes(msgspec.json.encode(summaries))
     assert passed(ashore) == {"file", "identical", "counted", "told", "budget"}
 
@@ -251,7 +258,7 @@ def test_a_contributor_that_did_not_answer_fetch_passes_nothing_by_its_silence(r
     write_state(
         ashore / "final.safetensors", run.plan.layout, read_state(run.finished[0].final_path), left_out.sealed()
     )
-    assert passed(ashore) == {"file", "identical", "counted", "told", "budget"}  # some excluded sites are always away
+    assert passed(ashore) == {"file"}  # an excluded site may be saved, and untold
     assert list(verify(ashore).unseen) == ["site-0"]
 
 

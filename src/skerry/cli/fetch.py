@@ -67,6 +67,7 @@ def command(
                 "manifest": fetched.manifest,
                 "scores": scores,
                 "unreachable": fetched.unreachable,
+                "without_model": _without_model(fetched),
                 "audit_pieces_missing": fetched.audit_pieces_missing,
             }
         )
@@ -89,6 +90,10 @@ def _file_of(fetched: Fetched) -> str:
     return FINAL_FILE if fetched.manifest.stage == "final" else AVERAGE_FILE
 
 
+def _without_model(fetched: Fetched) -> list[str]:
+    return [name for name, summary in fetched.summaries.items() if not summary.site.model_digest]
+
+
 def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> None:
     manifest = fetched.manifest
     click.echo(
@@ -109,6 +114,8 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
         )
     if absent := [name for name in fetched.unreachable if name not in fetched.summaries]:
         click.echo(f"No summary from {list_names(absent)}. Fetch again to add them.")
+    if manifest.stage == "final" and (without := _without_model(fetched)):
+        click.echo(f"No final model yet at {list_names(without)}. `skerry status` says why.")
     if fetched.audit_pieces_missing:
         click.echo(f"No holder served {fetched.audit_pieces_missing} pieces of the audit. Fetch again to add them.")
     click.echo(f"Next: skerry verify {shlex.quote(str(out))}")

@@ -13,8 +13,8 @@ from skerry.fleet.config import Fleet, load_fleet
 from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan
 from skerry.ops.overlay import CONFIG_FILE
-from skerry.ops.provision import observer_folder, plan_run, provision, relay_folder, site_folder
-from skerry.ops.run_records import authority_folder, recorded_plan
+from skerry.ops.provision import observer_folder, present_run, provision, relay_folder, site_folder
+from skerry.ops.run_records import authority_folder, last_record
 
 
 @click.command("provision")
@@ -26,13 +26,14 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     """Write a bundle for each site, and one for the observer.
 
     The authority's key is kept in authority/, beside the fleet file. Provisioning the same fleet again gives the
-    same plan and the same keys, and leaves every site's state as it is.
+    same plan and the same keys, and leaves every site's state as it is. Once a run has begun, its plan cannot change.
     """
     fleet = load_fleet(fleet_path)
-    earlier, plan = recorded_plan(fleet), plan_run(fleet)
-    provision(fleet, plan, out, replace)
+    earlier, record = last_record(fleet), present_run(fleet, out)
+    provision(fleet, record, out, replace)
+    plan = record.plan
     print_provisioned(fleet, plan, out, as_json)
-    if earlier and earlier != plan:
+    if earlier and earlier.plan != plan:
         click.echo(
             "The plan has changed, so every site needs its new bundle. "
             "A site that has begun under the old plan takes it only if the run has a new name.",

@@ -25,7 +25,7 @@ from skerry.ops.salvage import plan_salvage
 )
 @click.option("--without", metavar="SITE", multiple=True, help="Leave out a site that is gone for good.")
 @click.option(
-    "--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: FLEET's, less its gossip]"
+    "--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: the stuck run's, less gossip]"
 )
 @click.option("--name", type=parse_name, metavar="NAME", help="The new run's name. [default: the old one + -salvage]")
 @json_option
@@ -40,11 +40,11 @@ def command(
 ) -> None:
     """Start a new run from the checkpoints of one whose merge can never finish.
 
-    FLEET is the stuck run's fleet file. Copy each new bundle over the site's old one, and restart its node. No site
-    trains: each contributes its last checkpoint, and the stuck run stays unfinished. If sites have its average,
-    `fetch` that first: it has the work of the sites that are gone.
+    FLEET names the stuck run, and gives the sites' addresses. All else is as that run was provisioned. Copy each new
+    bundle over the site's old one, and restart its node. No site trains: each contributes its last checkpoint, and the
+    stuck run stays unfinished. If sites have its average, `fetch` that first: it has the work of sites that are gone.
     """
-    stuck = load_fleet(fleet_path)
-    fleet, plan = plan_salvage(stuck, name or f"{stuck.run.name}-salvage", start, budget, without)
-    provision(fleet, plan, out, salvages=stuck.run.name)
-    print_provisioned(fleet, plan, out, as_json)
+    fleet = load_fleet(fleet_path)
+    record = plan_salvage(fleet, out, name or f"{fleet.run.name}-salvage", start, budget, without)
+    provision(fleet, record, out)
+    print_provisioned(fleet, record.plan, out, as_json)

@@ -16,6 +16,7 @@ from skerry.fleet.bundle import Bundle, file_digest
 from skerry.fleet.cells import Topology
 from skerry.formats.messages import PullParent
 from skerry.net.peers import Peers
+from skerry.tensors.files import write_state
 from skerry.waiting import Backoff
 
 FIRST_RETRY_S, RETRY_GROWTH = 1.0, 1.5
@@ -27,6 +28,17 @@ def lacks_parent(bundle: Bundle) -> bool:
     return bool(bundle.settings.parent) and not has_initial and not bundle.find_parent()
 
 
+def _take_over_from_stuck_run(bundle: Bundle) -> None:
+    """A salvage needs only checkpoints and initial weights. No fault of the task or its data may end the daemon."""
+    if bundle.salvaged_state_dir is None:
+        return
+    folder, stuck = StateFolder(bundle.state_dir), StateFolder(bundle.salvaged_state_dir)
+    with suppress(OSError):  # on a full disk, the trainer derives them later
+        folder.joined.touch()
+        if not folder.initial.exists() and (initial := stuck.initial_weights(bundle.plan)):
+            write_state(folder.initial, bundle.plan.layout, initial)
+
+
 class ParentModel:
     def __init__(self, bundle: Bundle, peers: Peers, random: Random, on_problem: Callable[[str], None]) -> None:
         self._bundle, self._peers, self._random, self._on_problem = bundle, peers, random, on_problem
@@ -35,6 +47,7 @@ class ParentModel:
         self.is_here = asyncio.Event()  # also set where the site needs none
 
     async def obtain(self, can_send: asyncio.Event) -> None:
+        await asyncio.to_thread(_take_over_from_stuck_run, self._bundle)
         retries, parent = Backoff(FIRST_RETRY_S, self._random, RETRY_GROWTH), self._bundle.settings.parent
         while parent is not None and await asyncio.to_thread(lacks_parent, self._bundle):
             await can_send.wait()

@@ -20,7 +20,7 @@ from skerry.daemon.calling import Answers, Caller
 from skerry.daemon.inspection import SUMMARY
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.bundle import Bundle
+from skerry.fleet.bundle import SETTINGS_FILE, Bundle
 from skerry.formats.chunks import chunks_series, entries_in, index_of, name_of, size_of
 from skerry.formats.manifest import Manifest, Seal, average_manifest, final_manifest, is_sealed, total_weight
 from skerry.formats.messages import Hello, Standing
@@ -38,6 +38,7 @@ from skerry.tensors.files import read_manifest, read_state, write_state
 from skerry.tensors.scales import Scales, fold
 from skerry.tensors.state import State, state_digest
 from skerry.verify.fetched import FetchedFolder
+from skerry.verify.models import open_model
 
 ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
 SEAL_BYTES = 2000  # a guess
@@ -61,6 +62,9 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
         if wait and not manifest:
             await _await_merge(bundle, observer)
         fresh, unreachable = await _gather_summaries(observer, wait)
+        if manifest and any(each.site.model_digest not in (None, manifest.model_digest) for each in fresh.values()):
+            _check_one_model(fresh, unreachable, has_waited=wait)
+            raise RunFailed(f"{out.final_path} is not the model that the sites hold; fetch again, into a new folder")
         if not manifest:
             _check_one_model(fresh, unreachable, has_waited=wait)
         write_atomically(out.plan_path, msgspec.json.encode(plan))
@@ -79,12 +83,25 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
 
 
 def _fetched_before(out: FetchedFolder, plan: Plan) -> Manifest | None:
+    """The final model's manifest, if that file is here and sound. No model but this run's is ever overwritten."""
+    if (out.path / SETTINGS_FILE).exists():
+        raise BadInput(f"--out: {out.path} is a bundle, which the next run's would replace; choose a new folder")
     if not out.plan_path.exists():
         if taken := [path.name for path in out.contents() if path.exists()]:
             raise BadInput(f"--out: {out.path} already holds {taken[0]}; choose a new folder")
     elif (other := out.plan()) != plan:
         raise BadInput(f'--out: {out.path} holds another run, "{other.name}"; choose a new folder')
-    return read_manifest(out.final_path) if out.final_path.exists() else None
+    for path in filter(Path.exists, (out.final_path, out.average_path)):
+        try:
+            found = read_manifest(path)
+        except BadInput:
+            found = None
+        if not found or found.plan != plan.digest:
+            whose = f'the model of the run "{found.run}"' if found else "damaged, or no run's model"
+            raise BadInput(f"--out: {path} is {whose}; move it away, or choose a new folder")
+    models = {path: open_model(path, plan)[1] for path in (out.final_path, out.average_path) if path.exists()}
+    final = models.get(out.final_path)
+    return final.manifest if final and final.manifest.stage == "final" and all(models.values()) else None
 
 
 async def _await_merge(bundle: Bundle, observer: Caller) -> None:
@@ -191,8 +208,9 @@ def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str]
 
 
 def _initial_weights(bundle: Bundle, path: Path) -> State:
-    if path.exists():
-        return read_state(path)
+    with suppress(BadInput, KeyError):
+        if state_digest(bundle.plan.layout, state := read_state(path)) == bundle.plan.initial_digest:
+            return state
     state = planned_weights(bundle)
     write_state(path, bundle.plan.layout, state)
     return state

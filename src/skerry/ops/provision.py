@@ -1,6 +1,7 @@
 """Writing bundles. Only what `provision` owns in a bundle is ever overwritten, never a site's state."""
 
 import dataclasses
+import logging
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -18,8 +19,10 @@ from skerry.fleet.bundle import (
     SETTINGS_FILE,
     SITES_DIR,
     TASK_DIR,
+    Bundle,
     ParentFile,
     Settings,
+    StuckPlace,
     file_digest,
 )
 from skerry.fleet.config import Fleet
@@ -28,19 +31,25 @@ from skerry.fleet.roster import Address
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import StateOwner, check_owner
 from skerry.fleet.task_folder import content_digest, unlisted
+from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
+from skerry.ops.pinning import pinned
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
+    Inputs,
+    Record,
     authority_folder,
+    earlier_records,
+    last_record,
     open_authority,
-    pinned_plan,
     record_run,
-    recorded_plan,
 )
 from skerry.ops.task_files import collect_task_files
 from skerry.storage.files import remove, write_atomically
+
+log = logging.getLogger(__name__)
 
 UNIT_FILE = "skerry.service"
 ALERTS_FILE = "alerts.yml"
@@ -59,43 +68,81 @@ def relay_folder(out: Path, number: int) -> Path:
     return out / "relays" / str(number)
 
 
-def plan_run(fleet: Fleet) -> Plan:
-    from skerry.tasks.model import describe_run  # imports torch
+def present_run(fleet: Fleet, out: Path) -> Record:
+    """The run that the fleet file names, with today's task and data. A salvage keeps those of the stuck run."""
+    last = last_record(fleet)
+    if last and last.inputs and last.inputs.salvages:
+        return last
+    record = pinned(fleet, observer_folder(out))
+    task, files = collect_task_files(fleet)
+    inputs = _inputs(fleet, task, {str(path): content for path, content in files.items()})
+    if record.plan.version > 1:
+        from skerry.ops.feature_columns import columns_for_bundles  # imports torch
 
-    return pinned_plan(fleet, *describe_run(fleet))
+        columns = columns_for_bundles(fleet)
+        if columns == [] and record.inputs and record.inputs.columns:
+            log.warning("The bundles keep the columns that this run was provisioned with.")
+            columns = record.inputs.columns
+        inputs = msgspec.structs.replace(inputs, columns=columns)
+    return dataclasses.replace(record, inputs=inputs)
 
 
-def provision(fleet: Fleet, plan: Plan, out: Path, replace: Sequence[str] = (), salvages: str | None = None) -> None:
+def salvaged_in(out: Path, plan: Plan | None = None) -> str | None:
+    """The stuck run, if the bundles in `out` are those of a salvage, and of `plan` if one is given."""
+    with suppress(BadInput):
+        bundle = Bundle.open(observer_folder(out))
+        return bundle.settings.salvages if plan in (None, bundle.plan) else None
+    return None
+
+
+def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = ()) -> None:
     """Write bundles that can be copied to other machines. All is checked before anything is written."""
-    if plan != recorded_plan(fleet) and plan.start_unix_s + plan.duration_s < time.time():
+    plan = record.plan
+    assert record.inputs
+    if plan.start_unix_s + plan.duration_s < time.time() and not _was_provisioned(fleet, plan, out):
         raise BadInput(
-            f'{fleet.path}: the deadline of the run "{plan.name}" has passed; '
-            + ("give it a new name" if fleet.run.start.delay_s is not None else "set run.start to a time to come")
+            f'{fleet.path}: the deadline of the run "{plan.name}" has passed; set its start to a time to come'
         )
     if authority_folder(fleet).resolve().is_relative_to(out.resolve()):
         raise BadInput(f"--out: {out} would hold the authority's key; choose a folder of its own, such as bundles")
-    task, task_files = collect_task_files(fleet)
-    extras = {TASK_DIR / path: content for path, content in task_files.items()}
-    extras[Path(UNIT_FILE)] = _unit(plan)
-    extras[Path(ALERTS_FILE)] = (resources.files("skerry.ops") / ALERTS_FILE).read_bytes()
+    if salvaged_in(out) == plan.name:
+        salvage = Bundle.open(observer_folder(out)).plan.name
+        raise BadInput(
+            f'--out: {out} holds "{salvage}", which salvages this run. To mend its addresses or keys, set name = '
+            f'"{salvage}" in the fleet file. For bundles of the stuck run, choose another --out'
+        )
+    listed = {site.name: site for site in fleet.sites}
+    if absent := [site.name for site in plan.sites if site.name not in listed]:
+        raise BadInput(f'{fleet.path}: the run "{plan.name}" has a site "{absent[0]}", which the roster lacks')
+    fleet = dataclasses.replace(fleet, sites=tuple(listed[site.name] for site in plan.sites))
+    extras = {UNIT_FILE: _unit(plan), ALERTS_FILE: (resources.files("skerry.ops") / ALERTS_FILE).read_bytes()}
     replaced = [_identity_name(fleet, name) for name in dict.fromkeys(replace)]
-    bundles = _Bundles(fleet, plan, out, _addresses(fleet), task, extras, fleet.metrics, salvages)
+    bundles = _Bundles(plan, record.inputs, out, _addresses(fleet), extras, fleet.metrics)
     bundles.check()
     if fleet.overlay:
         require_nebula()
-    if salvages is None and plan.version > 1:
-        from skerry.ops.feature_columns import columns_for_bundles  # imports torch
-
-        bundles = dataclasses.replace(bundles, columns=columns_for_bundles(fleet))
 
     authority = open_authority(fleet, out)
     for name in replaced:
         authority.replace(name)
-    record_run(fleet, plan)
+    record_run(fleet, record)
     bundles.issue(authority)
     if fleet.overlay:
         _write_overlay(fleet, fleet.overlay, authority, out)
     bundles.write()
+
+
+def _was_provisioned(fleet: Fleet, plan: Plan, out: Path) -> bool:
+    records = *filter(None, [last_record(fleet, plan.name)]), *earlier_records(fleet)
+    with suppress(BadInput):
+        return any(each.plan == plan for each in records) or read_plan(observer_folder(out) / PLAN_FILE) == plan
+    return False
+
+
+def _inputs(fleet: Fleet, task: str, task_files: dict[str, bytes]) -> Inputs:
+    init_from = fleet.training.init_from
+    parent = ParentFile(str(init_from), file_digest(init_from)) if init_from else None
+    return Inputs(task, task_files, {site.name: site.data for site in fleet.sites}, parent)
 
 
 def write_bundles(
@@ -105,7 +152,7 @@ def write_bundles(
 
     `start_in_s` moves the start. It counts from when the keys are synced, which can take long on a busy disk.
     """
-    bundles = _Bundles(fleet, plan, out, list(addresses or _addresses(fleet)), fleet.run.task, {}, None, None)
+    bundles = _Bundles(plan, _inputs(fleet, fleet.run.task, {}), out, list(addresses or _addresses(fleet)), {}, None)
     bundles.check()
     bundles.issue(Authority(out / AUTHORITY_DIR))
     if start_in_s is not None:
@@ -116,28 +163,25 @@ def write_bundles(
 
 @dataclasses.dataclass(frozen=True)
 class _Bundles:
-    fleet: Fleet
     plan: Plan
+    inputs: Inputs
     out: Path
     addresses: list[Address]
-    task: str
-    extras: Mapping[Path, bytes]
+    extras: Mapping[str, bytes]
     metrics: Address | None
-    salvages: str | None
-    columns: list[str] | None = None
 
     def check(self) -> None:
         digest = self.plan.digest
-        for site in self.fleet.sites:
+        for site in self.plan.sites:
             check_owner(site_folder(self.out, site.name), StateOwner(self.plan.name, digest, site.name))
 
     def issue(self, authority: Authority) -> None:
         authority.issue(OBSERVER_NAME, observer_folder(self.out) / IDENTITY_DIR)
-        for site in self.fleet.sites:
+        for site in self.plan.sites:
             authority.issue(site.name, site_folder(self.out, site.name) / IDENTITY_DIR)
 
     def write(self) -> None:
-        init_from, common = self.fleet.training.init_from, {PLAN_FILE: msgspec.json.encode(self.plan)}
+        inputs, common = self.inputs, {PLAN_FILE: msgspec.json.encode(self.plan)}
         if is_large := len(common[PLAN_FILE]) * len(self.plan.sites) > MOST_COPIED_BYTES:
             common[ADDRESSES_FILE] = msgspec.json.encode(self.addresses)
         observer = Settings(
@@ -145,32 +189,30 @@ class _Bundles:
             written_unix_s=round(time.time()),
             plan=self.plan.digest,
             index=OBSERVER,
-            task=self.task,
+            task=inputs.task,
             data="",
-            parent=ParentFile(str(init_from), file_digest(init_from)) if init_from else None,
-            salvages=self.salvages,
+            parent=inputs.parent,
+            salvages=inputs.salvages[0] if inputs.salvages else None,
             metrics=self.metrics,
             addresses=None if is_large else self.addresses,
             torch_version=torch_version(),
-            columns=self.columns,
-            task_files={
-                str(path.relative_to(TASK_DIR)): content_digest(content)
-                for path, content in self.extras.items()
-                if path.is_relative_to(TASK_DIR)
-            },
+            columns=inputs.columns,
+            task_files={name: content_digest(content) for name, content in inputs.task_files.items()},
         )
         machines = [(observer_folder(self.out), observer)]
-        for index, site in enumerate(self.fleet.sites):
-            settings = msgspec.structs.replace(observer, index=index, data=site.data)
+        for index, site in enumerate(self.plan.sites):
+            stuck = StuckPlace(inputs.salvages[1], *inputs.places[site.name]) if inputs.salvages else None
+            settings = msgspec.structs.replace(observer, index=index, data=inputs.data[site.name], stuck=stuck)
             machines.append((site_folder(self.out, site.name), settings))
+        files = {f"{TASK_DIR}/{name}": content for name, content in inputs.task_files.items()} | dict(self.extras)
         for folder, settings in machines:
             for stray in list(unlisted(folder / TASK_DIR, settings.task_files or {})):
                 remove(stray)
             for name, content in common.items():
                 _write_or_link(folder / name, content, observer_folder(self.out) / name if is_large else None)
-            for path, content in (dict(self.extras) | {Path(SETTINGS_FILE): msgspec.json.encode(settings)}).items():
-                (folder / path).parent.mkdir(parents=True, exist_ok=True)
-                (folder / path).write_bytes(content)
+            for name, content in (files | {SETTINGS_FILE: msgspec.json.encode(settings)}).items():
+                (folder / name).parent.mkdir(parents=True, exist_ok=True)
+                (folder / name).write_bytes(content)
 
 
 def _write_overlay(fleet: Fleet, table: OverlayTable, authority: Authority, out: Path) -> None:

@@ -1,30 +1,62 @@
-"""What stays beside the fleet file: the authority's key, and the plan of each run that was provisioned."""
+"""What stays beside the fleet file: the authority's key, and every plan that was ever provisioned.
 
-from dataclasses import replace
+`runs/NAME.json` is what the run of that name was last provisioned with. A plan that another takes the place of moves
+to `plans/NAME/DIGEST.json`.
+"""
+
+import time
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from msgspec import Raw, Struct, field
+from msgspec import Raw, Struct
 
 from skerry.errors import BadInput
-from skerry.fleet.bundle import IDENTITY_DIR, SITES_DIR
+from skerry.fleet.bundle import IDENTITY_DIR, SITES_DIR, ParentFile
 from skerry.fleet.config import Fleet, Start
-from skerry.formats.documents import read_file, read_json
-from skerry.formats.layout import Layout
+from skerry.formats.documents import read_file
 from skerry.formats.migration import decode_plan
 from skerry.formats.plan import Plan
 from skerry.net.tls.identity import AUTHORITY_FILE, FLEET_FILE, Authority
-from skerry.planning.planner import make_plan
-from skerry.planning.request import PlanRequest, request_of
+from skerry.planning.request import PlanRequest
 from skerry.storage.files import write_atomically
 
 AUTHORITY_DIR = "authority"
 
 
-class _Provisioned(Struct):
-    text: Raw = field(name="plan")
+class Inputs(Struct, frozen=True):
+    """What bundles carry of a run besides its plan, its addresses and its keys."""
+
+    task: str
+    task_files: dict[str, bytes]
+    data: dict[str, str]  # by site
+    parent: ParentFile | None
+    columns: list[str] | None = None
+    salvages: tuple[str, str] | None = None  # the name of the stuck run, and its plan's digest
+    places: dict[str, tuple[int, int]] = {}  # each site's index in that run, and the number of its sites
+
+
+@dataclass(frozen=True)
+class Record:
+    plan: Plan
+    delay_s: float | None  # if the start was given as a delay
+    request: PlanRequest
+    inputs: Inputs | None = None  # releases before 0.4.0 kept none
+
+    @property
+    def may_have_begun(self) -> bool:
+        return self.plan.start_unix_s <= time.time()
+
+    def starts_at(self, start: Start) -> bool:
+        """A start such as "in 10 min" counts from the first time."""
+        return start.unix_s == self.plan.start_unix_s or (start.delay_s is not None and start.delay_s == self.delay_s)
+
+
+class _Stored(Struct):
+    plan: Raw
     delay_s: float | None
     request: PlanRequest
+    inputs: Inputs | None = None
 
 
 def authority_folder(fleet: Fleet) -> Path:
@@ -54,36 +86,39 @@ def open_authority(fleet: Fleet, out: Path) -> Authority:
     return authority
 
 
-def record_run(fleet: Fleet, plan: Plan) -> None:
-    request = replace(request_of(fleet, plan.layout, plan.initial_digest, plan.parent), start_unix_s=plan.start_unix_s)
-    record = _Provisioned(Raw(msgspec.json.encode(plan)), fleet.run.start.delay_s, request)
-    write_atomically(_path(fleet), msgspec.json.encode(record))
+def record_run(fleet: Fleet, record: Record) -> None:
+    name = record.plan.name
+    if (last := last_record(fleet, name)) and last.plan != record.plan:
+        _write(_plans_folder(fleet, name) / f"{last.plan.digest}.json", last)
+    _write(_path(fleet, name), record)
     (authority_folder(fleet) / ".gitignore").write_text("*\n")
 
 
-def recorded_plan(fleet: Fleet) -> Plan | None:
-    """The plan under which a run of this name was last provisioned."""
-    return read_file(_path(fleet), _decode_plan) if _path(fleet).exists() else None
+def last_record(fleet: Fleet, name: str | None = None) -> Record | None:
+    """Of the fleet file's run, unless another is named."""
+    path = _path(fleet, name or fleet.run.name)
+    return read_file(path, _decode) if path.exists() else None
 
 
-def pinned_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:
-    """A run keeps its plan while the fleet asks for the same, even if today's planner would choose another.
-
-    A start such as "in 10 min" counts from the first time.
-    """
-    if not (plan := recorded_plan(fleet)):
-        return make_plan(fleet, layout, initial_digest, parent)
-    record, delay_s = read_json(_path(fleet), _Provisioned), fleet.run.start.delay_s
-    if delay_s is not None and delay_s == record.delay_s:
-        fleet = replace(fleet, run=fleet.run.model_copy(update={"start": Start(plan.start_unix_s, delay_s)}))
-    planned = record.request.layout if layout.is_same_model(record.request.layout) else layout
-    is_unchanged = request_of(fleet, planned, initial_digest, parent) == record.request
-    return plan if is_unchanged else make_plan(fleet, layout, initial_digest, parent)
+def earlier_records(fleet: Fleet) -> list[Record]:
+    """Of the other plans that the fleet file's run has had, the latest first."""
+    paths = sorted(_plans_folder(fleet, fleet.run.name).glob("*.json"), key=lambda path: -path.stat().st_mtime_ns)
+    return [read_file(path, _decode) for path in paths]
 
 
-def _decode_plan(record: bytes) -> Plan:
-    return decode_plan(bytes(msgspec.json.decode(record, type=_Provisioned).text))
+def _write(path: Path, record: Record) -> None:
+    stored = _Stored(Raw(msgspec.json.encode(record.plan)), record.delay_s, record.request, record.inputs)
+    write_atomically(path, msgspec.json.encode(stored))
 
 
-def _path(fleet: Fleet) -> Path:
-    return authority_folder(fleet) / "runs" / f"{fleet.run.name}.json"
+def _decode(text: bytes) -> Record:
+    stored = msgspec.json.decode(text, type=_Stored)
+    return Record(decode_plan(bytes(stored.plan)), stored.delay_s, stored.request, stored.inputs)
+
+
+def _path(fleet: Fleet, name: str) -> Path:
+    return authority_folder(fleet) / "runs" / f"{name}.json"
+
+
+def _plans_folder(fleet: Fleet, name: str) -> Path:
+    return authority_folder(fleet) / "plans" / name

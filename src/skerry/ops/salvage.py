@@ -4,65 +4,140 @@ The new run has the stuck one's model, seed and initial weights, so each site's 
 contribution to it. Nobody trains or gossips, and the fleet averages, aligns and seals as usual. It has its own name,
 plan, votes and budget, and the stuck run's files are only read: that run never gets a final model that its manifest
 could not justify.
+
+All of it follows from the stuck run's record, since the fleet file and the task may be next month's by now. Only
+addresses are taken from today's roster.
 """
 
 import dataclasses
+import logging
 import math
 from collections.abc import Sequence
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from skerry.errors import BadInput
 from skerry.fleet.cells import FEWEST_SITES
-from skerry.fleet.config import Fleet, GossipTable, Start
+from skerry.fleet.config import Fleet, Start
 from skerry.fleet.schema import site_index
-from skerry.fleet.units import Budget, Span
-from skerry.formats.plan import Plan
-from skerry.ops.run_records import authority_folder, pinned_plan, recorded_plan
+from skerry.fleet.units import Budget, format_time, list_names
+from skerry.formats.plan import Plan, SitePlan
+from skerry.ops.provision import present_run, salvaged_in
+from skerry.ops.run_records import Record, authority_folder, last_record
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.options import LEAST_TRAINING_SHARE
+from skerry.planning.planner import plan_for
+from skerry.planning.request import PlanRequest, request_of
+
+log = logging.getLogger(__name__)
+
+LOWER_BITS = (4.0, 3.0, 2.0)  # what a small `--budget` may bring the precision down to
 
 
 def plan_salvage(
-    fleet: Fleet, name: str, start: Start, budget: Budget | None, without: Sequence[str]
-) -> tuple[Fleet, Plan]:
-    """`fleet` is the stuck run's. The new run is as short as its merge allows."""
-    stuck = recorded_plan(fleet)
-    if stuck is None:
-        raise BadInput(f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file')
-    if name == stuck.name:
+    fleet: Fleet, out: Path, name: str, start: Start, budget: Budget | None, without: Sequence[str]
+) -> Record:
+    """`fleet` names the stuck run. The new run is as short as its merge allows."""
+    stuck = _stuck_record(fleet, out)
+    assert stuck.inputs
+    if name in (stuck.plan.name, fleet.run.name):
         raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
-    gone = {site_index(each, [site.name for site in fleet.sites], "--without") for each in without}
-    gossiped_bytes = gossip_bytes(stuck.gossip, stuck.link.packet_overhead_bytes)  # or aligning would take these too
-    sites = [
-        dataclasses.replace(
-            site, budget=budget or Budget(site.budget.to_bytes(stuck.layout.model_bytes) - gossiped_bytes)
+    sites = _sites(fleet, stuck, budget, without)
+    places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
+    places |= {site.name: (index, len(stuck.plan.sites)) for index, site in enumerate(stuck.plan.sites)}
+    inputs = replace(
+        stuck.inputs,
+        data={site.name: site.data for site in fleet.sites} | stuck.inputs.data,
+        salvages=(stuck.plan.name, stuck.plan.digest),
+        places=places,
+    )
+    if last := last_record(fleet, name):
+        is_of_this_run = last.inputs is None or last.inputs.salvages == inputs.salvages
+        if is_of_this_run and last.request.sites == sites and last.starts_at(start):
+            return dataclasses.replace(last, inputs=inputs)
+        if last.may_have_begun:
+            raise BadInput(
+                f'--name: a run "{name}" began at {format_time(last.plan.start_unix_s)}. Repeat its options to write '
+                "its bundles again, or give this salvage a name of its own"
+            )
+    request = _request(stuck, name, start, sites)
+    return Record(_plan(request, is_capped=budget is not None), start.delay_s, request, inputs)
+
+
+def _stuck_record(fleet: Fleet, out: Path) -> Record:
+    """Of the run that trained, if the stuck one is itself a salvage."""
+    if (record := last_record(fleet)) is None:
+        raise BadInput(f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file')
+    salvages = record.inputs and record.inputs.salvages
+    if trained := salvages[0] if salvages else salvaged_in(out, record.plan):
+        return _stuck_record(dataclasses.replace(fleet, run=fleet.run.model_copy(update={"name": trained})), out)
+    if record.inputs:
+        return record
+    if (present := present_run(fleet, out)).plan != record.plan:  # an earlier release recorded only the plan
+        raise BadInput(f"{fleet.path} is not as it was when the stuck run was provisioned; undo the changes")
+    return present
+
+
+def _sites(fleet: Fleet, stuck: Record, budget: Budget | None, without: Sequence[str]) -> tuple[SitePlan, ...]:
+    """The stuck run's. New sites of the roster only make up the number, since they have nothing to contribute."""
+    plan, planned = stuck.plan, {site.name: site for site in stuck.request.sites}
+    listed = {site.name: site for site in request_of(fleet, plan.layout, plan.initial_digest, plan.parent).sites}
+    names = list(planned | listed)
+    gone = {names[site_index(each, names, "--without")] for each in without}
+    if unlisted := [name for name in planned if name not in listed and name not in gone]:
+        raise BadInput(
+            f"{fleet.path}: the stuck run has {list_names(unlisted)}, which the roster lacks. "
+            "Put each back, or leave its work out with --without"
         )
-        for index, site in enumerate(fleet.sites)
-        if index not in gone
-    ]
+    sites = [site for name, site in planned.items() if name not in gone]
+    spares = [site for name, site in listed.items() if name not in planned and name not in gone]
+    sites += spares[: max(0, FEWEST_SITES - len(sites))]
     if len(sites) < FEWEST_SITES:
         raise BadInput(f"--without: that leaves {len(sites)} sites, and a run needs {FEWEST_SITES}; add a spare site")
+    gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)  # or aligning would take these too
+    capped_bytes = budget and budget.to_bytes(plan.layout.model_bytes)
+    return tuple(replace(site, budget_bytes=capped_bytes or site.budget_bytes - gossiped_bytes) for site in sites)
 
-    structure = stuck.layout.structure and replace(stuck.layout.structure, held=())  # sites have agreed on those
-    layout = replace(stuck.layout, structure=structure)
 
-    align_time = Span(stuck.align.duration_s) if stuck.align else None
-    merge = {"align": align_time is not None, "align_time": align_time, "linger_s": stuck.merge.linger_s}
+def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:
+    plan = stuck.plan
+    structure = plan.layout.structure and replace(plan.layout.structure, held=())  # sites have agreed on those
+    return dataclasses.replace(
+        stuck.request,
+        name=name,
+        start_unix_s=start.unix_s,
+        sites=sites,
+        layout=replace(plan.layout, structure=structure),
+        least_rows=plan.training.least_rows,
+        standardize=plan.training.standardize,
+        gossip_method="none",
+        gossip_bytes=None,
+        align=plan.align is not None,
+        align_s=plan.align.duration_s if plan.align else None,
+        linger_s=None if plan.merge.stays_until_told else plan.merge.linger_s,
+    )
 
-    def planned(duration_s: float) -> tuple[Fleet, Plan]:
-        run = {"name": name, "start": start, "seed": stuck.seed, "duration_s": duration_s}
-        salvage = dataclasses.replace(
-            fleet,
-            run=fleet.run.model_copy(update=run),
-            gossip=GossipTable(method="none"),
-            merge=fleet.merge.model_copy(update=merge),
-            sites=tuple(sites),
-        )
-        return salvage, pinned_plan(salvage, layout, stuck.initial_digest, stuck.parent)
 
-    _, roomy = planned(stuck.duration_s)
-    salvage, plan = planned(math.ceil((roomy.duration_s - roomy.cutoff_s) / (1 - LEAST_TRAINING_SHARE)) + 1)
+def _plan(request: PlanRequest, *, is_capped: bool) -> Plan:
+    refusal = None
+    for precision in (request.precision, *(LOWER_BITS if is_capped and request.precision is None else ())):
+        try:
+            plan = _shortest(dataclasses.replace(request, precision=precision))
+        except BadInput as error:
+            refusal = error
+            continue
+        if refusal:
+            log.warning("The budget pays for only %g bits a value, which may cost accuracy.", precision)
+        return plan
+    raise BadInput(str(refusal).replace("run.budget", "--budget"))
+
+
+def _shortest(request: PlanRequest) -> Plan:
+    roomy = plan_for(request)
+    duration_s = math.ceil((roomy.duration_s - roomy.cutoff_s) / (1 - LEAST_TRAINING_SHARE)) + 1
+    plan = plan_for(dataclasses.replace(request, duration_s=duration_s))
     commit_s = plan.duration_s - plan.cutoff_s - (plan.align.duration_s if plan.align else 0)
     idle_s = max(0, math.floor(plan.cutoff_s - LEAST_TRAINING_SHARE * commit_s) - 1)  # there is nothing to train
-    return salvage, replace(plan, cutoff_s=plan.cutoff_s - idle_s, duration_s=plan.duration_s - idle_s)
+    merge = replace(plan.merge, linger_s=roomy.merge.linger_s)
+    return replace(plan, cutoff_s=plan.cutoff_s - idle_s, duration_s=plan.duration_s - idle_s, merge=merge)

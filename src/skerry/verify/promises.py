@@ -150,7 +150,7 @@ def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) 
     """All that can be told from the statuses that the observer fetched."""
     if not reports:
         return
-    finished = [report for report in reports if report.model_digest]
+    told = [report for report in reports if report.model_digest or report.outcome != "unknown"]
     digests = {r.site: r.average_digest if manifest.stage == "average" else r.model_digest for r in reports}
     counted = {entry.site for entry in manifest.contributors}
     saved = [report.site for report in reports if report.saved]
@@ -162,14 +162,16 @@ def from_reports(plan: Plan, manifest: Manifest, reports: Sequence[SiteStatus]) 
     if average := manifest.average_digest:
         others += [f"{r.site} holds another average" for r in reports if r.average_digest not in (None, average)]
     detail = f"{sum(map(bool, digests.values())):,} of {len(reports):,} sites report this model"
-    yield except_for(silent, judged(1, "identical", others, detail))
+    without = [site for site, each in digests.items() if not each]
+    yield except_for([*silent, *without], judged(1, "identical", others, detail))
     dropped = [f"the saved contribution of {site} is not in the model" for site in saved if site not in counted]
     detail = f"the {len(saved):,} sites that report being saved are in the model"
     yield except_for((site for site in silent if site not in counted), judged(2, "counted", dropped, detail))
     yield unchecked(3, "resumed", "that takes the sites' events, which stay at the sites")
-    misled = [r.site for r in finished if r.outcome != ("contributed" if r.site in counted else "excluded")]
+    misled = [r.site for r in told if r.outcome != ("contributed" if r.site in counted else "excluded")]
     problems = [f"{site} has the wrong outcome" for site in misled]
-    yield except_for(silent, judged(4, "told", problems, "each finished site knows its outcome"))
+    untold = sorted(heard - {report.site for report in told})
+    yield except_for([*silent, *untold], judged(4, "told", problems, "each site knows its outcome"))
     reported = [(report.site, report.bytes_spent, report.budget_bytes) for report in reports]
     yield except_for(silent, _budget_check(reported, "the sites' meters"))
     yield unchecked(5, "accuracy", "a baseline needs the pooled rows; rehearse with `skerry local --baseline`")

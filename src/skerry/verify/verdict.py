@@ -23,7 +23,6 @@ PROMISES = (
 _NEEDED = {1: {"file", "average"}, 2: {"counted"}, 3: {"resumed"}, 4: {"told"}, 5: {"budget", "accuracy"}}
 _MOST_LISTED = 5
 USE = 0  # in place of a promise's number
-EXCUSED_SHARE = 1 / 3  # of the fleet: up to this many excluded sites may be missing from a check that passes
 
 
 class Check(Struct, frozen=True):
@@ -68,7 +67,7 @@ def verdict_of(
     notes: Iterable[str] = (),
 ) -> Verdict:
     """`gaps` says what is missing of each site that a check may name as unseen."""
-    promises, checks = [], [_allowing_for_gaps(check, manifest) for check in checks]
+    promises, checks = [], [_allowing_for_gaps(check) for check in checks]
     for number, text in enumerate(PROMISES, 1):
         own = [check for check in checks if check.promise == number]
         found = {check.status for check in own}
@@ -84,17 +83,10 @@ def verdict_of(
     return Verdict(not failed, kind, promises, manifest, unseen, failed <= {USE}, use, list(notes))
 
 
-def _allowing_for_gaps(check: Check, manifest: Manifest | None) -> Check:
-    """A check that lacks some sites' records can fail on the others', but it cannot pass.
-
-    Some sites of a large fleet are always away, though, and those that were excluded have no part in the model.
-    """
+def _allowing_for_gaps(check: Check) -> Check:
+    """A check that lacks some sites' records can fail on the others', but it cannot pass."""
     if not check.unseen or check.status == "failed":
         return check
-    excluded = {entry.site for entry in manifest.excluded} if manifest else set()
-    sites = len(excluded) + len(manifest.contributors) if manifest else 0
-    if excluded.issuperset(check.unseen) and len(check.unseen) <= EXCUSED_SHARE * sites:
-        return replace(check, detail=f"{check.detail}; no record of the excluded {listed(check.unseen)}")
     detail = f"no record of {listed(check.unseen)}. For the other sites: {check.detail}"
     return replace(check, status="not checked", detail=detail)
 

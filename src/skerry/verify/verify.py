@@ -123,6 +123,7 @@ def _verify_fetched(folder: FetchedFolder) -> Verdict:
         checks.append(_check_audit(folder, plan, average))
     checks += promises.from_reports(plan, model.manifest, [snapshot.site for snapshot in snapshots.values()])
     gaps = {site.name: "no answer to `fetch`" for site in plan.sites if site.name not in snapshots}
+    gaps |= {name: f"no model when `fetch` asked (phase {each.site.phase})" for name, each in snapshots.items()}
     reports = list(snapshots.values()) if model.manifest.stage == "final" else []
     scores = [each.score for each in reports if each.score]
     return _verdict("fetched", checks, model, gaps, pooled_scores(scores), plan, reports)

@@ -1,0 +1,161 @@
+"""Which plan a fleet file stands for. A run keeps its plan while the file asks for the same.
+
+That holds even if today's planner would choose another, and whatever rows can be read here today: the model counts as
+the same if a site would take it for the planned one.
+"""
+
+import dataclasses
+import logging
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from skerry.errors import BadInput
+from skerry.fleet.bundle import PLAN_FILE
+from skerry.fleet.config import Fleet
+from skerry.fleet.units import format_time, list_names
+from skerry.formats.migration import read_plan
+from skerry.formats.plan import PLAN_VERSION, Plan, SitePlan
+from skerry.ops.run_records import Record, earlier_records, last_record
+from skerry.planning.planner import make_plan
+from skerry.planning.request import PlanRequest, request_of
+
+log = logging.getLogger(__name__)
+
+_KEYS = {
+    "seed": "run.seed",
+    "start_unix_s": "run.start",
+    "duration_s": "run.duration",
+    "round_trip_s": "link.round_trip",
+    "packet_overhead_bytes": "link.packet_overhead",
+    "congestion": "link.congestion",
+    "billing": "link.billing",
+    "relays": "overlay.relays",
+    "steps": "training.steps",
+    "batch_size": "training.batch_size",
+    "metric": "training.metric",
+    "least_rows": "training.least_rows",
+    "standardize": "training.standardize",
+    "loss": "training.loss",
+    "keep_outliers": "training.keep_outliers",
+    "checkpoint_every_s": "training.checkpoint_every",
+    "gossip_method": "gossip.method",
+    "gossip_bytes": "gossip.budget",
+    "gossip_core": "gossip.core",
+    "precision": "merge.precision",
+    "align": "merge.align",
+    "align_s": "merge.align_time",
+    "cell_size": "merge.cell_size",
+    "grace_s": "merge.grace",
+    "linger_s": "merge.linger",
+}
+_COMPARED_APART = {"name", "sites", "layout", "initial_digest", "parent"}
+_PLANNERS_OWN = {"split", "most_passes"}
+_SITE_KEYS = {"region": "region", "budget_bytes": "budget", "up_bytes_s": "link.up", "down_bytes_s": "link.down"}
+
+
+def pinned(fleet: Fleet, observer: Path) -> Record:
+    """Refuses a new plan for a run that may have begun. `observer` is where the observer's bundle is kept."""
+    from skerry.tasks.model import describe_run  # imports torch
+
+    last, found = last_record(fleet), _found_in(observer, fleet)
+    known = [*filter(None, [last]), *earlier_records(fleet)]
+    if found and not last:  # the authority is from a backup, made before this run
+        known.insert(0, found)
+    elif found and found.may_have_begun and found.plan.digest not in {each.plan.digest for each in known}:
+        known.append(found)
+    differences = []
+    for record in known:
+        differences.append(list(_settings_differences(fleet, record)) or list(_model_differences(fleet, record.plan)))
+        if not differences[-1]:
+            if record is found:
+                log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)
+            return record
+    if known and known[0].may_have_begun:
+        raise BadInput(
+            f'{fleet.path}: the run "{fleet.run.name}" began at {format_time(known[0].plan.start_unix_s)}, so its plan '
+            f"cannot change, but this differs from it: {list_names(differences[0])}. Nothing was written. "
+            "Undo that to go on with the run, or give it a new name to start afresh"
+        )
+    if known and (delay_s := fleet.run.start.delay_s) is not None and delay_s == known[0].delay_s:
+        start = dataclasses.replace(fleet.run.start, unix_s=known[0].plan.start_unix_s)
+        fleet = dataclasses.replace(fleet, run=fleet.run.model_copy(update={"start": start}))
+    plan = make_plan(fleet, *describe_run(fleet))
+    return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
+
+
+def _request(fleet: Fleet, plan: Plan) -> PlanRequest:
+    return request_of(fleet, plan.layout, plan.initial_digest, plan.parent)
+
+
+def _found_in(observer: Path, fleet: Fleet) -> Record | None:
+    """A plan does not show all that was asked of it. The rest is taken to be as the fleet file has it."""
+    with suppress(BadInput):
+        if (plan := read_plan(observer / PLAN_FILE)).name == fleet.run.name:
+            request = dataclasses.replace(
+                _request(fleet, plan),
+                sites=tuple(
+                    SitePlan(site.name, site.region, site.billed_budget_bytes, site.up_bytes_s, site.down_bytes_s)
+                    for site in plan.sites
+                ),
+                seed=plan.seed,
+                start_unix_s=plan.start_unix_s,
+                duration_s=plan.duration_s,
+                round_trip_s=plan.link.round_trip_s,
+                packet_overhead_bytes=plan.link.packet_overhead_bytes,
+                billing=plan.link.billing,
+                steps=plan.training.steps,
+                batch_size=plan.training.batch_size,
+            )
+            return Record(plan, fleet.run.start.delay_s, request)
+    return None
+
+
+def _settings_differences(fleet: Fleet, record: Record) -> Iterator[str]:
+    asked, recorded, in_effect = _request(fleet, record.plan), record.request, _in_effect(record.plan)
+    if record.starts_at(fleet.run.start):
+        asked = dataclasses.replace(asked, start_unix_s=recorded.start_unix_s)
+    for field in dataclasses.fields(asked):
+        if field.name not in _COMPARED_APART | _PLANNERS_OWN:
+            before = getattr(recorded, field.name)
+            if getattr(asked, field.name) not in (before, in_effect.get(field.name, before)):
+                yield _KEYS.get(field.name, field.name)
+    ours, theirs = ([site.name for site in each.sites] for each in (asked, recorded))
+    if ours != theirs:
+        odd = sorted(set(ours) ^ set(theirs))
+        yield f"the roster's {list_names(odd, 3)}" if odd else "the roster's order"
+        return
+    for attribute, key in _SITE_KEYS.items():
+        pairs = zip(asked.sites, recorded.sites, strict=True)
+        if odd := [now.name for now, then in pairs if getattr(now, attribute) != getattr(then, attribute)]:
+            yield f"{key} of {list_names(odd, 3)}"
+
+
+def _in_effect(plan: Plan) -> dict[str, object]:
+    """Settings that say what a plan does anyway. An upgrade may advise them, where a default has changed."""
+    settings: dict[str, object] = {"align": False} if plan.align is None else {}
+    if plan.version < PLAN_VERSION:
+        settings |= {"least_rows": plan.training.least_rows, "standardize": bool(plan.layout.scalings)}
+        settings |= {} if plan.merge.stays_until_told else {"linger_s": plan.merge.linger_s}
+    return settings
+
+
+def _model_differences(fleet: Fleet, plan: Plan) -> Iterator[str]:
+    from skerry.tasks.conversion import convert
+    from skerry.tasks.loading import fleets_task
+    from skerry.tasks.model import initial_state, layout_of, load_state, parent_of, unconverted_model
+    from skerry.tasks.tracing.probe import difference
+    from skerry.tensors.state import state_digest
+
+    task, layout, init_from = fleets_task(fleet), plan.layout, fleet.training.init_from
+    model = unconverted_model(task, plan.seed)
+    if layout_of(model).plain != layout.plain:
+        yield f"the tensors of the model in {task.name}"
+    elif ((parent := parent_of(model, init_from)) and parent.name) != plan.parent:
+        yield "training.init_from"
+    elif state_digest(layout, state := initial_state(model, layout, init_from)) != plan.initial_digest:
+        yield "training.init_from" if parent else f"the initial weights of the model in {task.name}"
+    elif layout.probe:
+        load_state(convert(model, layout), state)
+        if difference(model, task.loss, layout.probe):
+            yield f"what the model or the loss in {task.name} computes"

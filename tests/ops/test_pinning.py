@@ -1,0 +1,141 @@
+"""No edit, upgrade or backup costs a run its plan."""
+
+import shutil
+import time
+
+import pytest
+
+from skerry.fleet.bundle import Bundle
+from skerry.ops.fetch import planned_weights
+from skerry.tensors.files import write_state
+from skerry.tensors.scales import fold
+from tests.ops.projects import skerry
+from tests.stored.test_releases import stored  # noqa: F401
+
+TRACED_ON_ROWS = """
+import torch
+from torch import nn
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.readings, self.settings, self.out = nn.Linear(8, 16), nn.Linear(5, 16), nn.Linear(16, 3)
+
+    def forward(self, inputs):
+        return self.out((self.readings(inputs["readings"]) + self.settings(inputs["settings"])).relu())
+
+def build_model():
+    return Model()
+
+def loss(model, batch):
+    return nn.functional.cross_entropy(model(batch), batch["label"])
+
+def site_data(site):
+    random = torch.Generator().manual_seed(int(open({sample!r}).read()))
+    rows = 1000 + 50 * torch.randn(200, 8, generator=random)
+    return [dict(readings=row, settings=row[:5], label=torch.tensor(n % 3)) for n, row in enumerate(rows)]
+"""
+
+
+@pytest.fixture
+def pass_time(monkeypatch):
+    return lambda seconds: monkeypatch.setattr("time.time", lambda now=time.time: now() + seconds)
+
+
+def contents(*folders):
+    return {path: path.read_bytes() for folder in folders for path in folder.rglob("*") if path.is_file()}
+
+
+def edit(path, old, new):
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new, 1))
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "named"),
+    [
+        ("fleet.toml", 'linger = "1 h"', 'linger = "2 h"', "merge.linger"),
+        ("fleet.toml", "in 1 h", "in 2 h", "run.start"),
+        ("sites.csv", "east", "least", "the roster's east, least"),
+        ("task.py", "ReLU", "Tanh", "what the model or the loss in task.py computes"),
+    ],
+)
+def test_a_run_that_has_begun_refuses_a_change_before_it_writes(project, pass_time, file, old, new, named):
+    project.provision()
+    plan, before = project.bundle("north").plan, contents(project.out, project.folder / "authority")
+    pass_time(10 * 3600)
+    edit(project.folder / file, old, new)
+    assert named in " ".join(project.provision("--replace", "north", status=2).split())
+    assert contents(project.out, project.folder / "authority") == before
+    edit(project.folder / file, new, old)
+    project.provision()
+    assert project.bundle("north").plan == plan
+
+
+def test_undoing_an_early_edit_gives_the_plan_back_after_the_deadline(project, pass_time):
+    project.provision()
+    plan = project.bundle("north").plan
+    project.set(start="in 2 h")
+    project.provision()
+    pass_time(10 * 3600)
+    project.set(start="in 1 h")
+    project.provision()
+    assert project.bundle("north").plan == plan
+
+
+def test_an_authority_from_before_the_run_takes_the_plan_from_a_sites_copy(project, pass_time, tmp_path):
+    project.provision()
+    backup = shutil.copytree(project.folder / "authority", tmp_path / "backup")
+    project.set(name="second")
+    project.provision()
+    with (north := project.bundle("north")).occupy():
+        kept = (north.path / "plan.json").read_bytes()
+    for lost in (project.out, project.folder / "authority"):
+        shutil.rmtree(lost)
+    backup.rename(project.folder / "authority")
+    project.observer.mkdir(parents=True)
+    (project.observer / "plan.json").write_bytes(kept)
+    pass_time(10 * 3600)
+    project.provision()
+    assert project.bundle("north").plan == north.plan
+
+
+def test_the_plan_does_not_depend_on_the_rows_that_can_be_read_today(project):
+    sample = project.folder / "sample"
+    sample.write_text("1")
+    (project.folder / "task.py").write_text(TRACED_ON_ROWS.format(sample=str(sample)))
+    project.provision()
+    layout = (first := project.bundle("north")).plan.layout
+    write_state(project.folder / "parent.safetensors", layout.plain, fold(layout, planned_weights(first))[0])
+    project.set(name="second", init_from="parent.safetensors")
+    project.provision()
+    plan = project.bundle("north").plan
+    assert any(scaling.given for scaling in plan.layout.scalings)
+    sample.unlink()
+    project.provision()
+    assert project.bundle("north").plan == plan
+
+
+@pytest.mark.parametrize(
+    ("stored", "table", "step", "status"),
+    [
+        ("0.2.1", "merge", "align = false", 0),
+        ("0.2.1", "training", "least_rows = 1\nstandardize = false", 0),
+        ("0.3.0", "merge", 'align_time = "5 s"', 2),
+        ("0.3.0", "training", 'keep_outliers = ["north"]', 2),
+        ("0.3.0", "training", 'loss = "classes"', 2),
+    ],
+    indirect=["stored"],
+)
+def test_an_upgrade_step_in_mid_run_keeps_the_plan_or_is_refused(stored, table, step, status):  # noqa: F811
+    project = stored / "training"
+    fleet, plan = project / "fleet.toml", Bundle.open(project / "bundles/observer").plan
+    text = fleet.read_text()
+    fleet.write_text(
+        text.replace(f"[{table}]", f"[{table}]\n{step}") if f"[{table}]" in text else f"{text}\n[{table}]\n{step}"
+    )
+    output = skerry("provision", fleet, "--out", project / "again", status=status)
+    assert not status or f"{table}.{step.split()[0]}" in output
+    fleet.write_text(text)
+    skerry("provision", fleet, "--out", project / "again")
+    assert Bundle.open(project / "again/observer").plan == plan

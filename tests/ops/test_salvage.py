@@ -1,0 +1,105 @@
+"""A salvage follows from the stuck run's record, whatever has become of the fleet file, the task and the data."""
+
+import numpy as np
+
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
+from skerry.daemon.folder import StateFolder
+from skerry.tensors.files import read_manifest
+from skerry.trainer.initial import initial_weights
+from skerry.trainer.scoring import site_info
+from tests.ops.projects import SITES, skerry
+from tests.ops.test_pinning import edit, pass_time  # noqa: F401
+
+
+def salvage(project, *options, start="in 1 h", status=0):
+    return skerry("salvage", project.fleet, "--out", project.out, "--start", start, *options, status=status)
+
+
+def add_sites(project, *names):
+    roster = project.folder / "sites.csv"
+    header, *rows = roster.read_text().splitlines()
+    added = [rows[0].replace("north", name).replace("127.0.0.1", f"127.0.1.{n}") for n, name in enumerate(names, 1)]
+    roster.write_text("\n".join([header, *added, *rows, ""]))
+
+
+def test_next_months_edits_change_nothing_of_a_salvage(project):
+    edit(project.fleet, 'linger = "1 h"', "")
+    project.provision()
+    stuck, task = project.bundle("north").plan, project.folder / "task.py"
+    code = task.read_text()
+    project.add("training", "standardize = false")
+    project.set(up="1 Mbit/s")
+    task.write_text("raise SystemExit")
+    add_sites(project, "hill")
+    salvage(project)
+    plan = project.bundle("north").plan
+    assert plan.layout.scalings == stuck.layout.scalings != ()
+    assert [(site.name, site.up_bytes_s) for site in plan.sites] == [
+        (site.name, site.up_bytes_s) for site in stuck.sites
+    ]
+    assert plan.merge.stays_until_told and plan.merge.linger_s == stuck.merge.linger_s
+    assert (project.site("north") / "task/task.py").read_text() == code
+
+
+def test_a_second_salvage_merges_the_run_that_trained_and_sites_keep_their_places(project, pass_time):  # noqa: F811
+    add_sites(project, "hill")
+    project.provision()
+    stuck = project.bundle("west")
+    salvage(project)
+    pass_time(2 * 3600)
+    assert "name of its own" in salvage(project, "--without", "hill", status=2)
+    project.set(name="first-run-salvage")
+    salvage(project, "--without", "hill")
+    west = project.bundle("west")
+    assert (west.settings.salvages, west.settings.stuck.plan) == ("first-run", stuck.plan.digest)
+    assert west.index != stuck.index and site_info(west) == site_info(stuck)
+
+
+def test_a_site_is_left_out_only_by_name(project):
+    add_sites(project, "hill")
+    project.provision()
+    edit(project.folder / "sites.csv", "hill", "dale")
+    assert "the stuck run has hill" in salvage(project, status=2)
+    salvage(project, "--without", "hill", "--without", "east")
+    assert [site.name for site in project.bundle("north").plan.sites] == ["north", "south", "west", "dale"]
+
+
+def test_provision_mends_a_salvage_and_never_puts_the_stuck_run_back(project):
+    project.provision()
+    salvage(project)
+    plan = project.bundle("north").plan
+    assert "first-run-salvage" in project.provision("--replace", "west", status=2)
+    project.set(name="first-run-salvage")
+    edit(project.folder / "sites.csv", "127.0.0.1", "127.0.0.2")
+    project.provision("--replace", "west")
+    north = project.bundle("north")
+    assert (north.plan, north.settings.salvages, north.addresses[0][0]) == (plan, "first-run", "127.0.0.2")
+
+
+def test_a_small_budget_lowers_the_precision_until_it_is_refused_by_name(project):
+    edit(project.folder / "task.py", "nn.ReLU()", "nn.ReLU(), nn.Linear(256, 2048), nn.Linear(2048, 256)")
+    project.set(budget="5 models", duration="10 min")
+    project.provision()
+    salvage(project, "--budget", "1.1 models")
+    assert project.bundle("north").plan.merge.bits <= 4
+    assert "--budget: " in salvage(project, "--budget", "0.1 models", status=2)
+
+
+def test_sites_whose_data_has_gone_bad_contribute_their_checkpoints(project):
+    marker = project.folder / "spoilt"
+    spoilt = f"generator=random), labels + 7 if __import__('os').path.exists({str(marker)!r}) else labels"
+    edit(project.folder / "task.py", "generator=random), labels", spoilt)
+    project.add("merge", 'align = false\ngrace = "1 min"')
+    project.provision()
+    for steps, name in enumerate(SITES, 1):
+        with (bundle := project.bundle(name)).occupy():
+            weights = {key: np.array(values) for key, values in initial_weights(bundle).items()}
+            label = Label(steps=steps, weight=100, typical_weight=100, behind=False)
+            Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
+    marker.touch()
+    salvage(project, start="in 1 s")
+    for name in SITES:
+        project.start(name)
+    project.await_event("north", "finished")
+    contributors = read_manifest(project.bundle("north").final_path).contributors
+    assert {each.site: each.steps for each in contributors} == {name: n for n, name in enumerate(SITES, 1)}
