@@ -216,6 +216,10 @@ def test_a_model_that_is_built_for_gaps_gets_them(tmp_path):
     [
         ("def loss_fn(model, batch): ...", "Rename it to loss,"),
         ("criterion = nn.NLLLoss()", "Rename it to loss,"),
+        ("loss_fn = F.l1_loss", "Rename it to loss,"),
+        ("from torch.nn.functional import l1_loss as criterion", "Rename it to loss,"),
+        ("del build_optimizer\noptimizer = torch.optim.AdamW", "Rename it to build_optimizer,"),
+        ("del heldout\ndef valid_data(): ...", "Rename it to heldout,"),
         ("def compute_metrics(model, data): ...", "Rename it to metrics,"),
         ("def metric(model, data): ...", "Rename it to metrics,"),
         ("def colate(rows): ...", "Rename it to collate,"),

@@ -4,7 +4,7 @@ import itertools
 import traceback
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sized
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 from torch import Tensor
@@ -32,6 +32,12 @@ class SkippedRows:
         self.count += not self._marks[row]
         self._marks[row] = True
 
+    def add_from(self, row: int, cause: Exception) -> None:
+        """And all that follow it."""
+        self.add(row, cause)
+        self.count += int((~self._marks[row:]).sum())
+        self._marks[row:] = True
+
     def give_up(self, place: str) -> Exception:
         """What to raise when no row can be used."""
         if isinstance(self.last_cause, Exception):
@@ -51,6 +57,7 @@ class Guarded(Dataset[Any]):
         self.dataset, self.place, self.collate, self.takes_gaps = dataset, place, collate, takes_gaps
         self.skipped = SkippedRows(len(self))
         self.ragged_rows = 0
+        self.last_rows = 0  # in the last batch that was made
         self._verdicts: dict[tuple[bool, ...], bool] = {}  # by which parts of a row hold gaps
 
     def __len__(self) -> int:
@@ -64,6 +71,7 @@ class Guarded(Dataset[Any]):
         if type(self.dataset) is TensorDataset and self.collate is None:
             batch = [tensor.index_select(0, indexes) for tensor in self.dataset.tensors]
             if not any(_gaps(batch)):
+                self.last_rows = len(indexes)
                 return batch
         rows = []
         for index in indexes.tolist():
@@ -82,9 +90,11 @@ class Guarded(Dataset[Any]):
             if not (rows := self._that_stack(rows)):
                 return None
             batch = self._collate([row for _, row in rows])
+        self.last_rows = len(rows)
         if not any(_gaps(batch)):
             return batch
         usable = [row for index, row in rows if self._is_usable(index, row)]
+        self.last_rows = len(usable)
         return self._collate(usable) if usable else None
 
     def _that_stack(self, rows: list[tuple[int, Any]]) -> list[tuple[int, Any]]:
@@ -126,17 +136,34 @@ class Guarded(Dataset[Any]):
             ) from error
 
 
+class StreamRow(NamedTuple):
+    number: int  # within its pass
+    row: Any  # or the exception that came in its place
+
+
 class GuardedStream(Guarded, IterableDataset[Any]):
-    """An exception ends a stream, so only rows with gaps can be skipped."""
+    """An iterator may go on after an exception. A generator cannot, so the rest of its pass is left out and counted."""
 
-    def __iter__(self) -> Iterator[Any]:
-        return iter(cast(Iterable[Any], self.dataset))
+    def __iter__(self) -> Iterator[StreamRow]:
+        rows, error = iter(cast(Iterable[Any], self.dataset)), None
+        for number in itertools.count():
+            try:
+                row, error = next(rows), None
+            except StopIteration:
+                if error is not None and number < len(self):
+                    self.skipped.add_from(number, error)
+                return
+            except Exception as raised:
+                if number >= len(self):
+                    return
+                row = error = without_locals(raised)
+                self.skipped.add(number, error)
+            yield StreamRow(number % len(self), row)
 
-    def batches(self, rows: Iterator[Any], size: int, first: int = 0) -> Iterator[Any]:
-        """One batch, or None, for each `size` of the rows, which begin with row number `first`."""
-        numbered = ((number % len(self), row) for number, row in enumerate(rows, first))
-        while some := list(itertools.islice(numbered, size)):
-            yield self.batch_of(some)
+    def batches(self, rows: Iterator[StreamRow], size: int, _first: int = 0) -> Iterator[Any]:
+        """One batch, or None, for each `size` of the rows."""
+        while some := list(itertools.islice(rows, size)):
+            yield self.batch_of(each for each in some if not isinstance(each.row, Exception))
 
 
 def without_locals(error: Exception) -> Exception:

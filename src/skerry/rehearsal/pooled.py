@@ -67,7 +67,8 @@ def _label_counts(sites: Sequence[Data]) -> Tensor | None:
 
 def _indexable(data: Data) -> Data:
     if isinstance(data, GuardedStream):
-        return Guarded(cast(Data, list(data)), data.place, data.collate, data.takes_gaps)
+        rows = [each.row for each in data if not isinstance(each.row, Exception)]
+        return Guarded(cast(Data, rows), data.place, data.collate, data.takes_gaps)
     return data
 
 
@@ -127,7 +128,7 @@ class PooledTrainer:
         with torch.autocast("cpu", enabled=_has_fast_bfloat16()):
             output = self.model(*features).float()
         if self.setting.adjusted and (counts := self._pool.label_counts) is not None and len(sites) == len(labels):
-            axis = cast(int, class_axis(output, labels))
+            axis = cast(int, class_axis(output, labels, objective.classes_first))
             shift = nn.functional.pad(counts[sites], (0, output.shape[axis] - counts.shape[1])).log1p()
             output = output + shift.view(*shift.shape, *[1] * (output.ndim - 2)).movedim(1, axis).to(output.device)
         return objective.of_outputs(output, labels)

@@ -13,6 +13,7 @@ from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.outputs import line_up
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 TRIED_ROWS, TRIED_BATCHES, COMPARED_ROWS = 2, 64, 32
@@ -28,7 +29,9 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:
-                _check_labels(model, batch, data, f"{task.name}: {place}")
+                if objective.doubt:
+                    raise BadInput(f"{task.name}: {objective.doubt}")
+                _check_labels(model, batch, data, f"{task.name}: {place}", objective.classes_first)
                 if task.kind not in (None, objective.kind):
                     found = f"but the model's outputs and the labels of {place} are those of {objective.kind}"
                     raise BadInput(f'training.loss is "{task.kind}", {found}. Change one of them.')
@@ -85,17 +88,19 @@ def _check_shapes(data: Data, place: str) -> None:
             raise BadInput(f"{place} has rows of different shapes. Define collate(rows), which makes a batch of them.")
 
 
-def _check_labels(model: nn.Module, batch: Any, data: Data, place: str) -> None:
+def _check_labels(model: nn.Module, batch: Any, data: Data, place: str, classes_first: bool) -> None:
     if (parts := split(batch)) is None:
         raise BadInput(f"{place} has rows that are not (features, label). Define loss(model, batch).")
     output, labels = model(*parts[0]), parts[1]
     if not isinstance(output, Tensor):
         raise BadInput(f"{place}: the model returns {type(output).__name__}. Define loss(model, batch).")
-    if (axis := class_axis(output, labels)) is not None:
+    if (axis := class_axis(output, labels, classes_first)) is not None:
         return _check_classes(output.shape[axis], data.labels if isinstance(data, Rows) else labels, data, place)
-    if output.numel() == labels.numel():
+    if line_up(output, labels):
         return
     shapes = f"of shape {list(labels.shape[1:])}, and the model returns {list(output.shape[1:])} for a row"
+    if output.numel() == labels.numel():
+        raise BadInput(f"{place} has targets {shapes}. Return the targets' shape, or define loss(model, batch).")
     if labels_of(batch) is None:
         raise BadInput(f"{place} has no labels, but features {shapes}. Define loss(model, batch), or give labels.")
     if labels.is_floating_point():

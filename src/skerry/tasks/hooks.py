@@ -13,13 +13,14 @@ from torch import Tensor, nn
 
 from skerry.errors import BadInput
 from skerry.tasks.objective import Loss, split
+from skerry.tasks.outputs import line_up
 
 HOOKS = {  # and what people call each, once `_stem` has dropped the words that say nothing
     "build_model": ("model", "net", "network"),
     "site_data": ("site", "sitedata", "train"),
-    "heldout": ("heldout", "holdout", "validation", "val", "test", "eval"),
+    "heldout": ("heldout", "holdout", "validation", "valid", "val", "test", "eval"),
     "site_heldout": ("siteheldout", "siteholdout", "heldoutsite", "sitevalidation", "siteval", "sitetest"),
-    "build_optimizer": ("optimizer", "optim"),
+    "build_optimizer": ("optimizer", "optim", "opt"),
     "loss": ("loss", "losses", "criterion", "trainingstep"),
     "metrics": ("metrics", "evaluate", "scores"),
     "collate": ("collate", "collator"),
@@ -67,6 +68,9 @@ def as_loss(given: Callable[..., Tensor], task_name: str) -> Loss:
         if isinstance(given, nn.Module):
             given.to(targets.device)
         if isinstance(outputs, Tensor) and outputs.numel() == targets.numel():
+            if not line_up(outputs, targets):
+                shapes = f"{list(outputs.shape[1:])} for a row, whose targets have the shape {list(targets.shape[1:])}"
+                raise BadInput(f"{task_name}: the model returns {shapes}. Return the targets' shape.")
             targets = targets.reshape(outputs.shape).to(outputs.dtype)  # or a column would broadcast against a row
         return given(outputs, targets)
 
@@ -79,14 +83,16 @@ def _unused_functions(module: ModuleType) -> list[str]:
         nodes = list(ast.walk(ast.parse(inspect.getsource(module))))
         used = {node.id for node in nodes if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load)}
         unused = (name for name in vars(module) if name not in used and not name.startswith("_"))
-        return [name for name in unused if _is_own_function(getattr(module, name))]
+        named = {node.id for node in nodes if isinstance(node, ast.Name)}
+        named |= {node.asname for node in nodes if isinstance(node, ast.alias) and node.asname}
+        return [name for name in unused if _is_own_function(getattr(module, name), name in named)]
     return []
 
 
-def _is_own_function(value: object) -> bool:
-    """Classes are left alone, and so is what an import brought from torch and was never used."""
+def _is_own_function(value: object, is_named_here: bool) -> bool:
+    """Classes and torch's functions are left alone, unless the file gave them a name of its own."""
     from_torch = inspect.isroutine(value) and (getattr(value, "__module__", None) or "").startswith("torch")
-    return callable(value) and not inspect.isclass(value) and not from_torch
+    return callable(value) and (is_named_here or not (inspect.isclass(value) or from_torch))
 
 
 def _stem(name: str) -> str:

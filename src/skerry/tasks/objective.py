@@ -9,6 +9,7 @@
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any
@@ -19,13 +20,22 @@ from torch.nn import functional
 
 from skerry.data.batches import Data, Rows, for_model, labels_of, row_count, shuffled
 from skerry.formats.plan import Kind
-from skerry.tasks.undo import modes_kept
+from skerry.tasks.outputs import are_chances, class_axes, line_up
+from skerry.tasks.undo import modes_kept, random_state_kept
 
 Loss = Callable[[nn.Module, Any], Tensor]
 Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes, given the labels
 
 SAMPLED_ROWS, SAMPLED_BATCHES = 128, 32  # to tell flags from quantities
-_RESHAPINGS = ("View", "Reshape", "Squeeze", "Unsqueeze", "Transpose", "Permute", "Select", "ToCopy")
+SHAPED_BATCHES = 8  # in which rows of varying length may show which axis holds the classes
+_UNCLEAR_AXIS = (
+    "the model returns {} for a row, so the classes could be on the first or the last axis. If they are first, add "
+    "loss = nn.CrossEntropyLoss(). If they are last, define loss(model, batch)."
+)
+_UNCLEAR_CHANCES = (
+    "a sigmoid comes after the model's last layer, so its outputs could be chances or logits. Add loss = nn.BCELoss() "
+    "for chances, or loss = nn.BCEWithLogitsLoss() for logits."
+)
 
 
 @dataclass
@@ -36,6 +46,8 @@ class Objective:
     own_loss: Loss | None = None
     gives_chances: bool = False  # of flags: the model ends in a sigmoid, and does not return logits
     flags_vote: int = 0  # what these rows say: 1 for flags, -1 for quantities, and 0 if their labels never vary
+    classes_first: bool = False  # their axis follows the rows', and is not the last
+    doubt: str | None = None  # why the default loss cannot be used
 
     @classmethod
     def of(cls, own_loss: Loss | None, model: nn.Module, data: Data, kind: Kind | None = None) -> "Objective":
@@ -43,19 +55,22 @@ class Objective:
         try:
             if (parts := split(for_model(next(shuffled(data, 2, [0])), model))) is None:
                 return cls(None, own_loss)
-            with modes_kept(model), torch.enable_grad():
-                outputs = model.eval()(*parts[0])
+            outputs = _outputs(model, parts[0])
         except Exception:
             if own_loss is None:
                 raise
             return cls(None, own_loss)
-        if class_axis(outputs, parts[1]) is not None:
-            return cls("classes", own_loss)
-        if not isinstance(outputs, Tensor) or outputs.numel() != parts[1].numel():
+        if axes := class_axes(outputs, parts[1]):
+            if len(axes) > 1 and (axes := _proven_axes(own_loss, model, data)) == []:
+                return cls(None, own_loss, doubt=_UNCLEAR_AXIS.format(list(outputs.shape[1:])))
+            return cls("classes", own_loss, classes_first=axes == [1])
+        if not line_up(outputs, parts[1]):
             return cls(None, own_loss)
-        vote = _flags_vote(data)
+        vote, chances = _flags_vote(data), are_chances(outputs)
+        if chances is None and kind != "quantities" and (vote > 0 or kind == "flags"):
+            return cls(None, own_loss, doubt=_UNCLEAR_CHANCES)
         kind = kind if kind in ("flags", "quantities") else "quantities" if vote < 0 else "flags"
-        return cls(kind, own_loss, _ends_in_sigmoid(outputs), vote)
+        return cls(kind, own_loss, bool(chances), vote)
 
     @property
     def recipe_loss(self) -> Loss | None:
@@ -71,7 +86,7 @@ class Objective:
 
     def of_outputs(self, outputs: Tensor, targets: Tensor, adjust: Adjust | None = None) -> Tensor:
         outputs = outputs.float()
-        if (axis := class_axis(outputs, targets)) is not None:
+        if (axis := class_axis(outputs, targets, self.classes_first)) is not None:
             outputs, labels = outputs.movedim(axis, -1).flatten(0, -2), targets.flatten().long()
             return functional.cross_entropy(adjust(outputs, labels) if adjust else outputs, labels)
         targets = targets.float().reshape(outputs.shape)
@@ -92,12 +107,41 @@ def split(batch: Any) -> tuple[Sequence[Any], Tensor] | None:
     return ((alone,), alone) if isinstance(alone, Tensor) else None
 
 
-def class_axis(output: object, labels: Tensor) -> int | None:
-    """Which axis of a model's output holds one score for each class, or None if it is no classifier's."""
-    if not isinstance(output, Tensor) or labels.is_floating_point() or output.ndim != labels.ndim + 1:
-        return None
-    fits = (axis for axis in (labels.ndim, 1) if output.shape[:axis] + output.shape[axis + 1 :] == labels.shape)
-    return next((axis for axis in fits if output.shape[axis] > 1), None)
+def class_axis(output: object, labels: Tensor, first: bool = False) -> int | None:
+    """Which axis of a model's output holds one score for each class, or None if it is no classifier's.
+
+    `first` decides where two would fit.
+    """
+    return (min if first else max)(class_axes(output, labels), default=None)
+
+
+def _outputs(model: nn.Module, arguments: Sequence[Any]) -> Any:
+    """With a graph that shows each step, as that of a compiled model does not."""
+    with modes_kept(model), torch.enable_grad():
+        outputs = model.eval()(*arguments)
+        if (last := getattr(outputs, "grad_fn", None)) is not None and last.name().startswith("Compiled"):
+            with torch.compiler.set_stance("force_eager"):
+                return model(*arguments)
+    return outputs
+
+
+def _proven_axes(own_loss: Loss | None, model: nn.Module, data: Data) -> list[int]:
+    """The axis of the classes, if other rows show it, or if the task's loss likes right answers best along it."""
+
+    def loss_along(axis: int) -> float:
+        assert own_loss is not None
+        right = functional.one_hot(labels.clamp(0), outputs.shape[axis]).movedim(-1, axis).to(outputs.dtype)
+        with modes_kept(model), random_state_kept(), model.eval().register_forward_hook(lambda *_: right):
+            return float(own_loss(model, batch))
+
+    with suppress(Exception):
+        for rows in islice(shuffled(data, 2, [0]), SHAPED_BATCHES):
+            arguments, labels = split(batch := for_model(rows, model))  # type: ignore[misc]
+            if len(axes := class_axes(outputs := _outputs(model, arguments), labels)) < 2:
+                return axes
+            if own_loss is not None and (losses := list(map(loss_along, axes)))[0] != losses[1]:
+                return [axes[losses[1] < losses[0]]]
+    return []
 
 
 def _flags_vote(data: Data) -> int:
@@ -105,10 +149,3 @@ def _flags_vote(data: Data) -> int:
     parts = [data.labels] if isinstance(data, Rows) else [part[1] for part in map(split, batches) if part]
     labels = torch.cat([part.flatten() for part in parts]).float().nan_to_num()
     return int(labels.min() < labels.max()) if ((labels == 0) | (labels == 1)).all() else -1
-
-
-def _ends_in_sigmoid(outputs: Tensor) -> bool:
-    step = outputs.grad_fn
-    while step is not None and step.name().startswith(_RESHAPINGS):
-        step = step.next_functions[0][0]
-    return step is not None and step.name().startswith("Sigmoid")

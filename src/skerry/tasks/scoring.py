@@ -13,6 +13,7 @@ from msgspec import to_builtins
 from torch import Tensor, nn
 
 from skerry.data.batches import IGNORED, Data, for_model, in_order, row_count, unguarded
+from skerry.data.usable import counted
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric, headline, numbers
@@ -43,9 +44,15 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
     with evaluating(model), task.blamed("scoring the model"):
         objective = task.objective(model, data)
         scores: Scores = {}
-        batches = in_order(data, BATCH_ROWS)
+        rows: list[int] = []  # that each batch had left
+
+        def batches() -> Iterator[Any]:
+            for count, batch in counted(data, BATCH_ROWS):
+                rows.append(count)
+                yield batch
+
         if objective.kind is not None:
-            tally = reduce(add, (tally_of(objective.kind, *each) for each in predictions(objective, model, batches)))
+            tally = reduce(add, (tally_of(objective.kind, *each) for each in predictions(objective, model, batches())))
             scores = tally.scores()
             if len(tally.sums[0]) <= MOST_POOLED:
                 scores["tally"] = to_builtins(tally)
@@ -53,7 +60,7 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
                 scores.pop("tally", None)
         if task.metrics is not None:
             scores |= _numbers(task.metrics(_on_cpu(model), unguarded(data)), task)
-        return {"rows": row_count(data), **(scores or _own_loss(task, model, data))}
+        return {"rows": sum(rows) or row_count(data), **(scores or _own_loss(task, model, data))}
 
 
 def checked_headline(scores: Scores, chosen: Metric | None, task_name: str) -> Metric | None:
@@ -94,7 +101,7 @@ def predictions(objective: Objective, model: nn.Module, batches: Iterable[Any]) 
 
 def prediction(objective: Objective, outputs: Tensor, targets: Tensor) -> Prediction:
     outputs, targets, rows = outputs.detach().float().cpu(), targets.cpu(), len(targets)
-    if (axis := class_axis(outputs, targets)) is not None:
+    if (axis := class_axis(outputs, targets, objective.classes_first)) is not None:
         return Prediction(outputs.argmax(axis).reshape(rows, -1), targets.reshape(rows, -1).long(), outputs.shape[axis])
     guesses = objective.logits(outputs) > 0 if objective.kind == "flags" else outputs
     return Prediction(guesses.reshape(rows, -1).double(), targets.reshape(rows, -1).double())
@@ -116,15 +123,15 @@ def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> 
 
 def _own_loss(task: Task, model: nn.Module, data: Data) -> Scores:
     """Empty if the loss exists only in training mode, or for rows of the training data's form."""
-    total = batches = 0.0
+    total, rows = 0.0, 0
     try:
         with torch.enable_grad():  # it may take gradients itself
-            for batch in in_order(data, BATCH_ROWS):
-                total += float(Objective(None, task.loss).loss(model, for_model(batch, model)).detach())
-                batches += 1
+            for count, batch in counted(data, BATCH_ROWS):
+                total += count * float(Objective(None, task.loss).loss(model, for_model(batch, model)).detach())
+                rows += count
     except Exception:
         return {}
-    return {"loss": total / batches}
+    return {"rows": rows, "loss": total / rows}
 
 
 def _numbers(given: object, task: Task) -> Scores:

@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from skerry.data.batches import Data, for_model, label_counts, shuffled
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_mix import ClassMix
+from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import class_axis
 
@@ -57,6 +58,6 @@ class ClassShift:
             axis, heldout = class_axis(self._model(*features), labels), task.site_heldout(self._site)
             if axis is not None and heldout is not None:
                 self._axis, own, wanted = axis, label_counts(data), label_counts(heldout)
-                if own is not None and wanted is not None and own.any() and wanted.any():
+                if own is not None and wanted is not None and own.any() and wanted.sum() >= LEAST_ROWS:
                     return ClassMix(own.numpy(), wanted.numpy())
         return None

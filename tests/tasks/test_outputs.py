@@ -1,0 +1,77 @@
+"""What a model's outputs mean is proved, or the task is refused with the line that settles it."""
+
+import pytest
+import torch
+
+from skerry.errors import BadInput
+from skerry.tasks.scoring import score
+from tests.tasks.test_valid_pytorch import SITE, task_with, trained
+
+TRANSPOSED = """
+def site_data(site): return torch.randn(400, 8, 3)
+class Coder(nn.Conv1d):
+    def forward(self, windows): return super().forward(windows.transpose(1, 2))
+def build_model(): return Coder(3, 3, 1)
+"""
+SQUARE = """
+Y = torch.randint(4, (400, 4)) * (torch.rand(400, 4) < 0.5)
+X = F.one_hot(Y, 4).float().transpose(1, 2).contiguous()
+def build_model(): return nn.Conv1d(4, 4, 1)
+"""
+CLASSES_LAST = """
+X = X.transpose(1, 2).contiguous()
+def build_model(): return nn.Linear(4, 4)
+def loss(model, batch): return F.cross_entropy(model(batch[0]).flatten(0, 1), batch[1].flatten())
+"""
+HEADS = """
+Y = (X[:, :2] > 0.8).float()
+class Heads(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.heads = nn.ModuleList(nn.Linear(4, 1) for _ in range(2))
+    def forward(self, features):
+        a, b = (head(features) for head in self.heads)
+        return {}
+def build_model(): return Heads()
+"""
+
+
+@pytest.mark.parametrize("loss", ["", "loss = nn.MSELoss()"])
+def test_no_output_is_reshaped_to_fit(tmp_path, loss):
+    with pytest.raises(BadInput, match="Return the targets' shape") as refusal:
+        trained(task_with(tmp_path, TRANSPOSED + loss))
+    assert all(shape in str(refusal.value) for shape in ("[8, 3]", "[3, 8]"))
+
+
+def test_two_axes_that_could_hold_the_classes_are_refused(tmp_path):
+    with pytest.raises(BadInput, match=r"first or the last axis.*loss = nn.CrossEntropyLoss\(\)"):
+        trained(task_with(tmp_path, SQUARE))
+
+
+@pytest.mark.parametrize("loss", ["loss = nn.CrossEntropyLoss()", CLASSES_LAST])
+def test_the_tasks_loss_settles_the_axis_for_its_scores(tmp_path, loss):
+    assert trained(task_with(tmp_path, SQUARE + loss))[0]["accuracy"] > 99
+
+
+@pytest.mark.parametrize(
+    "outputs",
+    ["torch.cat([a.sigmoid(), b.sigmoid()], 1)", "torch.stack([a.sigmoid(), b.sigmoid()], 1)[..., 0].clone()"],
+)
+def test_chances_stay_chances_however_they_are_joined(tmp_path, outputs):
+    assert trained(task_with(tmp_path, HEADS.format(outputs)))[0]["balanced_accuracy"] > 90
+
+
+@pytest.mark.parametrize("outputs", ["torch.cat([a.sigmoid(), b], 1)", "1 - torch.cat([a, b], 1).sigmoid()"])
+def test_outputs_that_may_be_chances_or_logits_are_refused(tmp_path, outputs):
+    with pytest.raises(BadInput, match=r"chances or logits. Add loss = nn.BCELoss\(\)"):
+        trained(task_with(tmp_path, HEADS.format(outputs)))
+
+
+def test_each_row_counts_alike_in_a_score_by_the_tasks_loss(tmp_path):
+    own = """
+        X, Y = X[:257], torch.zeros(257).index_fill(0, torch.tensor(256), 257.0)
+        def loss(model, batch): return (batch[1] + 0 * model(batch[0])[:, 0]).mean()
+    """
+    task = task_with(tmp_path, own)
+    with torch.no_grad():
+        assert score(task, task.build_model(), task.site_data(SITE)) == {"rows": 257, "loss": pytest.approx(1)}
