@@ -70,7 +70,7 @@ REFUSED = {
 
 def checked(**hooks):
     task = Task("task.py", SimpleNamespace(__file__="task.py", **{"site_data": lambda site: rows(0)} | hooks), False)
-    model, data = initial_model(task, 0), task.site_data(SimpleNamespace(name="a"))
+    model, data = initial_model(task, 0), task.site_data(SimpleNamespace(name="a", data=""))
     objective = check_fit(task, model, data, "a")
     return task, model, objective, proof.is_better_unscaled(task, model, objective, proof.sampled(data))
 
