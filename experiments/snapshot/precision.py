@@ -23,7 +23,7 @@ plan, folder, path = bundle.plan, StateFolder(bundle.state_dir), Path(tempfile.m
 print(f"The observer's allowance is {plan.budget.observer_bytes:,} B.")
 for bits in (1, 1.5, 2, 3, 4, 8, 16):
     began_s = time.process_time()
-    answer = round_checkpoint(plan, folder, bits)
+    answer = round_checkpoint(bundle, bits)
     took_s = time.process_time() - began_s
     state = msgspec.msgpack.decode(answer, type=RoundedModel).decode(plan.layout, folder.initial_weights(plan))
     write_state(path, plan.layout.plain, fold(plan.layout, state)[0])

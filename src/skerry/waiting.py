@@ -69,23 +69,28 @@ async def race(*rivals: Coroutine[Any, Any, object]) -> None:
 
 
 class Backoff:
-    """Delays that grow without limit, so that the cost of retrying is logarithmic in the length of an outage.
+    """Delays that grow up to `longest_s`, so that the cost of retrying is logarithmic in the length of an outage.
 
     Once they pass `stalled_s`, they grow faster. None is shorter than `first_s`, which may change meanwhile.
     """
 
     def __init__(
-        self, first_s: float | Callable[[], float], random: Random, growth: float = 2.0, stalled_s: float = math.inf
+        self,
+        first_s: float | Callable[[], float],
+        random: Random,
+        growth: float = 2.0,
+        stalled_s: float = math.inf,
+        longest_s: float = 1e8,
     ) -> None:
         self._first_s, self._next_s = first_s if callable(first_s) else lambda: first_s, 0.0
         self._random = random
-        self._growth, self._stalled_s = growth, stalled_s
+        self._growth, self._stalled_s, self._longest_s = growth, stalled_s, longest_s
 
     def delay_s(self) -> float:
         self._next_s = max(self._next_s, self._first_s())
         delay_s = self._next_s * self._random.uniform(0.7, 1.3)
         growth = STALLED_GROWTH if self._next_s > self._stalled_s else self._growth
-        self._next_s = min(self._next_s * growth, 1e8)
+        self._next_s = min(self._next_s * growth, self._longest_s)
         return delay_s
 
     async def sleep(self) -> None:

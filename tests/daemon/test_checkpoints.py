@@ -1,12 +1,17 @@
 import errno
+import itertools
 import os
+import shutil
 
 import ml_dtypes
 import numpy as np
 import pytest
+from msgspec.structs import replace
+from safetensors import SafetensorError
 
 from skerry.daemon import checkpoints as module
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
+from skerry.errors import BadInput
 
 
 def checkpoint(steps):
@@ -97,3 +102,61 @@ def test_a_file_that_cannot_be_read_to_its_end_counts_as_damaged(checkpoints, tm
 
     monkeypatch.setattr(module, "safe_open", open_and_cut)
     assert checkpoints.last().label.steps == 3
+
+
+@pytest.mark.parametrize("stamp", ["", "january north", "february south"])
+def test_another_runs_or_sites_checkpoints_are_passed_over_and_kept(tmp_path, stamp):
+    own, backup = Checkpoints(tmp_path / "own", stamp="february north"), Checkpoints(tmp_path / "backup", stamp=stamp)
+    own.write(checkpoint(1))
+    for steps in (101, 102, 103):
+        backup.write(checkpoint(steps))
+    shutil.copytree(tmp_path / "backup", tmp_path / "own", dirs_exist_ok=True)
+    own.write(checkpoint(2))
+    assert len(list((tmp_path / "own").iterdir())) == 4
+    (tmp_path / "own/00000004.safetensors").unlink()
+    shutil.copytree(tmp_path / "backup", tmp_path / "own", dirs_exist_ok=True)
+    assert own.last().label.steps == 1
+
+
+READ_ERRORS = (
+    OSError("Input/output error (os error 5)"),
+    FileNotFoundError("No such file or directory"),  # for EMFILE or EACCES too
+    SafetensorError("Could not read tensor w from file: Input/output error (os error 5)"),
+)
+
+
+def fail_reads(monkeypatch, error, times, safe_open=module.safe_open):
+    def failing(*arguments, **options):
+        if next(calls) < times:
+            raise error
+        return safe_open(*arguments, **options)
+
+    calls = itertools.count()
+    monkeypatch.setattr(module, "safe_open", failing)
+
+
+@pytest.mark.parametrize("error", READ_ERRORS)
+def test_a_read_error_is_not_damage(checkpoints, monkeypatch, events, error):
+    fail_reads(monkeypatch, error, times=3)
+    with pytest.raises(OSError):
+        checkpoints.last()
+    assert checkpoints.last_patiently().label.steps == 3
+    assert events == ["disk_error"]
+
+
+def test_what_could_never_be_read_costs_no_more_than_damage_and_is_never_deleted(checkpoints, tmp_path, monkeypatch):
+    unread = {path.read_bytes() for path in tmp_path.iterdir()}
+    monkeypatch.setattr(module, "READ_PATIENCE_S", 0)
+    fail_reads(monkeypatch, READ_ERRORS[0], times=2)
+    assert checkpoints.last_patiently() is None
+    for steps in (1, 2, 3, 4):
+        checkpoints.write(checkpoint(10 * steps))
+    assert checkpoints.last().label.steps == 40
+    assert unread < {path.read_bytes() for path in tmp_path.iterdir()}
+
+
+def test_a_newer_format_is_refused(checkpoints):
+    newer = checkpoint(4)
+    checkpoints.write(Checkpoint(replace(newer.label, version=99), newer.weights, newer.rest))
+    with pytest.raises(BadInput, match="newer skerry"):
+        checkpoints.last()

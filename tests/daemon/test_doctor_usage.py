@@ -48,3 +48,10 @@ def test_a_tab_that_root_ran_up_belongs_to_the_bundles_owner(tmp_path):
         pytest.skip("takes root")
     run_up(tmp_path, 5000)
     assert [path.stat().st_uid for path in tmp_path.rglob("*")] == [1234, 1234]
+
+
+def test_a_flipped_bit_costs_no_more_than_the_allowance(tmp_path, monkeypatch):
+    run_up(tmp_path, 5000)
+    (path,) = tmp_path.rglob("*.owed")
+    path.write_bytes(b"\x01" + path.read_bytes()[1:])
+    assert charged_after_many_looks(tmp_path, monkeypatch) == 9000

@@ -13,7 +13,7 @@ from skerry.formats.plan import OBSERVER
 from skerry.net import connector
 from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, pack_sizes
 from skerry.net.tls import greeting
-from skerry.net.tls.identity import Authority, Identity
+from skerry.net.tls.identity import OBSERVER_NAME, Authority, Identity
 from skerry.net.transport import Unreachable
 from tests.net.harness import fleet_of, needs_filter, on_loop, until
 
@@ -247,3 +247,35 @@ async def test_a_site_whose_record_of_replaced_keys_went_bad_learns_them_again(t
         await new.ask(0)
         with pytest.raises(Unreachable, match="this site's key was retired"):
             await old.ask(0)
+
+
+@pytest.mark.parametrize("replaced", [3, OBSERVER])
+@on_loop
+async def test_a_retirement_reaches_sites_that_never_met_the_new_key_or_lost_their_disk(tmp_path, replaced):
+    async with fleet_of(tmp_path, sites=4) as fleet:
+        bundles = [fleet.identity(index) for index in range(3)]
+        near, middle, far, old = [await fleet.start(index) for index in (0, 1, 2, replaced)]
+        for caller, peer in ((near, 1), (middle, 2), (old, 2)):
+            await caller.ask(peer)
+        fleet.authority.replace(OBSERVER_NAME if replaced == OBSERVER else "site-3")
+        await (await fleet.start(replaced, listen=False)).ask(0)
+        await until(lambda: not old.connections)
+        await far.transport.close()
+        far = await fleet.start(2, identity=bundles[2])
+        await far.ask(1)
+        with pytest.raises(Unreachable, match="this site's key was retired"):
+            await old.ask(2)
+
+
+@on_loop
+async def test_a_flipped_bit_in_the_record_of_replaced_keys_retires_nobody(tmp_path):
+    async with fleet_of(tmp_path) as fleet:
+        options = {"identity": fleet.identity(0), "generations_path": (path := tmp_path / "generations.json")}
+        fleet.authority.replace("site-1")
+        a, new = await fleet.start(0, **options), await fleet.start(1)
+        await new.ask(0)
+        await a.transport.close()
+        path.write_bytes(path.read_bytes().replace(b'"site-1":2', b'"site-1":6'))
+        await until(lambda: not new.connections)
+        await fleet.start(0, **options)
+        await new.ask(0)

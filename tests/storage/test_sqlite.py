@@ -156,3 +156,38 @@ def test_a_reader_does_not_create_a_missing_file(tmp_path):
     with pytest.raises(OSError):
         read_values(tmp_path / "absent.db", [])
     assert not list(tmp_path.iterdir())
+
+
+def test_another_runs_file_is_set_aside_with_all_that_it_holds(path):
+    for stamp in ("", "january north", "february north", "february south"):
+        with closing(SqliteDisk(path, stamp)) as disk:
+            assert bool(disk.set_aside) == bool(stamp)
+            assert asyncio.run(disk.keys()) == []
+            asyncio.run(disk.put({"vote": stamp.encode()}))
+    assert read_values(path.with_name("shelf.db.corrupt-2"), ["vote"]) == [b"january north"]
+
+
+def test_a_backup_under_this_runs_log_gives_none_of_its_entries(path):
+    with closing(SqliteDisk(path, "january")) as disk:
+        asyncio.run(disk.put({str(key): b"january" * 100 for key in range(50)}))
+    backup = path.read_bytes()
+    path.unlink()
+    with closing(SqliteDisk(path, "february")) as disk:
+        asyncio.run(disk.put({"vote": b"february"}))
+    path.write_bytes(path.read_bytes()[:28] + backup[28:32] + path.read_bytes()[32:4096] + backup[4096:])  # one page
+    with closing(SqliteDisk(path, "february")) as disk:
+        assert asyncio.run(disk.keys()) == []
+        assert asyncio.run(disk.get(["0", "49"])) == [None, None]
+
+
+def test_no_flipped_bit_of_the_header_keeps_a_site_from_starting_or_writing(tmp_path):
+    with closing(SqliteDisk(tmp_path / "sound.db", "run")) as disk:
+        asyncio.run(disk.put({"vote": b"1"}))
+    sound = disk.path.read_bytes()
+    for place in (*range(18, 20), *range(60, 64)):  # the versions that may write and read it, and ours
+        for bit in range(8):
+            path = tmp_path / f"{place}-{bit}.db"
+            path.write_bytes(sound[:place] + bytes([sound[place] ^ 1 << bit]) + sound[place + 1 :])
+            with closing(SqliteDisk(path, "run")) as disk:
+                asyncio.run(disk.put({"later": b"2"}))
+                assert asyncio.run(disk.get(["vote"])) == [b"1"] or (place == 19 and disk.set_aside)

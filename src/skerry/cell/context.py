@@ -16,6 +16,7 @@ from skerry.net.peers import Peers
 from skerry.waiting import Background, Backoff, now
 
 GRACE_PATIENCES = 2
+LONGEST_DISK_PATIENCES = 2
 AMPLE_SHARE = 2  # times the commit's bytes, as when those of aligning are still to come
 LOW_SHARE = 0.4  # of the commit's bytes; about what is left of them after a commit without faults
 
@@ -89,6 +90,11 @@ class Context:
 
     def backoff(self, patiences: float, growth: float = 2.0, stalled_s: float = math.inf) -> Backoff:
         return Backoff(lambda: patiences * self.patience_s, self.random, growth, stalled_s)
+
+    def disk_backoff(self, patiences: float) -> Backoff:
+        """Trying a disk again sends nothing, so a long outage must not make the site slow to notice its end."""
+        longest_s = LONGEST_DISK_PATIENCES * self.plan.link.patience_s
+        return Backoff(lambda: patiences * self.patience_s, self.random, 1.5, longest_s=longest_s)
 
     def name(self, site: int) -> str:
         return self.plan.sites[site].name

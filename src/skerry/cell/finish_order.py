@@ -34,10 +34,11 @@ class FinishOrder:
         self._untold: set[int] = set()
         self.quick = asyncio.Event()
 
-    async def open(self) -> None:
+    async def open(self, is_for_this_run: Callable[[Order], bool]) -> None:
+        """An order that was taken stands, even if its key has been retired since."""
         (stored,) = await self._control_db.get([KEY])
-        if stored:
-            self._obey(msgspec.msgpack.decode(stored, type=Order))
+        if stored and is_for_this_run(order := msgspec.msgpack.decode(stored, type=Order)):
+            self._obey(order)
 
     def spread(self) -> None:
         for peer in self._context.topology.neighbours(self._context.me):

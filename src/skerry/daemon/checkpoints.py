@@ -3,12 +3,19 @@
 Each is one safetensors file, renamed into place once it is synced. The weights and the rest have a checksum each, so a
 daemon reads only the weights. The one before is kept too, in case the newest goes bad on the disk. If the disk has no
 room for a third, that spare goes first: otherwise the site would contribute what it knew when the disk filled.
+
+The checksums cover the stamp of the run and the site. A file that is damaged or another's is passed over. A read error
+says nothing about a file, so it is raised until the caller gives up. What was passed over is renamed, never deleted.
 """
 
+import time
 from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from fnmatch import fnmatch
 from functools import partial
 from pathlib import Path
+from typing import Any, Self
 
 import ml_dtypes  # noqa: F401  (teaches NumPy bfloat16)
 import msgspec
@@ -17,14 +24,23 @@ from blake3 import blake3
 from msgspec import Struct
 from safetensors import SafetensorError, safe_open
 
+from skerry.daemon.folder import StateFolder
+from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
+from skerry.fleet.state_owner import read_owners
+from skerry.formats.documents import Versioned
 from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import Correction
-from skerry.storage.files import make_folder
+from skerry.storage.files import make_folder, remove, unused_name
 from skerry.tensors.files import write_tensors
 from skerry.tensors.state import State
 
 CHECKPOINT_VERSION = 1
 KEPT = 2
+READ_PATIENCE_S = 300.0  # after which a read error is taken for a bad sector, and costs what a damaged file does
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
+_NAMES = "[0-9]" * 8 + ".safetensors"
+_ASIDE = "unused"
 
 
 class Label(Struct, frozen=True, kw_only=True):
@@ -51,64 +67,128 @@ class Damaged(Exception):
 
 
 class Checkpoints:
-    def __init__(self, folder: Path, emit: Emit = unheard) -> None:
-        self._folder = folder
-        self._emit = emit
+    def __init__(self, folder: Path, emit: Emit = unheard, stamp: str | None = None) -> None:
+        """By default, they are those of the run that the site's folder says its state belongs to."""
+        if stamp is None:
+            stamp = owners.state.stamp if (owners := read_owners(folder.parent.parent, "")) else ""
+        self._folder, self._emit, self._stamp = folder, emit, stamp
+        self._passed_over: set[Path] = set()
+
+    @classmethod
+    def of(cls, bundle: Bundle, emit: Emit = unheard) -> Self:
+        return cls(StateFolder(bundle.state_dir).checkpoints, emit, bundle.stamp)
 
     def write(self, checkpoint: Checkpoint) -> None:
         """Returns once the checkpoint would survive a power cut. Raises `OSError` on a full disk."""
         make_folder(self._folder)
-        older = self._newest_first()
-        self._keep_only(older[:KEPT])  # clears what a crash left half written
-        path = self._folder / f"{int(older[0].stem) + 1 if older else 1:08}.safetensors"
+        found = self._newest_first()
+        path = self._folder / f"{int(found[0].stem) + 1 if found else 1:08}.safetensors"
+        older = self._own(found)
+        _delete(older[KEPT:])
+        _delete(
+            [each for each in self._folder.iterdir() if each.name.startswith(".")]
+        )  # a crash left them half written
         label = msgspec.json.encode(checkpoint.label).decode()
         parts = {"weights": checkpoint.weights, "rest": checkpoint.rest}
         tensors = {f"{part}/{name}": array for part, arrays in parts.items() for name, array in arrays.items()}
-        checksums = {part: _checksum(label, arrays) for part, arrays in parts.items()}
-        save = partial(write_tensors, path, tensors, {"label": label, **checksums})
+        checksums = {part: _checksum(self._stamp + label, arrays) for part, arrays in parts.items()}
+        stamp = {"stamp": self._stamp} if self._stamp else {}
+        save = partial(write_tensors, path, tensors, {"label": label, **checksums, **stamp})
         try:
             save()
         except OSError:
-            if len(older) < KEPT or (newest := next(self._sound(weights_only=False), None)) is None:
+            if len(older) < KEPT or (newest := self._last(older[:KEPT], False, False)) is None:
                 raise
+            _delete([each for each in older if each != newest[0]])
             older = [newest[0]]
-            self._keep_only(older)
             save()
-        self._keep_only([path, *older][:KEPT])
+        _delete(older[KEPT - 1 :])
 
-    def last(self, *, weights_only: bool = False) -> Checkpoint | None:
-        return next((checkpoint for _, checkpoint in self._sound(weights_only)), None)
+    def last(self, *, weights_only: bool = False, gives_up: bool = False) -> Checkpoint | None:
+        """Raises `OSError` if the newest cannot be read just now, unless the caller `gives_up` on such files."""
+        newest = self._last(self._newest_first(), weights_only, gives_up)
+        return newest[1] if newest else None
 
-    def _sound(self, weights_only: bool) -> Iterator[tuple[Path, Checkpoint]]:
-        for path in self._newest_first():
+    def last_patiently(self, *, weights_only: bool = False) -> Checkpoint | None:
+        """Waits for a read error to pass."""
+        gives_up_at_s, pause_s = time.monotonic() + READ_PATIENCE_S, FIRST_PAUSE_S
+        while time.monotonic() < gives_up_at_s:
             try:
-                yield path, _read(path, weights_only)
-            except (Damaged, SafetensorError, OSError) as error:
+                return self.last(weights_only=weights_only)
+            except OSError as error:
+                if pause_s == FIRST_PAUSE_S:
+                    self._emit("disk_error", cause=str(error))
+            time.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+        return self.last(weights_only=weights_only, gives_up=True)
+
+    def _last(self, paths: list[Path], weights_only: bool, gives_up: bool) -> tuple[Path, Checkpoint] | None:
+        for path in paths:
+            try:
+                checkpoint = self._read(path, weights_only)
+            except (Damaged, OSError) as error:
+                if isinstance(error, OSError) and not gives_up:
+                    raise
+                self._passed_over.add(path)
                 self._emit("checkpoint_damaged", file=path.name, problem=str(error))
+            else:
+                self._passed_over.discard(path)
+                return path, checkpoint
+        return None
 
     def _newest_first(self) -> list[Path]:
-        return sorted(self._folder.glob("[0-9]" * 8 + ".safetensors"), reverse=True)
+        """`glob` would take a folder that it cannot read for an empty one."""
+        with suppress(FileNotFoundError):
+            return sorted((path for path in self._folder.iterdir() if fnmatch(path.name, _NAMES)), reverse=True)
+        return []
 
-    def _keep_only(self, kept: list[Path]) -> None:
-        for path in set(self._folder.iterdir()) - set(kept):
-            path.unlink()
+    def _own(self, paths: list[Path]) -> list[Path]:
+        """Those that a newer one makes spare. One that cannot be opened stays as it is, and the rest are set aside."""
+        own = []
+        for path in paths:
+            with suppress(OSError):
+                with suppress(Damaged):
+                    if path not in self._passed_over:
+                        with self._opened(path):
+                            own.append(path)
+                        continue
+                path.rename(unused_name(path, _ASIDE))
+                self._passed_over.discard(path)
+        return own
+
+    def _read(self, path: Path, weights_only: bool) -> Checkpoint:
+        with self._opened(path) as file:
+            metadata, keys = file.metadata() or {}, file.keys()
+
+            def read_part(part: str) -> State:
+                prefix = f"{part}/"
+                arrays = {key.removeprefix(prefix): file.get_tensor(key) for key in keys if key.startswith(prefix)}
+                if metadata.get(part) != _checksum(self._stamp + metadata.get("label", ""), arrays):
+                    raise Damaged(f"the checksum of its {part} is wrong")
+                return arrays
+
+            weights, rest = read_part("weights"), {} if weights_only else read_part("rest")
+        if (version := msgspec.json.decode(metadata["label"], type=Versioned).version) > CHECKPOINT_VERSION:
+            raise BadInput(f"{path}: written by a newer skerry, in format {version}. Upgrade skerry on this machine.")
+        return Checkpoint(msgspec.json.decode(metadata["label"], type=Label), weights, rest)
+
+    @contextmanager
+    def _opened(self, path: Path) -> Iterator[Any]:
+        try:
+            with safe_open(path, "np", backend="pread") as file:  # in a mapped file, a bad sector would kill us
+                if (file.metadata() or {}).get("stamp", "") != self._stamp:
+                    raise Damaged("it is from another run or site")
+                yield file
+        except FileNotFoundError:  # safetensors says so whenever it cannot open a file
+            path.open("rb").close()
+            raise
+        except SafetensorError as error:
+            raise (OSError(f"{path}: {error}") if "(os error " in str(error) else Damaged(error)) from error
 
 
-def _read(path: Path, weights_only: bool) -> Checkpoint:
-    with safe_open(path, "np", backend="pread") as file:  # in a mapped file, a bad sector would kill the process
-        metadata, keys = file.metadata() or {}, file.keys()
-
-        def read_part(part: str) -> State:
-            prefix = f"{part}/"
-            arrays = {key.removeprefix(prefix): file.get_tensor(key) for key in keys if key.startswith(prefix)}
-            if metadata.get(part) != _checksum(metadata.get("label", ""), arrays):
-                raise Damaged(f"the checksum of its {part} is wrong")
-            return arrays
-
-        weights, rest = read_part("weights"), {} if weights_only else read_part("rest")
-    if (version := msgspec.json.decode(metadata["label"])["version"]) != CHECKPOINT_VERSION:
-        raise Damaged(f"it has version {version}, and this skerry reads version {CHECKPOINT_VERSION}")
-    return Checkpoint(msgspec.json.decode(metadata["label"], type=Label), weights, rest)
+def _delete(paths: list[Path]) -> None:
+    for path in paths:
+        remove(path)
 
 
 def _checksum(label: str, arrays: State) -> str:

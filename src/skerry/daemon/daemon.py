@@ -13,6 +13,7 @@ from random import Random
 from typing import Any
 
 import uvloop
+from msgspec.structs import replace
 
 from skerry import linux
 from skerry.daemon import trainer_messages as messages
@@ -40,8 +41,10 @@ from skerry.formats.plan import OBSERVER
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
-from skerry.net.tls.identity import Identity
+from skerry.net.tls.generations import Generations
+from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
 from skerry.net.tls.signatures import is_genuine
+from skerry.net.transport import Refusal
 from skerry.storage.sqlite import SqliteDisk
 from skerry.waiting import Background, change, race
 
@@ -91,31 +94,36 @@ class Daemon:
         self.emit = self._status_writer.emit
         self.trainer = TrainerServer(plan, self.emit, self._status_writer.earlier_trainer, self._on_report)
         control_db, piece_db = (
-            stack.enter_context(closing(SqliteDisk(path))) for path in (folder.control_db, folder.piece_db)
+            stack.enter_context(closing(SqliteDisk(path, bundle.stamp)))
+            for path in (folder.control_db, folder.piece_db)
         )
         self._disks = control_db, piece_db
         for damaged in filter(None, (control_db.set_aside, piece_db.set_aside)):
             self.emit("disk_damaged", set_aside=damaged.name)
         identity = Identity.load(bundle.identity_dir)
+        transport = TcpTransport(
+            plan,
+            index,
+            bundle.addresses,
+            identity,
+            self.emit,
+            generations_path=folder.generations,
+            link=link,
+            earlier_runs=earlier_handlers(bundle.path, bundle.name),
+        )
+        is_signed = partial(is_genuine, identity, bundle.settings.plan)
+        self._learner = FolderLearner(bundle, self.trainer, log.emit)
         host = Host(
-            transport=TcpTransport(
-                plan,
-                index,
-                bundle.addresses,
-                identity,
-                self.emit,
-                generations_path=folder.generations,
-                link=link,
-                earlier_runs=earlier_handlers(bundle.path),
-            ),
+            transport=transport,
             control_db=control_db,
             piece_db=piece_db,
-            learner=FolderLearner(bundle, self.trainer, log.emit),
+            learner=self._learner,
             wall_clock=wall_clock,
             random=Random(),
             offload=asyncio.to_thread,
             emit=self.emit,
-            is_genuine=partial(is_genuine, identity, bundle.settings.plan),
+            is_genuine=lambda order: is_signed(order, _observers_generation(transport.generations)),
+            is_for_this_run=lambda order: is_signed(order, FIRST_GENERATION),
         )
         site = Site(plan, index, host)
         self.site: Site = site
@@ -130,7 +138,9 @@ class Daemon:
 
     def snapshot(self, *, running: bool = True) -> Snapshot:
         self._status_writer.look_for_score()
-        return self._status_writer.renew(self.site.status(), self.trainer.status, running=running)
+        site = self.site.status()
+        site = replace(site, waiting=(*self._learner.waiting.values(), *site.waiting))
+        return self._status_writer.renew(site, self.trainer.status, running=running)
 
     async def run(self, companion: Companion) -> None:
         told_to_stop = asyncio.Event()
@@ -190,7 +200,7 @@ class Daemon:
 
     async def _answer_inspection(self, peer: int, question: Inspect) -> bytes | None:
         if question == MODEL and peer == OBSERVER:
-            return await rounded_model(self.bundle.plan, self.folder, self.site.account.ledger)
+            return await rounded_model(self.bundle, self.site.account.ledger)
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self.site.account, peer)
         return answer_inspection(question, self.snapshot)
@@ -202,3 +212,10 @@ class Daemon:
             listener.bind(address)
         self.folder.trainer_socket.chmod(0o600)
         return listener
+
+
+def _observers_generation(generations: Generations) -> int:
+    """An order cannot be taken back, and this site's disk may be from before a key was retired."""
+    if not generations.has_heard:
+        raise Refusal("it has reached no other site since it started. It gets the order from the first that it does")
+    return generations.least(OBSERVER_NAME)

@@ -2,7 +2,7 @@
 
 Each run of `doctor` has a file, locked while it runs. The file holds the whole allowance before anything is sent, and
 the true amount afterwards. The daemon deletes a file only once its cell has witnessed the charge. A crash at any point
-can only count bytes twice.
+can only count bytes twice. The allowance is in the file's name too, and counts if the amount fails its checksum.
 """
 
 import asyncio
@@ -12,6 +12,8 @@ import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+
+from blake3 import blake3
 
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.storage.files import make_folder, sync
@@ -44,17 +46,17 @@ class DoctorUsage:
         self._folder = bundle_path / "doctor"
 
     def owed_bytes(self) -> int:
-        return sum(int.from_bytes(path.read_bytes()) for path in self._files())
+        return sum(_amount(path, path.read_bytes()) for path in self._files())
 
     @contextmanager
     def running_up(self, limit_bytes: int) -> Iterator[Allowance]:
         make_folder(self._folder)
         allowance = Allowance(limit_bytes)
-        draft = self._folder / secrets.token_hex(4)
+        draft = self._folder / f"{secrets.token_hex(4)}-{max(0, limit_bytes)}"
         with draft.open("xb", buffering=0) as file:
 
             def note(amount: int) -> None:
-                os.pwrite(file.fileno(), max(0, amount).to_bytes(_AMOUNT_BYTES), 0)
+                os.pwrite(file.fileno(), _checked(max(0, amount)), 0)
                 os.fsync(file.fileno())
 
             self._hand_over(file.fileno())
@@ -75,7 +77,7 @@ class DoctorUsage:
                 with suppress(OSError), path.open("rb") as file:  # locked, if that doctor is still at work
                     fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                     if path not in charged:
-                        await _charge(meter, int.from_bytes(file.read()))
+                        await _charge(meter, _amount(path, file.read()))
                         charged.add(path)
                     path.unlink()
             await asyncio.sleep(SETTLE_EVERY_S)
@@ -89,6 +91,15 @@ class DoctorUsage:
 
     def _files(self) -> list[Path]:
         return list(self._folder.glob("*.owed"))
+
+
+def _checked(amount: int) -> bytes:
+    return (plain := amount.to_bytes(_AMOUNT_BYTES)) + blake3(plain).digest(8)
+
+
+def _amount(path: Path, content: bytes) -> int:
+    amount, allowance = int.from_bytes(content[:_AMOUNT_BYTES]), path.stem.partition("-")[2]
+    return amount if content == _checked(amount) or not allowance else int(allowance)  # format 2 has neither
 
 
 async def _charge(meter: Meter, amount: int) -> None:

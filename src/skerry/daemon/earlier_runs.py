@@ -18,7 +18,7 @@ from skerry.daemon.router import decode_request
 from skerry.daemon.snapshot import read_snapshot
 from skerry.errors import BadInput
 from skerry.fleet.bundle import FINAL_FILE, STATUS_FILE
-from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
+from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, read_owners
 from skerry.formats import messages as m
 from skerry.formats.chunks import CHUNKS_PREFIX
 from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX, piece_key
@@ -30,18 +30,20 @@ from skerry.tensors.files import read_manifest
 FINISHED = m.Standing(averaged=True, sealed=True)
 
 
-def earlier_handlers(bundle_path: Path) -> dict[str, Handler]:
+def earlier_handlers(bundle_path: Path, site: str) -> dict[str, Handler]:
     """A handler for each run that this site finished and still has the state of, by the digest of its plan."""
     handlers: dict[str, Handler] = {}
-    for final_path in bundle_path.glob(f"{EARLIER_DIR}/*/{FINAL_FILE}"):
+    for final_path in sorted(bundle_path.glob(f"{EARLIER_DIR}/*/{FINAL_FILE}")):
         piece_db = StateFolder(final_path.parent / STATE_DIR).piece_db
-        with suppress(BadInput):
-            if piece_db.exists() and (manifest := read_manifest(final_path)):
-                handlers[manifest.plan] = partial(_receive, piece_db, final_path.with_name(STATUS_FILE))
+        with suppress(BadInput, OSError):
+            owners = read_owners(final_path.parent, site) if piece_db.exists() else None
+            if owners and (manifest := read_manifest(final_path)) and manifest.plan == owners.state.plan:
+                handler = partial(_receive, piece_db, owners.state.stamp, final_path.with_name(STATUS_FILE))
+                handlers.setdefault(manifest.plan, handler)
     return handlers
 
 
-async def _receive(piece_db: Path, status_path: Path, _: int, payload: bytes) -> Parcel:
+async def _receive(piece_db: Path, stamp: str, status_path: Path, _: int, payload: bytes) -> Parcel:
     answer: object = None
     bulk = False
     match request := decode_request(payload):
@@ -58,14 +60,14 @@ async def _receive(piece_db: Path, status_path: Path, _: int, payload: bytes) ->
         case m.Pull():
             is_bulk = request.series.startswith((TOTALS_PREFIX, CHUNKS_PREFIX))
             is_result = is_bulk or request.series in (DECISIONS, SEAL)
-            pieces = await asyncio.to_thread(_read, piece_db, request) if is_result else {}
+            pieces = await asyncio.to_thread(_read, piece_db, stamp, request) if is_result else {}
             answer, bulk = m.Pieces(pieces, False, FINISHED), is_bulk and bool(pieces)
     return Parcel(msgspec.msgpack.encode(answer), Purpose.EARLIER_RUN, bulk, m.Urgency.RESTORING)
 
 
-def _read(piece_db: Path, request: m.Pull) -> dict[int, bytes]:
+def _read(piece_db: Path, stamp: str, request: m.Pull) -> dict[int, bytes]:
     try:
-        stored = read_values(piece_db, [piece_key(request.series, piece) for piece in request.pieces])
+        stored = read_values(piece_db, [piece_key(request.series, piece) for piece in request.pieces], stamp)
     except (OSError, BadInput):  # an operator may delete the earlier run's state at any time
         return {}
     return shorten({piece: data for piece, data in zip(request.pieces, stored, strict=True) if data}, request.begun)

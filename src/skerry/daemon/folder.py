@@ -22,8 +22,8 @@ class StateFolder:
         self.initial = path / "initial.safetensors"
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
         self.score = path / "score.json"
-        self.withheld = path / "withheld.msgpack"  # the final model's sums, where no seal has judged it
-        self.targets = path / "targets"  # what the fleet takes them for, where this site's own rows would mislead it
+        self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
+        self.targets = path / "targets.json"  # what the fleet takes them for, where this site's own rows would mislead
         self.trainer_lock = path / "trainer.lock"
         self.trainer_socket = path / "trainer.sock"
         self.joined = path / "joined"  # exists once a trainer has passed its checks here

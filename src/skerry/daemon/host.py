@@ -21,4 +21,7 @@ class Host:
     random: Random
     offload: Offload
     emit: Emit
-    is_genuine: Callable[[Order], bool] = lambda _: False  # checks an order's signature
+    is_genuine: Callable[[Order], bool] = lambda _: (
+        False
+    )  # checks an order's signature, and that its key is not retired
+    is_for_this_run: Callable[[Order], bool] = lambda _: True  # only the signature

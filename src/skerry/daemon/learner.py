@@ -1,30 +1,38 @@
 """The merge's view of a real site: it contributes a checkpoint, and the fleet's models go into the bundle."""
 
 import asyncio
+from contextlib import suppress
 
-from skerry.daemon.checkpoints import Checkpoint, Checkpoints
+from skerry.daemon.checkpoints import FIRST_PAUSE_S, LONGEST_PAUSE_S, Checkpoint, Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
+from skerry.daemon.workers import in_process
 from skerry.fleet.bundle import Bundle, file_digest
 from skerry.formats.events import Emit
 from skerry.formats.manifest import Manifest
+from skerry.formats.status import Waiting
 from skerry.formats.withheld import Withheld
 from skerry.merge.learner import NothingToContribute, Trained
 from skerry.tensors.files import write_state
 from skerry.tensors.state import State
+from skerry.waiting import now
 
 INITIAL_POLL_S = 0.5
+FIRST_DERIVING_S, LONGEST_DERIVING_S = 2.0, 300.0  # pauses before attempts
 
 
 class FolderLearner:
     def __init__(self, bundle: Bundle, trainer: TrainerServer, emit: Emit) -> None:
         self._bundle, self._trainer = bundle, trainer
         self._folder = StateFolder(bundle.state_dir)
-        self._average_digest = ""
+        self._average_digest, self._emit = "", emit
+        self.waiting: dict[str, Waiting] = {}  # for its own disk, by what it reads
         trained = StateFolder(bundle.salvaged_state_dir or bundle.state_dir)
         # A run of format 2 that was stopped in its commit must not mix sites' own models with their aligned ones.
-        self._checkpoints = [Checkpoints(folder, emit) for folder in (trained.corrected, trained.checkpoints)]
+        self._checkpoints = [
+            Checkpoints(folder, emit, bundle.trained_stamp) for folder in (trained.corrected, trained.checkpoints)
+        ]
 
     @property
     def may_align(self) -> bool:
@@ -40,7 +48,7 @@ class FolderLearner:
         stepping = {*ACTIVE, "stalled"} - {"aligning"}  # it also looks stalled when the whole machine has just woken up
         await trainer.wait_for(lambda: trainer.status.state not in stepping, min(trainer.patience_s, merge.grace_s / 2))
         await trainer.wait_for(lambda: trainer.status.state not in WRITING, merge.store_deadline_s / 2)
-        checkpoint = await asyncio.to_thread(self._last_checkpoint)
+        checkpoint = await self._last_checkpoint()
         if checkpoint is None and trainer.status.problem == (reason := self._bundle.plan.training.too_few_rows):
             raise NothingToContribute(reason)
         if checkpoint is None or checkpoint.label.steps == 0:
@@ -53,16 +61,51 @@ class FolderLearner:
         return _trained(checkpoint)
 
     async def checkpoint(self, steps: int) -> Trained | None:
-        last = await asyncio.to_thread(self._last_checkpoint)
-        return _trained(last) if last and last.label.steps == steps else None
+        with suppress(NothingToContribute):
+            if (last := await self._last_checkpoint()) and last.label.steps == steps:
+                return _trained(last)
+        return None
 
-    def _last_checkpoint(self) -> Checkpoint | None:
-        return next(filter(None, (each.last(weights_only=True) for each in self._checkpoints)), None)
+    async def _last_checkpoint(self) -> Checkpoint | None:
+        """Waits for a read error to pass. In time to be stored, an older checkpoint is better than none."""
+        merge, began_s, pause_s = self._bundle.plan.merge, now(), FIRST_PAUSE_S
+        try:
+            while now() < began_s + merge.store_deadline_s:
+                try:
+                    return await asyncio.to_thread(self._read_last, gives_up=False)
+                except OSError as error:
+                    if "checkpoint" not in self.waiting:
+                        self._emit("disk_error", cause=str(error))
+                    self.waiting["checkpoint"] = Waiting(f"its own disk ({error})", ())
+                if now() > began_s + merge.grace_s / 4:
+                    with suppress(OSError):
+                        if older := await asyncio.to_thread(self._read_last, gives_up=True):
+                            return older
+                await asyncio.sleep(pause_s)
+                pause_s = min(2 * pause_s, LONGEST_PAUSE_S, merge.grace_s / 8)
+        finally:
+            self.waiting.pop("checkpoint", None)
+        raise NothingToContribute("its disk failed whenever it read its checkpoints")
+
+    def _read_last(self, *, gives_up: bool) -> Checkpoint | None:
+        return next(filter(None, (each.last(weights_only=True, gives_up=gives_up) for each in self._checkpoints)), None)
 
     async def initial(self) -> State:
-        """Only a trainer can derive them, so a site with an empty disk waits for its trainer to start."""
-        while (state := await asyncio.to_thread(self._folder.initial_weights, self._bundle.plan)) is None:
-            await asyncio.sleep(INITIAL_POLL_S)
+        """Only the task can derive them. A site's first trainer does, and none may follow if they then go bad."""
+        folder, what = self._folder, "its initial weights, which it derives from its task"
+        derives_at_s, pause_s = now() + FIRST_DERIVING_S, FIRST_DERIVING_S
+        try:
+            while (state := await asyncio.to_thread(folder.initial_weights, self._bundle.plan)) is None:
+                self.waiting.setdefault("initial", Waiting(what, ()))
+                if now() >= derives_at_s and (folder.initial.exists() or folder.joined.exists()):
+                    if failure := await in_process("initial", self._bundle):
+                        self.waiting["initial"] = Waiting(f"{what} ({failure.problem})", ())
+                    pause_s = min(2 * pause_s, LONGEST_DERIVING_S)
+                    derives_at_s = now() + pause_s
+                else:
+                    await asyncio.sleep(INITIAL_POLL_S)
+        finally:
+            self.waiting.pop("initial", None)
         return state
 
     async def share_average(self, state: State) -> None:

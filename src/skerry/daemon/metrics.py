@@ -15,14 +15,12 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from skerry.daemon.snapshot import Snapshot, TrainerState
-from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_address
-from skerry.formats.documents import read_json
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.status import Phase, as_ordered
-from skerry.storage.files import write_atomically
+from skerry.storage.records import Record
 
 
 async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: Emit) -> None:
@@ -32,7 +30,7 @@ async def serve_metrics(bundle: Bundle, snapshot: Callable[[], Snapshot], emit: 
     """
     assert bundle.settings.metrics
     registry = CollectorRegistry()
-    registry.register(SiteCollector(bundle.plan, snapshot, bundle.state_dir / "counters.json"))
+    registry.register(SiteCollector(bundle.plan, snapshot, bundle.state_dir / "counters.json", bundle.stamp))
     host, port = bundle.settings.metrics
     try:
         server = _listen(host, port, registry)
@@ -63,24 +61,24 @@ class _Counters:
     The meter refunds estimates that were too high. Prometheus would take each such fall for a reset to zero.
     """
 
-    def __init__(self, path: Path) -> None:
-        self._path, self._lock = path, threading.Lock()
+    def __init__(self, record: Record) -> None:
+        self._record, self._lock = record, threading.Lock()
         self._highest = Counter[str]()
-        with suppress(BadInput):
-            self._highest.update(read_json(path, dict[str, int]))
+        with suppress(OSError, msgspec.ValidationError):
+            self._highest.update(msgspec.convert(record.read(), dict[str, int]))
 
     def raised_to(self, values: Mapping[str, int]) -> Counter[str]:
         with self._lock:
             if (highest := self._highest | Counter(values)) != self._highest:
                 self._highest = highest
                 with suppress(OSError):
-                    write_atomically(self._path, msgspec.json.encode(dict(highest)))
+                    self._record.write(dict(highest))
             return highest
 
 
 class SiteCollector(Collector):
-    def __init__(self, plan: Plan, snapshot: Callable[[], Snapshot], counters_path: Path) -> None:
-        self._plan, self._snapshot, self._sent = plan, snapshot, _Counters(counters_path)
+    def __init__(self, plan: Plan, snapshot: Callable[[], Snapshot], counters_path: Path, stamp: str = "") -> None:
+        self._plan, self._snapshot, self._sent = plan, snapshot, _Counters(Record(counters_path, stamp))
 
     def collect(self) -> Iterator[Metric]:
         snapshot = self._snapshot()

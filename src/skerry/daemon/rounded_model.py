@@ -11,6 +11,7 @@ from skerry.budget.ledger import Ledger
 from skerry.budget.meter import Purpose
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
+from skerry.fleet.bundle import Bundle
 from skerry.fleet.units import format_bytes
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
@@ -37,9 +38,9 @@ class RoundedModel(Struct, frozen=True, array_like=True):
         return codec.assemble(totals, 1, initial)
 
 
-async def rounded_model(plan: Plan, folder: StateFolder, ledger: Ledger) -> bytes:
+async def rounded_model(bundle: Bundle, ledger: Ledger) -> bytes:
     """Raises `Refusal`, with the reason."""
-    return await asyncio.to_thread(round_checkpoint, plan, folder, affordable_bits(plan, ledger))
+    return await asyncio.to_thread(round_checkpoint, bundle, affordable_bits(bundle.plan, ledger))
 
 
 def affordable_bits(plan: Plan, ledger: Ledger) -> float:
@@ -56,9 +57,9 @@ def affordable_bits(plan: Plan, ledger: Ledger) -> float:
     return BITS[count - 1]
 
 
-def round_checkpoint(plan: Plan, folder: StateFolder, bits: float) -> bytes:
-    checkpoint = Checkpoints(folder.checkpoints).last(weights_only=True)
-    initial = folder.initial_weights(plan)
+def round_checkpoint(bundle: Bundle, bits: float) -> bytes:
+    plan, checkpoint = bundle.plan, Checkpoints.of(bundle).last(weights_only=True, gives_up=True)
+    initial = StateFolder(bundle.state_dir).initial_weights(plan)
     if checkpoint is None or initial is None or checkpoint.label.behind or not checkpoint.label.steps:
         raise Refusal("it has no checkpoint of the fleet's model yet")
     encoded = Codec(plan.layout, bits, _pieces(plan)).encode(checkpoint.weights, initial, 1, 1, plan.seed)

@@ -76,11 +76,11 @@ class Site:
 
     async def run(self) -> Manifest:
         """Take part in the run, and then linger for latecomers."""
-        await asyncio.gather(self.account.open(), self._voter.open(), self._order.open())
+        await asyncio.gather(self.account.open(), self._voter.open(), self._order.open(self._host.is_for_this_run))
         await asyncio.gather(self._merge.open(), self._prepaid.open())
         self._host.emit("started")
         try:
-            self._tasks.spawn(self.account.keep_reserving(self._context.backoff(0.25, growth=1.5)))
+            self._tasks.spawn(self.account.keep_reserving(self._context.disk_backoff(0.25)))
             await self._host.transport.start(self.account, self._router.receive)
             await race(self._live(), self._tasks.failure())
         finally:
@@ -125,7 +125,7 @@ class Site:
         self._tasks.spawn(self._member.stay_caught_up())
         self._tasks.spawn(self.account.keep_witnessing(self._member.witness))
         self._tasks.spawn(self._log_waits())
-        self._tasks.spawn(self._prepaid.keep_drawing(self._context.patience_s / 4, self._context.backoff(0.25, 1.5)))
+        self._tasks.spawn(self._prepaid.keep_drawing(self._context.patience_s / 4, self._context.disk_backoff(0.25)))
         self._tasks.spawn(self._watch_own_link())
         self.manifest = await self._merge.run()
         self.account.ledger.finish()

@@ -12,6 +12,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.score import Metric
 from skerry.formats.status import SiteStatus
 from skerry.formats.withheld import Withheld, WithheldScores, pool
+from skerry.storage.records import Record
 
 SNAPSHOT_VERSION = 1
 _RENAMED_STATE = b'"state":"catching_up"', b'"state":"fetching_model"'  # as 0.2 wrote it, and as it is now
@@ -94,16 +95,18 @@ def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Sna
     return next(known, None) or pool(parts).scores(plan.training.metric, [site.name for site in plan.sites])
 
 
-def read_snapshot(path: Path) -> Snapshot | None:
-    """None if the site has never run, or if the file is torn or damaged."""
+def read_snapshot(path: Path, stamp: str = "") -> Snapshot | None:
+    """None if the site has never run, or if the file is torn. With a stamp, also if it is damaged or another's."""
     try:
+        if stamp and Record(path, stamp).read() is None:
+            return None
         return msgspec.json.decode(path.read_bytes().replace(*_RENAMED_STATE), type=Snapshot)
-    except (OSError, msgspec.DecodeError):
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError):
         return None
 
 
-def write_snapshot(path: Path, snapshot: Snapshot) -> None:
+def write_snapshot(path: Path, snapshot: Snapshot, stamp: str = "") -> None:
     """Atomic but not synced: nothing depends on this file, and a thousand sites may share one disk."""
     scratch = path.with_suffix(".tmp")
-    scratch.write_bytes(msgspec.json.encode(snapshot))
+    scratch.write_bytes(Record(path, stamp).encode(snapshot))
     scratch.replace(path)

@@ -14,7 +14,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus, read_snapshot, write_snapshot
 from skerry.fleet.bundle import Bundle
 from skerry.formats.status import SiteStatus
-from skerry.formats.withheld import Withheld
+from skerry.storage.records import Record
 
 REFRESH_S = 4.0
 SOONEST_REFRESH_S = 0.5  # after an event
@@ -28,7 +28,7 @@ class StatusWriter:
     def __init__(self, bundle: Bundle, log: EventLog, elapsed_s: Callable[[], float]) -> None:
         self._bundle, self._log, self._elapsed_s = bundle, log, elapsed_s
         self._folder = StateFolder(bundle.state_dir)
-        earlier = read_snapshot(bundle.status_path)
+        earlier = read_snapshot(bundle.status_path, bundle.stamp)
         self.earlier_trainer = earlier.trainer if earlier else TrainerStatus()
         self._history = list(earlier.history) if earlier else []
         self._milestones = dict(earlier.milestones) if earlier else {}
@@ -55,15 +55,18 @@ class StatusWriter:
         if self._scored or not self._folder.score.exists():
             return
         try:
-            self._score = msgspec.json.decode(self._folder.score.read_bytes(), type=dict[str, Any] | None)
-            if self._folder.withheld.exists():
-                msgspec.msgpack.decode(withheld := self._folder.withheld.read_bytes(), type=Withheld)
-                self._withheld = withheld
-        except (OSError, msgspec.DecodeError):
-            self._folder.score.unlink()  # it has gone bad on the disk, and the trainer scores the model again
-        else:
-            self._scored = True
-            self.emit("scored", score=self._score)
+            score = Record(self._folder.score, self._bundle.stamp).read()
+            withheld = Record(self._folder.withheld, self._bundle.stamp).read()
+        except OSError:
+            score = withheld = None
+        if score is None or (withheld is None and self._folder.withheld.exists()):
+            for path in (self._folder.withheld, self._folder.score):  # the trainer scores the model again
+                with suppress(OSError):
+                    path.unlink()
+            return
+        self._score, self._withheld = score or None, bytes.fromhex(withheld["sums"]) if withheld else b""
+        self._scored = True
+        self.emit("scored", score=self._score)
 
     def renew(self, site: SiteStatus, trainer: TrainerStatus, *, running: bool) -> Snapshot:
         self.latest = Snapshot(
@@ -90,4 +93,4 @@ class StatusWriter:
 
     def post(self) -> None:
         with suppress(OSError):  # a full disk must not stop a site from serving what it holds
-            write_snapshot(self._bundle.status_path, self.latest)
+            write_snapshot(self._bundle.status_path, self.latest, self._bundle.stamp)

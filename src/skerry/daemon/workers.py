@@ -15,7 +15,8 @@ from msgspec import Struct
 from skerry import linux
 from skerry.fleet.bundle import Bundle
 
-Job = Literal["train", "score", "score_loop"]  # a loop of the user's own has withheld none of the task's rows
+# A loop of the user's own has withheld none of the task's rows, so it is scored in another way.
+Job = Literal["train", "score", "score_loop", "initial"]
 JOBS_PROGRAM = "skerry.trainer"  # takes JOB BUNDLE PARENT_PID, and prints a `Failure` or null as JSON
 
 

@@ -20,13 +20,18 @@ from blake3 import blake3
 from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed
-from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR, StateOwner, check_owner, record_owner
+from skerry.fleet.state_owner import AVERAGE_FILE as AVERAGE_FILE
+from skerry.fleet.state_owner import EARLIER_DIR, RUN_FILES, STATE_DIR, StateOwner, check_owner, read_owners
+from skerry.fleet.state_owner import EVENTS_FILE as EVENTS_FILE
+from skerry.fleet.state_owner import FINAL_FILE as FINAL_FILE
+from skerry.fleet.state_owner import STATUS_FILE as STATUS_FILE
+from skerry.fleet.succession import make_way
 from skerry.fleet.task_folder import keep_only
 from skerry.formats.documents import Versioned, read_json
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.linux import try_lock
-from skerry.storage.files import make_folder, sync
+from skerry.storage.spare_room import keep_or_give_up_room
 
 BUNDLE_VERSION = 3
 SITES_DIR = "sites"  # holds a fleet's bundles, each under its site's name
@@ -36,10 +41,6 @@ ADDRESSES_FILE = "addresses.json"
 IDENTITY_DIR = "identity"
 TASK_DIR = "task"
 UNLISTED_DIR = "unlisted"  # takes what was found in TASK_DIR, but was not provisioned
-EVENTS_FILE = "events.jsonl"
-STATUS_FILE = "status.json"
-AVERAGE_FILE = "average.safetensors"
-FINAL_FILE = "final.safetensors"
 PARENT_FILE = "parent.safetensors"
 MODELS_KEPT = 3  # of earlier runs
 _COPY_AGAIN = "copy the bundle again"
@@ -104,6 +105,8 @@ class Bundle:
         self.average_path = path / AVERAGE_FILE
         self.final_path = path / FINAL_FILE
         self.fetched_parent_path = self.state_dir / PARENT_FILE
+        self._owner = StateOwner.of(plan, settings.plan, self.name, settings.written_unix_s)
+        self.stamp = self._owner.stamp
         self._has_checked_task = False
 
     @classmethod
@@ -155,6 +158,17 @@ class Bundle:
         return self._earlier(self.settings.salvages) / STATE_DIR if self.settings.salvages else None
 
     @property
+    def trained_stamp(self) -> str:
+        """That of the run whose checkpoints are contributed. Its name would not do, since a name can be used twice."""
+        if not self.settings.salvages:
+            return self.stamp
+        owners, stuck = read_owners(self._earlier(self.settings.salvages), self.name), self.settings.stuck
+        if stuck is None:
+            return owners.state.stamp if owners else ""
+        wanted = StateOwner(self.settings.salvages, stuck.plan, self.name, is_stamped=True)
+        return owners.state.stamp if owners and wanted.is_same(owners.state) else wanted.stamp
+
+    @property
     def holds_earlier_run(self) -> bool:
         """Whether the state, status and final model in the folder are still those of another run."""
         return check_owner(self.path, self._owner) is not None
@@ -178,34 +192,18 @@ class Bundle:
                 if time.monotonic() > deadline:
                     raise RunFailed(f"{self.path} is in use by another skerry node; stop that one first")
                 time.sleep(0.05)
-            if earlier := check_owner(self.path, self._owner):
-                self._set_aside(earlier.run)
-            record_owner(self.path, self._owner)
-            for path in (*self._run_files, self.path / EARLIER_DIR):  # from 0.2.1, or from a backup
+            keep_or_give_up_room(self.path)
+            earlier = check_owner(self.path, self._owner)
+            if earlier and not self._earlier(earlier.run).exists():  # or else a backup has brought that run back
+                self._thin_out({self.plan.name, self.settings.salvages})
+            make_way(self.path, self._owner)
+            for path in (self.path / name for name in (*RUN_FILES, EARLIER_DIR)):  # from 0.2.1, or from a backup
                 with suppress(OSError):
                     path.chmod(path.stat().st_mode & 0o700)
             yield
 
-    @property
-    def _run_files(self) -> tuple[Path, ...]:
-        return self.events_path, self.status_path, self.average_path, self.final_path, self.state_dir
-
-    @property
-    def _owner(self) -> StateOwner:
-        return StateOwner(self.plan.name, self.settings.plan, self.name)
-
     def _earlier(self, run: str) -> Path:
         return self.path / EARLIER_DIR / run
-
-    def _set_aside(self, run: str) -> None:
-        """The owner changes only afterwards, so a crash in here is made good by the next start."""
-        folder = self._earlier(run)
-        make_folder(folder)
-        for path in self._run_files:
-            if path.exists():
-                path.rename(folder / path.name)
-        sync(folder)
-        self._thin_out({run, self.settings.salvages})
 
     def _thin_out(self, kept_whole: set[str | None]) -> None:
         """A run that never finished keeps its checkpoints for as long as another keeps its model, for a salvage."""

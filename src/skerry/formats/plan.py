@@ -12,6 +12,7 @@ from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.formats.score import Metric
 
 PLAN_VERSION = 3
+FIRST_STAMPED_VERSION = 3  # from which on a site's files name their plan and site
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
 
 Kind = Literal["classes", "flags", "quantities"]  # of a task's targets

@@ -31,6 +31,7 @@ class Kind(IntEnum):
     CANCEL = 7
     PROBE = 8  # shows that the sender is there, and draws a reset if the other end is gone
     RETIRE = 9  # the sender has a newer connection, and will make no more calls on this one
+    REPLACED = 10  # the body is the greeting's `generations`, which have grown since
 
 
 class Frame(NamedTuple):

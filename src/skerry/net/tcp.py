@@ -37,9 +37,10 @@ from skerry.net.rpc.channel import CallSettings
 from skerry.net.rpc.connection import Connection
 from skerry.net.rpc.tasks import Tasks
 from skerry.net.sockets.kernel import Address, require_counters
+from skerry.net.tls.generations import Generations
 from skerry.net.tls.greeting import OwnKeyRetired
 from skerry.net.tls.handshake import Handshakes, PeerInfo
-from skerry.net.tls.identity import Generations, Identity
+from skerry.net.tls.identity import Identity
 from skerry.net.tls.stream import Stream
 from skerry.net.transport import Handler, Parcel, Replaced, Unreachable
 from skerry.waiting import Signal, change, now
@@ -93,8 +94,8 @@ class TcpTransport:
         self._plan, self._index, self._addresses, self._emit = plan, index, addresses, emit
         self._new_stream = link.stream if link else Stream
         self._listens = listen and index not in OBSERVERS
-        generations = Generations(identity.generations, generations_path, emit)
-        self._handshakes = Handshakes(plan, index, identity, generations, self._listens)
+        self.generations = Generations(plan, identity, generations_path, emit, self._spread_retirements)
+        self._handshakes = Handshakes(plan, index, identity, self.generations, self._listens)
         self._path_mtu = PathMtu(LEAST_IPV6_MSS) if index in OBSERVERS else PathMtu()  # no site can dial the observer
         self.patience = Patience(plan.link.patience_s, index, time.monotonic)
         self._link_state: UplinkState | None = None
@@ -113,7 +114,8 @@ class TcpTransport:
         up_bytes_s, down_bytes_s = (site.up_bytes_s, site.down_bytes_s) if site else (_OBSERVER_BYTES_S,) * 2
         largest_bytes = max(plan.layout.model_bytes, plan.merge.batch_bytes, plan.gossip.turn_bytes)
         downlink = Downlink(down_bytes_s, plan.link.round_trip_s, self._index)
-        self._settings = CallSettings(handler, downlink, 2 * largest_bytes + _SPARE_PAYLOAD_BYTES, self.patience)
+        most_bytes = 2 * largest_bytes + _SPARE_PAYLOAD_BYTES
+        self._settings = CallSettings(handler, downlink, most_bytes, self.patience, self.generations.hear)
         self._link_state = UplinkState(plan.link, up_bytes_s, downlink, meter, self.patience, self._review)
         self._connector = Connector(
             plan,
@@ -246,8 +248,6 @@ class TcpTransport:
         )
         fresh = Connection(stream, peer, self._handshakes.name_of(peer), info, settings)
         for older in self._connections.setdefault(peer, []):
-            if older.generation < fresh.generation:
-                older.close("its machine has been replaced")
             if fresh.process is None or older.process is None:
                 continue
             older.is_suspect = older.process == fresh.process
@@ -264,7 +264,19 @@ class TcpTransport:
             min(idle, key=lambda c: (c.process is not None, c.stream.heard_s)).close("too many connections")
         self._connections[peer].append(fresh)
         self._tasks.spawn(self._serve(fresh, info))
+        if info.told != self.generations.by_index():
+            self._apply_retirements(fresh)
         self._connected.fire()
+
+    def _spread_retirements(self) -> None:
+        for connection in self._all():
+            self._apply_retirements(connection)
+
+    def _apply_retirements(self, connection: Connection) -> None:
+        if connection.peer != _LATECOMER and connection.generation < self.generations.least(connection.name):
+            connection.close("its machine has been replaced")
+        elif self._listens and connection.process is not None:
+            connection.tell_of_keys(self.generations.by_index())
 
     async def _serve(self, connection: Connection, info: PeerInfo) -> None:
         try:

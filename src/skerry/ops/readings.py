@@ -8,7 +8,6 @@ from contextlib import suppress
 from dataclasses import replace
 
 from skerry.daemon.checkpoints import Checkpoints
-from skerry.daemon.folder import StateFolder
 from skerry.data import agreement
 from skerry.data.batches import Data
 from skerry.errors import BadInput
@@ -25,7 +24,7 @@ MOST_OTHERS = 8
 def check_readings(bundle: Bundle, task: Task, data: Data) -> list[str]:
     """Returns notes. Call it last, since it reads other files than the site's."""
     if not bundle.holds_earlier_run:
-        last = Checkpoints(StateFolder(bundle.state_dir).checkpoints).last(weights_only=True)
+        last = Checkpoints.of(bundle).last(weights_only=True, gives_up=True)
         if last and last.label.refused:
             raise BadInput(f"{bundle.name} trains no shared weight: {last.label.refused}")
     names, (screen, own) = [read.columns for read in agreement.reads.values()], profile_of(bundle.index, data)

@@ -1,6 +1,7 @@
 """Files that are either whole or absent after a power cut."""
 
 import glob
+import itertools
 import os
 import secrets
 import shutil
@@ -43,6 +44,12 @@ def make_folder(folder: Path) -> None:
         sync(folder.parent)
 
 
+def unused_name(path: Path, why: str) -> Path:
+    """Where to set a file aside, so that nothing is overwritten."""
+    names = (path.with_name(f"{path.name}.{why}-{number}") for number in itertools.count(1))
+    return next(name for name in names if not name.exists())
+
+
 def remove(path: Path) -> None:
     """A file or a whole folder, if it is there."""
     if path.is_dir():
@@ -71,4 +78,4 @@ def _remove_drafts(path: Path, before_unix_s: float) -> None:
     for draft in path.parent.glob(f".{glob.escape(path.name)}.*.tmp"):
         with suppress(FileNotFoundError):
             if draft.stat().st_mtime < before_unix_s:
-                draft.unlink()
+                remove(draft)

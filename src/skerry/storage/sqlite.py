@@ -7,11 +7,15 @@ SQLite does not notice a flipped bit inside a value, so each value carries a che
 that SQLite finds corrupt is renamed, never deleted, and a fresh one takes its place, with every entry that can still be
 read: the protocols already survive a disk that forgets. They recover from one only at a start, though. So once
 corruption shows in a running site, every call fails, and `failure` ends the site for its supervisor to start again.
+
+The schema holds the stamp of the run and the site, so another's file is set aside like a corrupt one. Every entry is
+marked too, since a backup that is copied beside a newer log gives a file with the pages of both.
 """
 
 import asyncio
 import errno
 import itertools
+import os
 import queue
 import sqlite3
 import threading
@@ -26,16 +30,15 @@ from typing import Any, TypeVar
 from blake3 import blake3
 
 from skerry.errors import BadInput, RunFailed
-from skerry.storage.files import make_folder, sync
+from skerry.storage.files import make_folder, sync, unused_name
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 1  # a later one must differ from it in two bits, and stay under 256: all else is damage
 _CACHE_KIB = 256
 # Our statements never change, so a plain error such as "no such column" means that the schema is damaged.
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 # Newer versions read large values past their cache, and then report a short file as a failed read.
 _UNREADABLE = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
-_INSERT = "INSERT OR REPLACE INTO entries VALUES (?, ?, ?)"
-_SCHEMA = "CREATE TABLE entries (key TEXT PRIMARY KEY, checksum BLOB, value BLOB)"
+_INSERT = "INSERT OR REPLACE INTO entries (key, checksum, value) VALUES (?, ?, ?)"
 
 T = TypeVar("T")
 
@@ -48,10 +51,10 @@ class _Job:
 
 
 class SqliteDisk:
-    """Implements `Disk`. Opening blocks; `set_aside` then names the corrupt file that was found, if any."""
+    """Implements `Disk`. Opening blocks; `set_aside` then names the corrupt or foreign file that was found, if any."""
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
+    def __init__(self, path: Path, stamp: str = "") -> None:
+        self.path, self._stamp = path, stamp
         self.set_aside: Path | None = None
         self._corrupt: Future[None] = Future()
         self._corrupt.set_running_or_notify_cancel()
@@ -71,10 +74,10 @@ class SqliteDisk:
         await self._submit(lambda db: db.executemany("DELETE FROM entries WHERE key = ?", rows).close(), writes=True)
 
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
-        return await self._submit(partial(_get, keys=list(keys)), writes=False)
+        return await self._submit(partial(_get, keys=list(keys), stamp=self._stamp), writes=False)
 
     async def keys(self, prefix: str = "") -> list[str]:
-        return await self._submit(partial(_keys, prefix=prefix), writes=False)
+        return await self._submit(partial(_keys, prefix=prefix, stamp=self._stamp), writes=False)
 
     async def failure(self) -> None:
         """Raise `RunFailed` once a call has found the file corrupt."""
@@ -111,8 +114,7 @@ class SqliteDisk:
         try:
             if self._corrupt.done():
                 raise OSError(errno.EIO, "the database is corrupt", str(self.path))
-            with self._connection:
-                results = [job.work(self._connection) for job in jobs]
+            results = self._commit(jobs)
         except Exception as error:
             failure = _os_error(self.path, error) if isinstance(error, sqlite3.Error) else error
             if _is_corruption(error):
@@ -123,37 +125,62 @@ class SqliteDisk:
             for job, result in zip(jobs, results, strict=True):
                 job.outcome.set_result(result)
 
+    def _commit(self, jobs: list[_Job], *, retries: bool = True) -> list[Any]:
+        """On a full disk the log cannot grow. Once it is copied into the file, its own room serves again."""
+        try:
+            with self._connection:
+                return [job.work(self._connection) for job in jobs]
+        except sqlite3.Error as error:
+            if not retries or _code(error) not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):  # that is a quota
+                raise
+        self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").close()
+        return self._commit(jobs, retries=False)
+
     def _open_or_replace(self) -> sqlite3.Connection:
         try:
-            return _open(self.path)
+            return _open(self.path, self._stamp)
         except (sqlite3.Error, UnicodeDecodeError) as error:
             if not _is_corruption(error):
                 raise
         self.set_aside = _set_aside(self.path)
-        connection = _open(self.path)
+        connection = _open(self.path, self._stamp)
         with suppress(sqlite3.Error), connection:  # the disk may have no room for both
-            connection.executemany(_INSERT, _sound_rows(self.set_aside))
+            connection.executemany(_INSERT, _sound_rows(self.set_aside, self._stamp))
         return connection
 
 
-def read_values(path: Path, keys: Sequence[str]) -> list[bytes | None]:
-    """From the disk of a site, running or not, without changing what it holds."""
+def read_values(path: Path, keys: Sequence[str], stamp: str = "") -> list[bytes | None]:
+    """From the disk of a site, running or not, without changing what it holds. With no stamp, whoever wrote them."""
     with _os_errors(path), closing(_open_to_read(path)) as connection:
         _check_version(connection, path)
-        return _get(connection, keys)
+        return _get(connection, keys, stamp)
 
 
-def _open(path: Path) -> sqlite3.Connection:
+def _schema(stamp: str) -> str:
+    owner = f"owner BLOB DEFAULT {_mark(stamp)} /* {stamp} */, " if stamp else ""
+    return f"CREATE TABLE entries (key TEXT PRIMARY KEY, {owner}checksum BLOB, value BLOB)"
+
+
+def _mark(stamp: str) -> str:
+    return f"x'{blake3(stamp.encode()).hexdigest(8)}'"
+
+
+def _is_ours(stamp: str) -> str:
+    """A condition on an entry."""
+    return f"owner = {_mark(stamp)}" if stamp else "TRUE"
+
+
+def _open(path: Path, stamp: str) -> sqlite3.Connection:
     connection = sqlite3.connect(path, check_same_thread=False)
     try:
         connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
         version = _check_version(connection, path)
-        if not _is_intact(connection, version):
+        if not _is_intact(connection, version, stamp) or (version and _refuses_writes(connection, path)):
             raise _Damaged
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA synchronous = FULL")
         if version == 0:
-            connection.executescript(f"BEGIN; {_SCHEMA}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+            connection.executescript(f"BEGIN; {_schema(stamp)}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         # A killed process can leave a commit in the log that it never synced. It is about to be read as durable.
         with suppress(FileNotFoundError):
             sync(Path(f"{path}-wal"))  # never the database itself: closing it here would drop SQLite's locks
@@ -167,12 +194,23 @@ def _open_to_read(path: Path) -> sqlite3.Connection:
     return sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)
 
 
-def _is_intact(connection: sqlite3.Connection, version: int) -> bool:
+def _is_intact(connection: sqlite3.Connection, version: int, stamp: str) -> bool:
     """SQLite's `quick_check` would pass a damaged key in the index, and neither check reads the columns' names."""
     schema = connection.execute("SELECT CAST(sql AS BLOB) FROM sqlite_master WHERE type = 'table'").fetchall()
-    if schema != ([(_SCHEMA.encode(),)] if version else []):
+    if version not in (0, FORMAT_VERSION) or schema != ([(_schema(stamp).encode(),)] if version else []):
         return False
     return bool(connection.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",))
+
+
+def _refuses_writes(connection: sqlite3.Connection, path: Path) -> bool:
+    """One bit of the header marks a file as read-only, and no check of SQLite's minds that."""
+    try:
+        connection.executescript("DELETE FROM entries WHERE FALSE")
+    except sqlite3.Error as error:
+        if _code(error) == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK):
+            return True
+        raise
+    return False
 
 
 class _Damaged(sqlite3.DatabaseError):
@@ -181,14 +219,13 @@ class _Damaged(sqlite3.DatabaseError):
 
 def _check_version(connection: sqlite3.Connection, path: Path) -> int:
     version: int = connection.execute("PRAGMA user_version").fetchone()[0]
-    if version > FORMAT_VERSION:
+    if FORMAT_VERSION < version < 256 and (version ^ FORMAT_VERSION).bit_count() > 1:
         raise BadInput(f"{path}: written by a newer skerry, in format {version}. Upgrade skerry on this machine.")
     return version
 
 
 def _set_aside(path: Path) -> Path:
-    names = (path.with_name(f"{path.name}.corrupt-{number}") for number in itertools.count(1))
-    aside = next(name for name in names if not name.exists())
+    aside = unused_name(path, "corrupt")
     for suffix in ("-wal", "-shm", ""):  # the log first, so that it can never be replayed into the fresh file
         if (file := Path(f"{path}{suffix}")).exists():
             file.rename(f"{aside}{suffix}")
@@ -196,12 +233,14 @@ def _set_aside(path: Path) -> Path:
     return aside
 
 
-def _sound_rows(path: Path) -> Iterator[tuple[str, bytes, bytes]]:
+def _sound_rows(path: Path, stamp: str) -> Iterator[tuple[str, bytes, bytes]]:
     """Reads a corrupt file's table from each end, up to the damage."""
-    query = "SELECT CAST(key AS BLOB), CAST(checksum AS BLOB), CAST(value AS BLOB) FROM entries ORDER BY rowid"
+    query = "SELECT CAST(key AS BLOB), CAST(checksum AS BLOB), CAST(value AS BLOB) FROM entries"
     for direction in ("ASC", "DESC"):
         with suppress(sqlite3.Error, UnicodeDecodeError), closing(_open_to_read(path)) as connection:
-            for key, checksum, value in connection.execute(f"{query} {direction}"):
+            for key, checksum, value in connection.execute(
+                f"{query} WHERE {_is_ours(stamp)} ORDER BY rowid {direction}"
+            ):
                 if key and value is not None and checksum == _checksum(name := key.decode(errors="replace"), value):
                     yield name, checksum, value
             return
@@ -212,14 +251,14 @@ def _put(connection: sqlite3.Connection, entries: Mapping[str, bytes]) -> None:
     connection.executemany(_INSERT, rows)
 
 
-def _get(connection: sqlite3.Connection, keys: Sequence[str]) -> list[bytes | None]:
+def _get(connection: sqlite3.Connection, keys: Sequence[str], stamp: str) -> list[bytes | None]:
     query = "SELECT CAST(checksum AS BLOB), CAST(value AS BLOB) FROM entries WHERE key = ? AND value NOT NULL"
-    rows = ((key, connection.execute(query, (key,)).fetchone()) for key in keys)
+    rows = ((key, connection.execute(f"{query} AND {_is_ours(stamp)}", (key,)).fetchone()) for key in keys)
     return [row[1] if row and row[0] == _checksum(key, row[1]) else None for key, row in rows]
 
 
-def _keys(connection: sqlite3.Connection, prefix: str) -> list[str]:
-    query = "SELECT CAST(key AS BLOB) FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+def _keys(connection: sqlite3.Connection, prefix: str, stamp: str) -> list[str]:
+    query = f"SELECT CAST(key AS BLOB) FROM entries WHERE key >= ? AND key < ? AND {_is_ours(stamp)} ORDER BY key"
     return [key.decode(errors="replace") for (key,) in connection.execute(query, (prefix, prefix + "\U0010ffff"))]
 
 

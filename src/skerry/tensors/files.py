@@ -1,8 +1,9 @@
 """Model files: plain safetensors, with the manifest as the one metadata key."""
 
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import ml_dtypes  # noqa: F401 (teaches NumPy the name "bfloat16")
@@ -28,16 +29,33 @@ def write_state(path: Path, layout: Layout, state: State, manifest: Manifest | N
         for tensor in (layout.tensors if manifest is None else layout.own_tensors)
         for name in (tensor.name, *tensor.aliases)
     }
-    write_tensors(path, arrays, None if manifest is None else {METADATA_KEY: canonical_json(manifest).decode()})
+    metadata = None if manifest is None else {METADATA_KEY: canonical_json(manifest).decode()}
+    try:
+        write_tensors(path, arrays, metadata)
+    except OSError:
+        if not _holds(path, arrays, metadata):  # a site that restarts needs no room for a second copy
+            raise
+
+
+def _holds(path: Path, arrays: dict[str, NDArray[Any]], metadata: dict[str, str] | None) -> bool:
+    def content(array: NDArray[Any]) -> object:
+        return array.dtype, array.shape, array.tobytes()
+
+    with suppress(BadInput), _opened(path) as file:
+        is_alike = file.metadata() == metadata and set(file.keys()) == set(arrays)
+        return is_alike and all(content(file.get_tensor(name)) == content(array) for name, array in arrays.items())
+    return False
 
 
 def write_tensors(path: Path, arrays: dict[str, NDArray[Any]], metadata: dict[str, str] | None) -> None:
     """Raises `OSError` on a full disk."""
-    with replacing(path) as draft:
+    # The library writes a file of its own beside the target. After a kill, this folder is cleared like a draft.
+    with replacing(path) as draft, TemporaryDirectory(".tmp", f".{path.name}.", path.parent) as scratch:
         try:
-            safetensors.numpy.save_file(arrays, draft, metadata)
+            safetensors.numpy.save_file(arrays, written := Path(scratch, path.name), metadata)
         except safetensors.SafetensorError as error:
             raise OSError(f"{path}: {error}") from error
+        written.replace(draft)
 
 
 def read_state(path: Path) -> State:

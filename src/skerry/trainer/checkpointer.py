@@ -40,7 +40,7 @@ class Checkpointer:
 
     def last(self) -> Checkpoint | None:
         self.wait()
-        checkpoint = self._checkpoints.last()
+        checkpoint = self._checkpoints.last_patiently()
         self.durable_steps = checkpoint.label.steps if checkpoint else 0
         return checkpoint
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from itertools import zip_longest
-from typing import cast
 
 from torch import nn
 
@@ -10,7 +9,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.formats.plan import Kind
+from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, converted_for, release
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_state, layout_of, load_state, state_of, unconverted_model
@@ -27,8 +26,8 @@ def site_task(bundle: Bundle) -> Task:
     """Its `kind` is what the fleet file says, or else what the fleet has decided so far."""
     bundle.check_task()
     task = load_task(bundle.task, check_names=False)
-    decided = StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets
-    task.kind = bundle.plan.training.loss or (cast(Kind, decided.read_text()) if decided.exists() else None)
+    decided = Record(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets, bundle.trained_stamp).read()
+    task.kind = bundle.plan.training.loss or (decided or {}).get("kind")
     return task
 
 

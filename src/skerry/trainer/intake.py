@@ -14,7 +14,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import Kind
 from skerry.learning.statistics.scales import LEAST_BATCHES
-from skerry.storage.files import write_atomically
+from skerry.storage.records import Record
 from skerry.tasks.conversion import is_scaled, scalers_of, screen_of, screened
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.scaling.scaler import OutputScaler
@@ -69,7 +69,7 @@ class Intake:
         self._has_flags = has_flags
         kind: Kind = "flags" if has_flags else "quantities"
         with suppress(OSError):
-            write_atomically(StateFolder(self._bundle.state_dir).targets, kind.encode())
+            Record(StateFolder(self._bundle.state_dir).targets, self._bundle.stamp).write({"kind": kind})
         if self._objective.kind not in (None, "classes", kind):
             self._objective.kind = kind
             for scaler in scalers_of(self._trainee.model):

@@ -33,7 +33,11 @@ class UnreadableData(QuotingError):
 
 def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | None:
     try:
-        if job == "train":
+        if bundle.holds_earlier_run:  # its files must not be written over those of the run that the daemon is in
+            raise RunFailed("another run's bundle has been copied in. Restart the node, or copy this run's again")
+        if job == "initial":
+            build_model(bundle, site_task(bundle))
+        elif job == "train":
             train(bundle, training_device() if use_gpu else "cpu")
         else:
             score_final_model(bundle, judges=job == "score" and not bundle.plan.align)

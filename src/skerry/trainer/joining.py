@@ -64,9 +64,10 @@ def join(
     with closing(DaemonLink(bundle, starts=not is_supervised)) as link, link.attached(), _on_sigterm(link.interrupt):
         initial = partial(initial_weights, bundle)
         trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, initial, bundle.index)
-        stuck = bundle.salvaged_state_dir
-        if stuck and (last := Checkpoints(StateFolder(stuck).checkpoints, link.emit).last(weights_only=True)):
-            trainee.resume(last)  # a site that was refused then must not align now
+        if stuck := bundle.salvaged_state_dir:
+            checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
+            if last := checkpoints.last_patiently(weights_only=True):
+                trainee.resume(last)  # a site that was refused then must not align now
         run = Run(bundle, trainee, link, loss)
         StateFolder(bundle.state_dir).joined.touch()
         try:

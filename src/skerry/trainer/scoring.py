@@ -18,7 +18,7 @@ from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.storage.files import write_atomically
+from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, screen_of, screened
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
@@ -54,12 +54,12 @@ def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
     manifest = read_manifest(bundle.final_path) if judges else None
     if manifest and bundle.name in {each.site for each in manifest.contributors}:
         with suppress(BadInput):  # a site that cannot read its rows abstains
-            write_atomically(folder.withheld, msgspec.msgpack.encode(_judged(bundle, task)))
+            Record(folder.withheld, bundle.stamp).write({"sums": msgspec.msgpack.encode(_judged(bundle, task)).hex()})
     if (rows := task.site_heldout(site_info(bundle))) is not None:
         model = task.build_model()
         load_state(model, read_state(bundle.final_path))
         scores = score(task, model, rows)
-    write_atomically(folder.score, msgspec.json.encode(scores, enc_hook=str))
+    Record(folder.score, bundle.stamp).write(scores or {})
 
 
 def _judged(bundle: Bundle, task: Task) -> Withheld:

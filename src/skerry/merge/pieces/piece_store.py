@@ -29,7 +29,7 @@ class PieceStore:
 
     async def put(self, series: str, pieces: Mapping[int, bytes]) -> None:
         """Waits for as long as the disk is full."""
-        retries = self._context.backoff(0.5, growth=1.5)
+        retries = self._context.disk_backoff(0.5)
         while not await self._write({piece_key(series, piece): data for piece, data in pieces.items()}):
             await retries.sleep()
         self.held[series].update(pieces)
@@ -74,7 +74,7 @@ class PieceStore:
 
     async def _wait_for_room(self, entries: Mapping[str, bytes]) -> None:
         """Nothing is pulled while the disk fails, and the write that found that out may have been cancelled."""
-        retries = self._context.backoff(0.5, growth=1.5)
+        retries = self._context.disk_backoff(0.5)
         while self.failure:
             await retries.sleep()
             await self._write(entries)

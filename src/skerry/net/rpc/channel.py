@@ -1,7 +1,7 @@
 """What the calling and the answering half of a connection share: its stream, its tasks and the site's settings."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from skerry.budget.meter import OverBudget, Purpose
@@ -27,6 +27,7 @@ class CallSettings:
     downlink: Downlink
     most_payload_bytes: int
     patience: Patience
+    hear_of_keys: Callable[[dict[int, int]], None]
 
 
 class Channel:

@@ -15,6 +15,8 @@ import asyncio
 import time
 from collections.abc import Iterable
 
+import msgspec
+
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import OBSERVER
 from skerry.net.frames import Frame, Kind, Malformed
@@ -58,6 +60,9 @@ class Connection:
     def probe(self) -> None:
         self._channel.notify(Kind.PROBE)
 
+    def tell_of_keys(self, generations: dict[int, int]) -> None:
+        self._channel.notify(Kind.REPLACED, body=msgspec.msgpack.encode(generations))
+
     async def confirm(self) -> None:
         """Probe a quiet connection, and wait until the peer's kernel has answered or the connection is closed."""
         self.probe()
@@ -91,6 +96,11 @@ class Connection:
                 if not self.retired:
                     self.retired = True
                     self._channel.tasks.spawn(self._close_when_idle())
+            case Kind.REPLACED if self.process is not None:
+                try:
+                    self._channel.settings.hear_of_keys(msgspec.msgpack.decode(frame.body, type=dict[int, int]))
+                except msgspec.DecodeError as error:
+                    raise Malformed(f"generations that cannot be read ({error})") from None
             case Kind.GREETING:
                 raise Malformed("a second greeting")
 

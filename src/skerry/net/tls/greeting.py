@@ -35,6 +35,7 @@ class Greeting(Struct, frozen=True, array_like=True):
     plan: bytes
     process: int | None  # drawn at each start; None from a visitor, which makes calls but takes none
     retired: bool = False  # the receiver's key has been replaced
+    generations: dict[int, int] = {}  # of the machines that the sender knows to be replaced, by index
 
     @classmethod
     def of(cls, plan: Plan, *, listening: bool) -> Self:

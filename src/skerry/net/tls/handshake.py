@@ -22,8 +22,9 @@ from skerry.formats.plan import Plan
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.sockets.kernel import Address
 from skerry.net.sockets.listener import PREAMBLE, fleet_token
+from skerry.net.tls.generations import Generations
 from skerry.net.tls.greeting import Greeting, Mismatch
-from skerry.net.tls.identity import OBSERVER_NAME, Generations, Identity, holder
+from skerry.net.tls.identity import OBSERVER_NAME, Identity, holder
 from skerry.net.tls.stream import Stream
 
 _UNKNOWN_AUTHORITY_ALERT = bytes([21, 3, 3, 0, 2, 2, 48])  # RFC 8446, section 6
@@ -36,6 +37,7 @@ class PeerInfo(NamedTuple):
     generation: int
     frames: list[Frame]  # that came right behind the greeting
     earlier_plan: str | None = None  # the digest of the earlier run that the peer is still in
+    told: dict[int, int] | None = None  # the generations in our own greeting
 
 
 class Handshakes:
@@ -59,9 +61,10 @@ class Handshakes:
         if generation < self._generations.least(name):
             raise Mismatch(_RETIRED)
         self._generations.meet(name, generation)
-        await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=self._greeting.encode()))
+        own = replace(self._greeting, generations=self._generations.by_index())
+        await stream.send(Frame(Kind.GREETING, Purpose.UPKEEP, body=own.encode()))
         greeting, frames = await _greeting(stream)
-        return PeerInfo(self._greeting.check(greeting).process, generation, frames)
+        return PeerInfo(self._hear(name, generation, own.check(greeting)), generation, frames, told=own.generations)
 
     async def read_preamble(self, stream: Stream) -> int:
         """Returns the index that the dialler claims."""
@@ -78,17 +81,27 @@ class Handshakes:
         # A name that this run lacks has left only if it calls from an earlier run. It may be new in a later one.
         has_left = bool(earlier_plan) and name not in (OBSERVER_NAME, *(site.name for site in self._plan.sites))
         retired = has_left or generation < self._generations.least(name)
-        await stream.send(Frame(Kind.GREETING, purpose, body=replace(own, retired=retired).encode()))
+        own = replace(own, retired=retired, generations={} if earlier_plan else self._generations.by_index())
+        await stream.send(Frame(Kind.GREETING, purpose, body=own.encode()))
         stream.flush()
         if retired:
             raise Mismatch(_RETIRED)
         self._generations.meet(name, generation)
-        process = own.check(greeting).process
+        theirs = own.check(greeting)
         if earlier_plan:  # the roster may have changed since, so its index says nothing
             return PeerInfo(None, 0, frames, earlier_plan)
         if name != self.name_of(peer):
             raise Mismatch(f"its certificate is that of {name}; give that machine its own bundle")
-        return PeerInfo(None if peer in (*OBSERVERS, self.index) else process, generation, frames)
+        process = None if peer in (*OBSERVERS, self.index) else self._hear(name, generation, theirs)
+        return PeerInfo(process, generation, frames, told=own.generations)
+
+    def _hear(self, name: str, generation: int, theirs: Greeting) -> int | None:
+        """Returns the peer's process. Its key may have been retired during the handshake."""
+        if generation < self._generations.least(name):
+            raise Mismatch(_RETIRED)
+        if theirs.process is not None:
+            self._generations.hear(theirs.generations)
+        return theirs.process
 
 
 async def _handshake(stream: Stream, context: ssl.SSLContext, purpose: Purpose, *, listening: bool) -> tuple[str, int]:

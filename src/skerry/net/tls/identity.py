@@ -23,7 +23,6 @@ from cryptography.x509.oid import NameOID
 from msgspec import Meta, Struct
 
 from skerry.errors import BadInput
-from skerry.formats.events import Emit
 from skerry.storage.files import write_atomically
 
 OBSERVER_NAME = "@observer"  # no site's name can start like this
@@ -159,30 +158,6 @@ def holder(tls: ssl.SSLObject) -> tuple[str, int]:
 def named_in(certificate: x509.Certificate) -> tuple[str, int]:
     name, generation = (str(attribute.value) for attribute in certificate.subject)
     return name, int(generation)
-
-
-class Generations:
-    """The least generation accepted of each site: the bundle's, or a higher one that this site has met since."""
-
-    def __init__(self, issued: dict[str, int], path: Path | None, emit: Emit) -> None:
-        self._path = path
-        met: dict[str, int] = {}
-        if path and path.exists():
-            try:
-                met = msgspec.json.decode(path.read_bytes(), type=dict[str, int])
-            except (OSError, UnicodeDecodeError, msgspec.DecodeError):  # it learns them again, as with an empty disk
-                emit("disk_damaged", set_aside=path.replace(path.with_name(f"{path.name}.corrupt")).name)
-        self._least = {name: max(issued.get(name, 0), met.get(name, 0)) for name in issued | met}
-
-    def least(self, name: str) -> int:
-        return self._least.get(name, FIRST_GENERATION)
-
-    def meet(self, name: str, generation: int) -> None:
-        """Writes to disk only when a machine has been replaced, which is rare enough to do on the event loop."""
-        if generation > self.least(name):
-            self._least[name] = generation
-            if self._path:
-                _write_private(self._path, msgspec.json.encode(self._least))
 
 
 def _read(path: Path, form: type[_Stored], fix: str) -> _Stored:

@@ -20,8 +20,11 @@ def sign_order(identity_dir: Path, plan_digest: str, cutoff_s: float, *, quick: 
     return Order(cutoff_s, certificate, key.sign(_signed_text(plan_digest, cutoff_s, quick)), quick)
 
 
-def is_genuine(identity: Identity, plan_digest: str, order: Order) -> bool:
-    """Whether the fleet's observer signed it for this plan, with a key that has not been retired."""
+def is_genuine(identity: Identity, plan_digest: str, order: Order, least_generation: int | None = None) -> bool:
+    """Whether the fleet's observer signed it for this plan, with a key of that generation or later.
+
+    By default, that is the generation which the bundle demands.
+    """
     try:
         certificate = x509.load_der_x509_certificate(order.certificate)
         certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(identity.authority_pem.encode()))
@@ -31,7 +34,9 @@ def is_genuine(identity: Identity, plan_digest: str, order: Order) -> bool:
         name, generation = named_in(certificate)
     except (ValueError, TypeError, InvalidSignature):
         return False
-    return name == OBSERVER_NAME and generation >= identity.generations.get(name, FIRST_GENERATION)
+    return name == OBSERVER_NAME and generation >= (
+        least_generation or identity.generations.get(name, FIRST_GENERATION)
+    )
 
 
 def _signed_text(plan_digest: str, cutoff_s: float, quick: bool) -> bytes:
