@@ -5,13 +5,14 @@ import shutil
 from skerry.tensors.files import read_manifest
 from tests.ops.projects import SITES, skerry, skerry_json
 from tests.ops.test_whole_job import check_all_sites, schedule
-from tests.trainer.sites import free_ports
+from tests.trainer.sites import free_ports, wait_until
 
 
 def run_to_the_end(project, names):
     for name in names:
         project.start(name)
     for name in names:
+        wait_until(lambda name=name: not project.bundle(name).holds_earlier_run, "the last run's log to make way")
         project.await_event(name, "scored")
 
 

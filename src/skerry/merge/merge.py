@@ -153,7 +153,7 @@ class Merge:
 
     async def _write(self, write: Callable[[], Awaitable[None]]) -> None:
         """Waits for as long as the disk is full."""
-        retries = self._context.backoff(0.5, growth=1.5)
+        retries = self._context.disk_backoff(0.5)
         while True:
             try:
                 await write()

@@ -19,7 +19,6 @@ from torch import nn
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.checkpoints import Checkpoints
-from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
@@ -58,7 +57,7 @@ class Run(Recording):
         self.manifest: Manifest | None = None
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self._bundle, self._link, self.intake = bundle, link, Intake(bundle, trainee, loss)
-        checkpoints = Checkpoints(StateFolder(bundle.state_dir).checkpoints, link.emit)
+        checkpoints = Checkpoints.of(bundle, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
         self._effort = Effort(bundle.plan, trainee.rows)
