@@ -13,7 +13,7 @@ Only the columns' names were compared, and not categories or classes. A header u
 **Fix.** A read records its whole meaning (features, categories, classes, several labels) and the site that it was made
 for, and the record is never cleared. `provision` always runs `site_data` as far as `read_rows`. A bundle that knows no
 columns now says so, which makes the site stricter. A list that the bundle cannot vouch for must consist of names that
-stand in the program, since the program is the one thing that all sites share. A file with a header is read by it, or
+stand in the program, in the program's order, since the program is the one thing that all sites share. A file with a header is read by it, or
 refused if it contradicts `names=` and lacks a column.
 
 **Tests.** `tests/data/test_agreement.py`, `test_the_task_may_read_through_an_installed_library`,

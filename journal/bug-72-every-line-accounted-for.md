@@ -16,4 +16,7 @@ takes one way, which counts it and keeps its place. Under `names=`, commas are t
 **Tests.** `tests/data/test_lines.py`, and the seeded `tests/data/test_any_export.py`, which demands that rows and notes
 add up to the lines written. It found that an empty repeat of a reading was counted in two notes.
 
-**Cost.** Titles now give a note. Totals are known only by a first column of times or numbers that is no feature.
+**Cost.** Titles now give a note. Totals are known only by a column of times or numbers that is no feature.
+
+**A try that failed.** The first rule for totals also dropped a second header with its columns in another order, and the
+first for comments cut into quoted cells. Both now have tests.

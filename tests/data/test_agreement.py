@@ -72,11 +72,11 @@ def test_the_odd_site_is_refused_and_its_words_stay_there(tmp_path, arguments, t
 
 
 @pytest.mark.parametrize(
-    "arguments", [OWN_STATES, STATED + 'categories={"state": STATES}, classes=found(folder, "fault")']
+    ("arguments", "text"),
+    [(OWN_STATES, ODD), (OWN_STATES, USUAL.replace("run", "idle")), (OWN_CLASSES, USUAL.replace("worn", "bent"))],
 )
-def test_words_that_nobody_could_compare_must_stand_in_the_task(tmp_path, arguments):
+def test_words_that_nobody_could_compare_must_stand_in_the_task(tmp_path, arguments, text):
     start(tmp_path, STATED + WRITTEN, ODD, [])
-    text = ODD.replace("run", "idle".upper()) if arguments == OWN_STATES else ODD.replace("worn", "bent".upper())
     with pytest.raises(BadInput, match="Make it a constant at the top of the task"):
         start(tmp_path, arguments, text, [])
 

@@ -94,3 +94,29 @@ def test_without_times_no_window_spans_a_line_that_was_left_out(tmp_path, bad):
     text = "".join(f"{bad}\n" if number % 20 == 10 else f"A,{number},1\n" for number in range(600))
     rows = read(tmp_path, "turbine,wind,power\n" + text, window=3, missing="drop", group="turbine")
     assert winds(rows) == [[n, n + 1, n + 2] for n in range(598) if not 8 <= n % 20 <= 10]
+
+
+@pytest.mark.parametrize("second", ["time,power,wind", "Zeit,Leistung,Wind", "# time,power,wind"])
+def test_a_second_header_with_other_columns_is_refused(tmp_path, second):
+    with pytest.raises(BadInput, match=r"a\.csv, (line 11|data row 10)"):
+        read(tmp_path, f"{HEADER}{lines(range(9))}{second}\n{lines(range(9, 12))}", missing="drop")
+
+
+def test_a_header_with_units_may_not_contradict_names(tmp_path):
+    with pytest.raises(BadInput, match="another order than names="):
+        read(tmp_path, "Power (kW),Wind (m/s)\n1,2\n", names=["wind", "power"])
+
+
+def test_rows_of_another_width_above_a_header_are_refused(tmp_path):
+    with pytest.raises(BadInput, match="line 1: this could be a row"):
+        read(tmp_path, lines(range(3)).replace(",1234.5", "") + HEADER + lines(range(3, 6)))
+
+
+def test_a_line_within_a_quoted_cell_is_no_comment(tmp_path):
+    rows = read(tmp_path, 'remark,wind,power\n"one\n# two",1,1\n"",2,2\n')
+    assert (winds(rows), rows.notes) == ([1, 2], [])
+
+
+def test_a_total_is_known_by_times_in_any_column(tmp_path):
+    text = "farm," + HEADER + lines(range(3)).replace("2026", "North,2026") + "Total,,99,99\n"
+    assert winds(read(tmp_path, text)) == [0, 1, 2]

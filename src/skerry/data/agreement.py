@@ -5,7 +5,6 @@ bundle. `read_rows` records what it reads in this process, and a site compares t
 that the bundle says nothing of must stand in the program, which all sites share, and not come from a site's files.
 """
 
-import inspect
 import json
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -16,10 +15,10 @@ from itertools import zip_longest
 from typing import Self
 
 from skerry.data.options import Options, column_key
+from skerry.data.written import CallersWords
 from skerry.errors import QuotingError
 
 MOST_NOTES = 10  # a task may read hundreds of sources, and each status carries their notes
-MOST_NAMES = 100_000  # a longer collection in a program is data
 ADVICE = (
     "Pass the same features=[...], categories and classes at every site. A site may map the fleet's features to its "
     'columns with features={"name": "column"}.'
@@ -124,11 +123,11 @@ def reading_for(site: str, source: str | None = None) -> Iterator[None]:
 
 
 def record(key: str, source: str, meaning: Meaning, is_stated: bool, notes: Sequence[str]) -> None:
-    written = _words_of_callers()
+    written = CallersWords()
     unwritten = [
         what
         for what, names in meaning.lists.items()
-        if not _are_numbered(names) and not (written.issuperset(names) and (is_stated or what != _FEATURE))
+        if not _are_numbered(names) and not (written.hold(names) and (is_stated or what != _FEATURE))
     ]
     late = [site for site in _checked if not _own_reads(site)]  # an own loop may join before it reads
     reads[_site.get(), key] = Read(source, _site.get(), meaning, is_stated, unwritten, notes)
@@ -191,30 +190,6 @@ def _own_reads(site: str) -> list[Read]:
     """If the site made none, its rows may be cached from a read for the whole fleet."""
     own = [read for read in reads.values() if read.site in (site, None)]
     return own or [read for read in reads.values() if read.site == WHOLE_FLEET]
-
-
-def _words_of_callers() -> set[str]:
-    """What the calling code spells out, and what its modules and the modules and classes that it names hold."""
-    words: set[str] = set()
-    seen: set[int] = set()
-
-    def collect(value: object, depth: int) -> None:
-        if isinstance(value, str | int | float):
-            words.add(str(value))
-        elif depth and id(value) not in seen and isinstance(value, dict | list | tuple) and len(value) < MOST_NAMES:
-            seen.add(id(value))
-            for part in [*value, *value.values()] if isinstance(value, dict) else value:
-                collect(part, depth - 1)
-
-    frame = inspect.currentframe()
-    while frame := frame and frame.f_back:
-        if not frame.f_globals.get("__name__", "").startswith("skerry.data."):
-            collect(frame.f_code.co_consts, 3)
-            collect(frame.f_globals, 4)
-            for holder in map(frame.f_globals.get, frame.f_code.co_names):
-                for value in list(getattr(holder, "__dict__", {}).values()):
-                    collect(value, 3)
-    return words
 
 
 def _are_numbered(names: Sequence[str]) -> bool:

@@ -18,13 +18,14 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from skerry.data.fields import BOOLEANS, GAPS, Chunk
-from skerry.data.header import STAMP, Header, find_header, split_rows
+from skerry.data.fields import BOOLEANS, Chunk
+from skerry.data.header import Header, find_header, moves_a_name, split_rows
 from skerry.data.options import Notes, Options, column_key
+from skerry.data.summaries import MOST_FOOT_LINES, Summaries
 from skerry.errors import BadInput
 
 BLOCK_CHARACTERS = 4 << 20
-MOST_HEAD_LINES, MOST_FOOT_LINES = 1000, 10
+MOST_HEAD_LINES = 1000
 _LEFT_OUT = "\x1a"  # stands for a line that is no row, and so keeps its place
 _CUT_LETTER = "\ufffd"
 _OPEN_QUOTE = 'a quote is left open, or text follows it. Close it, or write it as ""'
@@ -70,10 +71,12 @@ class _Body:
     def __init__(self, shown: Path, header: Header, head: list[str], options: Options, notes: Notes) -> None:
         self._shown, self._header, self._options, self._notes = shown, header, options, notes
         self._top, self._unread = head[: header.lines], "".join(head[header.lines :])
-        self._lines_done = self._rows_done = self._rows_with_digits = self._rows_with_stamps = self._stretch = 0
+        self._lines_done = self._stretch = 0
         self._last_block = ""
         rows = head[header.lines :]
         self._has_comments = 2 * sum(bool(re.match(r"#[^\s#]", line)) for line in rows) <= len(rows)  # or names, as #1
+        self._has_gap_lines = len(header.names) == 1 and 2 * rows.count("\n") < len(rows)  # and is not double-spaced
+        self._summaries = Summaries(header.names, next(split_rows(rows, header.delimiter), (0, []))[1], options)
         self._read = set(map(column_key, [*options.named_columns, *(options.features or header.names)]))
         edge = re.escape(header.delimiter) + r"\n"
         many = len(header.names) - 1
@@ -109,35 +112,15 @@ class _Body:
 
     def _chunk(self, table: Any, places: NDArray[np.int64], is_last: bool) -> Chunk:
         """`places` number the table's rows among the block's, and end with the count of those."""
-        firsts = table.column(0).combine_chunks()
-        is_row = np.asarray(pc.not_equal(firsts, _LEFT_OUT)).copy()
-        is_row[is_row] = ~self._are_summaries(pc.utf8_trim_whitespace(firsts.filter(is_row)), is_last)
+        is_row = np.array(pc.not_equal(table.column(0), _LEFT_OUT), bool)
+        summaries = self._summaries.among(table if is_row.all() else table.filter(is_row), is_last)
+        self._notes.add("lines that are unlike the rows, such as totals, left out", int(summaries.sum()), self._shown)
+        is_row[is_row] = ~summaries
         left_out = self._stretch + np.append(places[:-1][is_row], places[-1]) - np.arange(is_row.sum() + 1)
         self._stretch = int(left_out[-1])
         columns = [column.combine_chunks() for column in (table if is_row.all() else table.filter(is_row)).columns]
         named = zip(self._header.names, columns, strict=True)
         return Chunk.of(self._shown, named, self._header.delimiter, left_out[:-1])
-
-    def _are_summaries(self, firsts: Any, is_last: bool) -> NDArray[np.bool_]:
-        """Lines such as totals. They begin with a word where rows begin with a time, or end a file of numbered rows."""
-        found, name = np.zeros(len(firsts), bool), column_key(self._header.names[0])
-        if name and name in self._read and name != column_key(self._options.time or ""):
-            return found
-
-        def match(pattern: str) -> NDArray[np.bool_]:
-            return np.asarray(pc.match_substring_regex(firsts, pattern))
-
-        has_digit = match(r"\d")
-        self._rows_done += len(firsts)
-        self._rows_with_digits += int(has_digit.sum())
-        self._rows_with_stamps += int(match(f"^(?:{STAMP})").sum())
-        if name not in self._read and 2 * self._rows_with_stamps > self._rows_done:
-            found = match(r"^\pL") & ~match(STAMP) & ~np.asarray(pc.is_in(pc.utf8_lower(firsts), pa.array(GAPS)))
-        foot = self._rows_done - self._rows_with_digits
-        if is_last and 0 < foot <= min(MOST_FOOT_LINES, self._rows_with_digits) and not has_digit[-foot:].any():
-            found[-foot:] |= len(firsts[-foot:].unique()) == foot
-        self._notes.add("lines that begin unlike the rows, such as totals, left out", int(found.sum()), self._shown)
-        return found
 
     def _with_last_line(self, block: str) -> str:
         """A logger may be writing the last line, if it has no line break. So may a person have left it."""
@@ -198,15 +181,30 @@ class _Body:
         if top and any("\n" + line in block for line in top):
             repeats = re.compile(rf"\n(?:{'|'.join(re.escape(line[:-1]) for line in top)})(?=\n)")
             kinds["repeated header lines, left out"] = repeats
-        if len(self._header.names) == 1:
+        if self._has_gap_lines:
             kinds["empty lines, left out"] = re.compile(r"\n(?=\n+[^\n])")
         if self._has_comments:
             kinds["lines that begin with #, left out"] = _COMMENT
-        mark = "\n" + _LEFT_OUT + self._header.delimiter * (len(self._header.names) - 1)
         for what, lines in kinds.items():
-            block, count = lines.subn(mark, block)
-            self._notes.add(what, count, self._shown)
+            if lines.search(block):
+                block = self._marked(block, lines, what)
         return block[1:]
+
+    def _marked(self, block: str, lines: re.Pattern[str], what: str) -> str:
+        """Leaves alone what stands within a quoted cell."""
+        delimiter, names = self._header.delimiter, self._header.names
+
+        def mark(found: re.Match[str]) -> str:
+            if found["quoted"]:
+                return found[0]
+            cells = next(split_rows([found[0].lstrip("\n# ")], delimiter), (0, []))[1]
+            if lines is _COMMENT and len(cells) == len(names) and moves_a_name(cells, names):
+                raise self._fault(block[1:], found.start(), "the columns change their order. Split the file here")
+            self._notes.add(what, file=self._shown)
+            return "\n" + _LEFT_OUT + delimiter * (len(names) - 1)
+
+        quoted = rf'(?P<quoted>(?<=[{re.escape(delimiter)}\n])"[^"]*(?:""[^"]*)*")'
+        return re.sub(f"{quoted}|{lines.pattern}", mark, block)
 
     def _parse(self, block: str) -> tuple[Any, NDArray[np.int64]]:
         misfits: list[Any] = []

@@ -54,10 +54,11 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
     for number, (_, cells) in enumerate(under, len(above)):
         if wanted and wanted <= set(map(column_key, cells)):  # so what stood above it was a title
             names, place = cells, number
-        elif options.names and _moves_a_name(cells, names):
+        elif options.names and moves_a_name(cells, names):
             raise BadInput(f"{shown}: its header has another order than names=[...]. Mend the header, or drop names=.")
+    timed = [line for line, cells in above[:-1] if re.match(STAMP, cells[0]) and any(map(_NUMBER.fullmatch, cells[1:]))]
     for line, cells in above[:-1]:
-        if _could_be_row(cells, names, first, options):
+        if line in timed[:-1] or _could_be_row(cells, names, first, options):  # one such line may date the export
             raise BadInput(
                 f"{shown}, line {line}: this could be a row, but stands above the header. Move the header to the top, "
                 "or begin the line with #."
@@ -73,9 +74,11 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
     return Header(header.delimiter, names, under[-1][0] if under else header.lines)
 
 
-def _moves_a_name(cells: list[str], names: list[str]) -> bool:
+def moves_a_name(cells: list[str], names: list[str]) -> bool:
+    """Whether a name stands in another's place, with or without a unit after it."""
     keys = list(map(column_key, names))
-    return any(cell and cell in keys and cell != key for cell, key in zip(map(column_key, cells), keys, strict=False))
+    spellings = [{column_key(cell), column_key(re.split(r"[(\[]", cell)[0])} - {""} for cell in cells]
+    return any(key not in own and not own.isdisjoint(keys) for own, key in zip(spellings, keys, strict=False))
 
 
 def _read_cells(cells: list[str], names: list[str], options: Options) -> Iterator[tuple[str, list[str] | None]]:
