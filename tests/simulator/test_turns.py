@@ -11,7 +11,8 @@ from skerry.formats.chunks import CHUNKS_PREFIX
 from skerry.merge.align.log import LOGS_PREFIX
 from skerry.merge.align.steering import ORDERED, SHORT_OF_BYTES
 from skerry.merge.align.trainer_port import TrainerPort
-from tests.simulator.telling import run_to, status
+from skerry.merge.seal.proposer import UNCOVERED
+from tests.simulator.telling import contributors, run_to, status
 from tests.simulator.turns import (
     align_of,
     aligning,
@@ -271,3 +272,19 @@ def test_an_order_closes_aligning_with_the_last_model(when):
         assert fleet.finals[0].manifest.cut_short == ORDERED
         patiences = 10 if when == "while the cell is dark" else 1
         assert fleet.events("aligned")[0].time_s - began_s < patiences * fleet.plan.link.patience_s
+
+
+@pytest.mark.parametrize(
+    ("leaves", "returns", "ships"), [("early", False, False), ("early", True, True), ("last", False, True)]
+)
+def test_a_small_gain_does_not_ship_while_a_site_that_missed_the_passes_has_not_scored_it(leaves, returns, ships):
+    with aligning(4) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.8
+        run_to_pass(fleet, 2 if leaves == "early" else planned_passes(fleet) - 2)
+        heal = trouble.isolate([3])
+        run_to(fleet, "proposing")
+        fleet.run_for(fleet.plan.merge.grace_s / 2 if returns else HOUR_S)
+        heal()
+        contributors(fleet)
+        manifest = fleet.finals[0].manifest
+        assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else UNCOVERED)

@@ -179,6 +179,14 @@ def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch)
     assert found(8) == found(1) == (4, 1)
 
 
+@pytest.mark.parametrize(
+    ("sites", "unseen", "covers"), [(3, 0.25, False), (3, 0, True), (15, 0.06, True), (570, 0.05, True)]
+)
+def test_a_gain_of_four_points_does_not_make_up_for_one_unseen_site_of_four(sites, unseen, covers):
+    final, average = (Scored(1.0, Tally("classes", [[right] * 4, [100] * 4])) for right in (95, 91))
+    assert Withheld(sites=sites, final=final, average=average).covers(unseen) is covers
+
+
 def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
     def exploding(model, batch):
         model.weight.data *= 1e6

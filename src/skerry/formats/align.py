@@ -136,11 +136,20 @@ class Candidate(Struct, frozen=True, array_like=True):
     cells: tuple[int, ...]  # whose members made it, and hold its chunks
     adjusts: bool = False  # the passes tuned the loss as adjusted for each site's mix of classes
     maker: int | None = None  # a member whose own trainer made these very bytes
+    finished_by: bytes = b""  # like `shaped_by`, for the last few passes
 
     @property
     def shapers(self) -> list[int]:
-        bits = int.from_bytes(self.shaped_by, "little")
-        return [site for site in range(bits.bit_length()) if bits >> site & 1]
+        return _marked(self.shaped_by)
+
+    @property
+    def finishers(self) -> list[int]:
+        return _marked(self.finished_by)
+
+
+def _marked(bitmap: bytes) -> list[int]:
+    bits = int.from_bytes(bitmap, "little")
+    return [site for site in range(bits.bit_length()) if bits >> site & 1]
 
 
 class Outcome(Struct, frozen=True, array_like=True):

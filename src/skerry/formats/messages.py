@@ -250,6 +250,7 @@ class Assessment(Message, frozen=True):
     weight: int = 0  # in the average, of the sites that have scored
     withheld: Withheld | None = None
     declined: int = 0  # the weight of those that hold the correction and cannot score it
+    outside: int = 0  # the weight of those that have scored it, and were not in its last passes
 
 
 class Relay(Message, frozen=True, tag=14):

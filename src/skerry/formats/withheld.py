@@ -21,6 +21,9 @@ WORST_SITES = 5
 PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of the loss
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
+LONE_SITES = 4  # among no more, each may be alone in what it knows: see journal/bug-absent-site-is-unlearned.md
+FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
+SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
 _FEW_ROWS = 8  # a site with so few counts half in the ranking of the worst
 
 
@@ -139,6 +142,20 @@ class Withheld(Struct, frozen=True, array_like=True):
         doubt = DOUBT / math.sqrt(min(self._effective_rows, self.rows))
         doubt = max(doubt, MIX_DOUBT / math.sqrt(self.sites)) if self.wanted else doubt
         return math.isfinite(self.final.loss) and bool(evidence > min(MOST_DOUBT, doubt))
+
+    def covers(self, unseen: float) -> bool:
+        """Whether the gain outweighs what may be lost at sites with this share of the weight, which nobody has seen.
+
+        They could fall to the best constant's score. The more sites have judged, the less likely they differ from all.
+        """
+        risk = unseen * min(1.0, LONE_SITES / max(1, self.sites))
+        gain, stake, slight = self.gain, FORGOTTEN_LOSS, SLIGHT_SHARE
+        if self.final and self.final.tally and self.average and self.average.tally and not self.wanted:
+            tallies = self.final.tally, self.average.tally, self.average.tally.constant()
+            final, average, constant = ((each := tally.scores()).get("accuracy", each.get("r2")) for tally in tallies)
+            if final is not None and average is not None and constant is not None:
+                gain, stake, slight = final - average, average - constant, SLIGHT_POINTS
+        return risk * stake <= (1 - unseen) * max(0.0, gain) + slight
 
     @property
     def gain(self) -> float:

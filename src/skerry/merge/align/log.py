@@ -24,6 +24,7 @@ from skerry.waiting import Signal, until
 
 LOGS_PREFIX = "align"
 LINEAGE_BYTES = 8
+STRETCH_PASSES = 8
 ROUNDS_IN_MEMORY = 4  # besides those that are not yet on disk; peers and the trainer ask for little else
 SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but leave it when their bytes are gone
 MANY_SHARE = 0.25  # of the members: more absent ones are worth a wait
@@ -42,6 +43,7 @@ class Position:
     spent: frozenset[int] = frozenset()  # that have left for lack of bytes
     adders: frozenset[int] = frozenset()  # to any slice of the last round
     shapers: frozenset[int] = frozenset()  # to any pass
+    lately: tuple[frozenset[int], frozenset[int]] = frozenset(), frozenset()  # to the last two stretches of passes
     is_roll_call: bool = True  # the next round is one
     waits: int = 0  # the roll calls that have just found too few ready
     ready: int = 0  # at the last roll call
@@ -165,7 +167,9 @@ def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
     if is_empty:
         return end
     shapers = end.shapers if end.adders <= end.shapers else end.shapers | end.adders
-    return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers)
+    before, last = end.lately if end.passes % STRETCH_PASSES else (end.lately[1], end.adders)
+    lately = before, last if end.adders <= last else last | end.adders
+    return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers, lately=lately)
 
 
 def _changed(sites: frozenset[int], out: Sequence[Sequence[int]], into: Sequence[Sequence[int]]) -> frozenset[int]:

@@ -84,6 +84,7 @@ class Assessor:
             weight=weight * has_scored,
             withheld=withheld,
             declined=weight * (is_through and not has_scored),
+            outside=weight * bool(has_scored and candidate and self._context.me not in candidate.finishers),
         )
 
     def _is_through(self, candidate: Candidate | None) -> bool:

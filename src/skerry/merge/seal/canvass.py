@@ -68,6 +68,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         chunks=sum(part.chunks for part in parts),
         weight=sum(part.weight for part in parts),
         declined=sum(part.declined for part in parts),
+        outside=sum(part.outside for part in parts),
         withheld=pool(part.withheld for part in parts),
         outcome=max(outcomes, key=lambda each: (bool(each.candidates), outcomes[each]), default=None),
     )

@@ -3,7 +3,8 @@
 The survey keeps any one site's clock or budget from ending aligning: nothing follows it until a quorum has ended.
 Judging waits for what is merely late. It counts that time only while a quorum answers, and from the last progress.
 If sites with half of the weight stay away or cannot score, nothing shows that a correction suits their rows, and none
-is sealed. A site that cannot score says so, and is not waited for.
+is sealed. A site that cannot score says so, and is not waited for. Passes unlearn what only an absent site
+knows, and the others cannot see that. So where a site neither finished the passes nor scores, the gain must cover it.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ LEAST_TRAINERS_S = 600.0  # and for the sites that it needs, if the plan's time 
 OUT_OF_REACH = "too few sites could get the bytes of its last model"
 FORGOTTEN = "no site remembered how it had ended"
 UNSCORED = "sites with half of the weight or more did not score its last model"
+UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
 
 
 class Decided(Exception):
@@ -39,8 +41,10 @@ class Decided(Exception):
 
 
 class Proposer:
-    def __init__(self, context: Context, voter: Voter, total_weight: int, is_hurried: Callable[[], bool]) -> None:
-        self._context, self._voter, self._total_weight, self._is_hurried = context, voter, total_weight, is_hurried
+    def __init__(self, context: Context, voter: Voter, weights: list[int], is_hurried: Callable[[], bool]) -> None:
+        """`weights` has each site's in the average."""
+        self._context, self._voter, self._weights, self._is_hurried = context, voter, weights, is_hurried
+        self._total_weight = sum(weights)
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
@@ -95,9 +99,10 @@ class Proposer:
                     trouble = trouble or OUT_OF_REACH
                 elif not self._is_most(found.weight):
                     trouble = UNSCORED
-                elif _withheld(found).improves:
+                elif _withheld(found).improves and self._covers(candidate, found):
                     winners[candidate] = found
                 else:
+                    trouble = trouble or (UNCOVERED if _withheld(found).improves else None)
                     lost = replace(found, withheld=_withheld(found).without_candidate())
             if winners:
                 best = max(winners, key=lambda candidate: _withheld(winners[candidate]).gain)
@@ -120,7 +125,10 @@ class Proposer:
             has_moved = found.chunks > before.chunks or found.weight > before.weight
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
                 return found
-            if is_held and (self._is_most(found.weight) or not candidate):
+            is_enough = self._is_most(found.weight)
+            is_in_doubt = bool(candidate and _withheld(found).improves and not self._covers(candidate, found))
+            is_in_doubt &= found.weight + found.declined < self._total_weight  # more scores may come, and settle it
+            if is_held and ((is_enough and not is_in_doubt) or not candidate):
                 if not found.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
                 last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
@@ -132,7 +140,8 @@ class Proposer:
                 return found if is_held else None
             else:  # relays remember answers, so only this shows that a quorum is still there
                 await self._survey(hold_s)
-            self.awaited = "sites with half of the weight to score" if is_held else "a majority of cells to hold"
+            scorers = "the other sites in the average" if is_enough else "sites with half of the weight"
+            self.awaited = f"{scorers} to score" if is_held else "a majority of cells to hold"
             await asyncio.sleep(began + hold_s - now())
             stalled_s += hold_s
             hold_s = min(HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8))
@@ -161,6 +170,10 @@ class Proposer:
                 self._round = max(self._round, answer.slot.promised.round if answer.slot.promised else 0)
                 raise NoQuorum
         return answers
+
+    def _covers(self, candidate: Candidate, found: Assessment) -> bool:
+        unseen = self._total_weight - sum(self._weights[site] for site in candidate.finishers) - found.outside
+        return _withheld(found).covers(unseen / self._total_weight)
 
     def _is_most(self, weight: int) -> bool:
         return 2 * weight > self._total_weight

@@ -62,10 +62,11 @@ class Sealing:
     async def run(self, average: Manifest, align: Callable[[], Awaitable[Outcome]]) -> Seal:
         """Align, and return the decision once it is on disk. A latecomer may hear of it at any time."""
         context = self._context
-        weights = {entry.site: entry.weight for entry in average.contributors}
-        self._assessor.begin(weights.get(context.name(context.me), 0))
+        listed = {entry.site: entry.weight for entry in average.contributors}
+        weights = [listed.get(site.name, 0) for site in context.plan.sites]
+        self._assessor.begin(weights[context.me])
         is_over = self._voter.seal() or context.peers.sealed
-        await race(self._take_part(None if is_over else align, sum(weights.values())), self._learn())
+        await race(self._take_part(None if is_over else align, weights), self._learn())
         seal = self._voter.seal()
         assert seal
         self.began_at = self.began_at or now()
@@ -132,7 +133,7 @@ class Sealing:
         finally:
             fetcher.close()
 
-    async def _take_part(self, align: Callable[[], Awaitable[Outcome]] | None, total_weight: int) -> None:
+    async def _take_part(self, align: Callable[[], Awaitable[Outcome]] | None, weights: list[int]) -> None:
         context, assessor = self._context, self._assessor
 
         async def take_turns() -> None:
@@ -146,7 +147,7 @@ class Sealing:
             self._busy_until = now() + context.patience_s
         self.began_at = now()
         context.emit("sealing")
-        self._proposer = Proposer(context, self._voter, total_weight, self._is_hurried)
+        self._proposer = Proposer(context, self._voter, weights, self._is_hurried)
         order = proposers(context.plan)
         gaps = gaps_before(order.index(context.me))
         while True:
