@@ -2,6 +2,7 @@
 
 **Decision:** one paired test (`Withheld.improves`). The evidence is the candidate's lead over the average in standard errors, with one added for a
 lower loss and one taken off for a higher. It must pass 24 / √rows, or 3 if that is less.
+[Other rows now judge](bug-02-the-seal-judges-on-its-own-pick.md), and 24 has become 16.
 
 ## The problem
 

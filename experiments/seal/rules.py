@@ -3,7 +3,7 @@
     python -m experiments.seal.rules FOLDER...
 
 A run with a trail counts as 200: each draws its withheld rows anew, lets the shipped judge pick a pass by them, and
-asks the rules about that pass on those same rows. Other runs count once.
+asks the rules about that pass on as many other rows as the seal had. Other runs count once.
 """
 
 import pickle
@@ -17,6 +17,7 @@ import numpy as np
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored, Withheld
 from skerry.learning.align.judge import Judge, Losses
+from skerry.learning.align.withheld import BLOCK
 
 DRAWS = 200
 HARM, LARGE = 0.6, 5  # in points. The first is about two standard errors of the held-out gain
@@ -61,9 +62,11 @@ def samples(run, random):
         return
     trail = np.array(run["trail"], float)[:, [0, 1, 1]]
     gains = 100 * (trail[0, 1].mean() - trail[:, 1].mean(1)) / run["spread"]
+    steering = min(len(weights), sum(rows for rows, _, _ in average) // BLOCK)
     for _ in range(DRAWS):
-        drawn, judge = trail[:, :, np.sort(random.choice(trail.shape[2], len(weights), replace=False))], Judge()
-        losses = drawn[:, 0] @ weights / weights.sum()
+        rows = random.choice(trail.shape[2], len(weights) + steering, replace=False)
+        drawn, judge = trail[:, :, np.sort(rows[steering:])], Judge()
+        losses = trail[:, 0, rows[:steering]].mean(1)
         for number, loss in enumerate(losses):
             judge.keeps(number, Losses(has_withheld=1, withheld=loss, best=losses[judge.best_pass] - loss))
         yield sample(gains[judge.best_pass], weights, owners, drawn[0], drawn[judge.best_pass])

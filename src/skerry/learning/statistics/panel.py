@@ -25,6 +25,7 @@ LEAST_JUDGES = 3  # of two sites that differ, neither can be blamed
 FAR_SPREADS = 12.0
 SMALLER_UNIT = 100.0  # a column whose mean and spread have both shrunk by more is in another unit
 MANY_COLUMNS = 64  # a part with more is left out of a profile if it is about standard
+REFUSED_READINGS = "its readings are"  # how each reason to distrust a site's rows begins
 STANDARD = np.array([[0.0], [1.0]])
 
 
@@ -126,7 +127,7 @@ class Panel:
 
 def far_reason(column: str, how: str) -> str:
     remedy = "Mend its data, or list it under keep_outliers in [training]"
-    return f"its readings are far from the fleet's: {column} {how}. {remedy}"
+    return f"{REFUSED_READINGS} far from the fleet's: {column} {how}. {remedy}"
 
 
 def pooled(voters: Iterable[Profile], part: str, size: int) -> Moments:

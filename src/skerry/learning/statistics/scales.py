@@ -17,7 +17,7 @@ from torch import nn
 
 from skerry.formats.gossip import GossipPlan
 from skerry.learning.coding import decode
-from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, packed, pooled
+from skerry.learning.statistics.panel import LEAST_JUDGES, REFUSED_READINGS, Panel, Profile, far_reason, packed, pooled
 from skerry.tasks.conversion import column_name, scalers_of, screen_of
 from skerry.tasks.scaling.moments import Moments
 from skerry.tensors.scales import Floats, is_identity
@@ -28,7 +28,7 @@ LATE_SHARE = 0.25  # of the run
 QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
-UNJUDGED = "its readings are in raw units, and it never compared them with another site's"
+UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
 
 
 class Offer(Struct, array_like=True):

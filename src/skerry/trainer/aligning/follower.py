@@ -18,6 +18,7 @@ from skerry.merge.align.trainer_port import Begin, End, Offer, Order, Rest, Scor
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
+from skerry.trainer.aligning.admission import is_admitted
 from skerry.trainer.aligning.judging import Gradients, judge
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.initial import initial_weights
@@ -42,6 +43,8 @@ class Follower:
         offer = Offer()
         gradients = gradients if self._bundle.plan.training.hides(self._trainee.rows) else None
         while (schedule := self._schedule) and (order := self._exchange(offer)):
+            if gradients and isinstance(order, Begin | Score) and not is_admitted(self._bundle, self._trainee):
+                gradients = None
             offer = yield from self._obey(order, offer, schedule, gradients)
             del order
             if offer.tag is None or offer.handover:
