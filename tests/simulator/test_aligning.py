@@ -268,8 +268,9 @@ def test_a_region_that_goes_dark_is_found_in_a_few_rounds_time():
 
 def test_the_passes_do_not_wait_for_sites_that_never_came():
     with aligning(6) as (fleet, trouble):
-        for site in (4, 5):
-            trouble.crash(site, power_loss=True)
+        starts = [trouble.crash(site, power_loss=True) for site in range(6)]
+        for start in starts[:4]:  # so they have never heard of the others
+            start()
         assert has_all_passes(fleet)
         assert duration_s(fleet) < 1.5 * fleet.plan.align.expected_s
 

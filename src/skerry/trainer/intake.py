@@ -52,15 +52,11 @@ class Intake:
                     self._check_loop(sample)
             yield screened(self._trainee.model, batch)
 
-    def may_add_gradients(self, batches: Iterator[Any]) -> bool:
-        """A site that never trained was never judged, so it may only if its readings are about standard."""
-        trainee, training = self._trainee, self._bundle.plan.training
-        if trainee.refusal or trainee.steps or self._bundle.name in training.keep_outliers:
-            return not trainee.refusal
-        screen_of(trainee.model).measuring = True
+    def measure(self, batches: Iterator[Any]) -> None:
+        """For a site that has never trained, and so knows nothing of its own readings."""
+        screen_of(self._trainee.model).measuring = True
         deque(islice(batches, UNJUDGED_BATCHES), maxlen=0)
-        screen_of(trainee.model).measuring = False
-        return not trainee.mixer.scales.has_raw_readings
+        screen_of(self._trainee.model).measuring = False
 
     def _follow_fleet(self) -> None:
         has_flags = self._trainee.mixer.scales.has_flags

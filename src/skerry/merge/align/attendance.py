@@ -57,9 +57,9 @@ class Part:
         self._least_room_bytes = min(0, self._ledger.align_room) - self._overdraft_bytes
         self.changed.fire()
 
-    def missed_since(self, site: int) -> float:
-        """A restart forgets who was heard. But a site that is not in the average has nothing there to be unlearned."""
-        return -math.inf if site in self._excluded else self.began_at
+    def missed_since(self, site: int, heard_at: float) -> float:
+        """A restart forgets who was heard, but one that is not in the average either has probably never come."""
+        return heard_at if heard_at == -math.inf and site in self._excluded else max(heard_at, self.began_at)
 
     def leave(self) -> None:
         """For lack of bytes."""
@@ -173,7 +173,7 @@ class Attendance:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
         end, peers, part = self._log.end, self._context.peers, self._part
         since = now() - min(REBOOT_S, 2 * self._schedule.duration_s)
-        heard_at = (max(peers.heard_at(site, -math.inf), part.missed_since(site)) for site in end.absent - end.spent)
+        heard_at = (part.missed_since(site, peers.heard_at(site, -math.inf)) for site in end.absent - end.spent)
         return self._log.has_many_absent(end) and max(heard_at) > since
 
     def _roll_call_s(self) -> float:

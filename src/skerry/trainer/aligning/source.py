@@ -65,8 +65,10 @@ class GradientSource:
 
     def gradients(self, *, loop_is_running: bool) -> Gradients | None:
         bundle, trainee, reporter = self._bundle, self._trainee, self._reporter
-        if not self._intake.may_add_gradients(self._batches):
+        if trainee.refusal:
             return None
+        if not trainee.steps:
+            self._intake.measure(self._batches)
         if (loop := self.loop) is None:
             return self._task_gradients
         loop.is_running = loop_is_running
