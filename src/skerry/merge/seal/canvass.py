@@ -12,6 +12,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.poll import Poll
 from skerry.fleet.cells import majority, rotated
+from skerry.formats.align import Outcome
 from skerry.formats.messages import Accept, Assess, Assessment, Learn, Prepare, Relay, Relayed, Slot, Survey
 from skerry.formats.withheld import pool
 from skerry.waiting import Background, Signal, now, race, until
@@ -62,6 +63,13 @@ async def canvass(context: Context, request: Relay, *, spare_s: float = 0) -> di
 def added(parts: Collection[Assessment]) -> Assessment:
     """Its outcome is the commonest that has a model, so one lagging site does not choose what all fetch."""
     outcomes = Counter(part.outcome for part in parts if part.outcome)
+    models = Counter(each.candidates[0].digest for each in outcomes.elements() if each.candidates)
+
+    def rank(outcome: Outcome) -> tuple[int, int, int]:
+        """Sites that end a turn by themselves each name another maker of the same bytes."""
+        last = next(iter(outcome.candidates), None)
+        return models[last.digest] if last else 0, last.passes if last else 0, outcomes[outcome]
+
     return Assessment(
         ready=sum(part.ready for part in parts),
         pending=sum(part.pending for part in parts),
@@ -70,7 +78,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         declined=sum(part.declined for part in parts),
         outside=sum(part.outside for part in parts),
         withheld=pool(part.withheld for part in parts),
-        outcome=max(outcomes, key=lambda each: (bool(each.candidates), outcomes[each]), default=None),
+        outcome=max(outcomes, key=rank, default=None),
     )
 
 
