@@ -243,3 +243,9 @@ def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch)
     assert pool(sampled).sampled_rows == pool(sampled).rows > 0 and not pool(sampled).improves
     mixed = pool([sampled[0], withheld[1], sampled[2]])
     assert (mixed.rows, mixed.sampled_rows, mixed.weight) == (withheld[1].rows, 0, 6000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many judges are taken to stand for the absent")
+def test_a_gain_of_one_point_does_not_make_up_for_an_unseen_quarter_of_a_large_fleet():
+    final, average = (Scored(1.0, Tally("classes", [[right] * 4, [100] * 4])) for right in (92, 91))
+    assert not Withheld(sites=450, final=final, average=average).covers(0.25)

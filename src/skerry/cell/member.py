@@ -61,6 +61,9 @@ class Member:
                     self._clock.doubt()
                 return request.ceiling_bytes
 
+    def doubt_clock(self) -> None:
+        self._clock.doubt()
+
     async def _keep_clock_right(self) -> None:
         await self.caught_up.wait()
         await keep_clock_right(self._context, self._clock)

@@ -11,7 +11,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.cell.poll import Poll
-from skerry.formats.messages import Witness
+from skerry.formats.messages import ClockMoved, Witness
 from skerry.waiting import until
 
 LOOKS_A_RUN, LONGEST_LOOK_S = 256, 60.0
@@ -21,6 +21,7 @@ PAUSE_GROWTH = 1.25  # after each reading, so that a clock that keeps stepping c
 async def keep_clock_right(context: Context, clock: RunClock) -> None:
     look_s = min(LONGEST_LOOK_S, max(context.plan.link.patience_s, context.plan.cutoff_s / LOOKS_A_RUN))
     pause_s = context.plan.link.patience_s / 4
+    fellows = [peer for peer in context.members if peer != context.me]
     while True:
         is_ahead = clock.elapsed_s() < clock.cutoff_s
         await until(lambda: clock.is_doubted, clock.doubted, timeout_s=look_s if is_ahead else None)
@@ -30,7 +31,7 @@ async def keep_clock_right(context: Context, clock: RunClock) -> None:
             while not (offsets_s := await _readings(context, clock)):
                 await asyncio.sleep(pause_s := PAUSE_GROWTH * pause_s)
             if clock.set(offsets_s) and has_stepped:
-                context.peers.tell(context.members, Witness(0, clock_moved=True), Purpose.UPKEEP)
+                context.peers.tell(fellows, ClockMoved(), Purpose.UPKEEP)
             await asyncio.sleep(pause_s := PAUSE_GROWTH * pause_s)
 
 

@@ -40,8 +40,6 @@ class Voter:
                 vote = Vote(granted, incarnation, memory.restarts(), memory=memory.snapshot())
             case Witness():
                 site = peer
-                if request.clock_moved and peer != self._context.me:
-                    self._clock.doubt()
                 memory.witness(peer, request.ceiling_bytes, request.incarnation)
                 vote = Vote(True, incarnation, memory.restarts())
             case Prepare():

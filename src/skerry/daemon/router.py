@@ -98,6 +98,8 @@ class Router:
                 return await self._merge.sealing.answer(peer, request)
             case m.Join() | m.Witness() | m.Prepare() | m.Accept():
                 return await self._voter.vote(peer, request)
+            case m.ClockMoved():
+                self._member.doubt_clock()
             case m.Finish():
                 return await self._order.answer(request)
             case m.Learn():

@@ -90,7 +90,10 @@ class Join(Message, frozen=True, tag=1):
 class Witness(Message, frozen=True, tag=2):
     ceiling_bytes: Count
     incarnation: int = 0
-    clock_moved: bool = False  # the sender's run clock has, so the receiver should read its own again
+
+
+class ClockMoved(Message, frozen=True, tag=39):
+    """The sender's run clock has, so read yours again."""
 
 
 class Prepare(Message, frozen=True, tag=3):
@@ -275,6 +278,7 @@ Request = (
     Hello
     | Join
     | Witness
+    | ClockMoved
     | Prepare
     | Accept
     | Learn

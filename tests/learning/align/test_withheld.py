@@ -64,3 +64,9 @@ def test_small_sites_withhold_their_share_by_chance():
     assert max(counts) == 1
     assert 150 < sum(counts) < 250
     assert not any(len(withheld_rows(range(1), site=site, sites=1000, seed=1)[2]) for site in range(200))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are withheld by their place")
+def test_no_row_that_has_trained_is_withheld_once_others_are_put_before_it():
+    before, after = (withheld_rows(range(1000 + more), site=1, sites=4, seed=0) for more in (0, 1))
+    assert {row - 1 for row in after.judging if row} <= set(before.untrained)

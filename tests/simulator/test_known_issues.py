@@ -1,0 +1,91 @@
+"""Stories that still end badly. The README lists each under "Known issues"."""
+
+import pytest
+
+from simulator.faults import Trouble
+from simulator.fleet import simulate
+from simulator.plans import HOUR_S, Setting
+from tests.simulator.telling import DAY_S, contributors, run_to, status, story
+from tests.simulator.test_running_low import SMALL, spend
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def leave_too_little_for_three_copies(fleet):
+    merge = fleet.plan.merge
+    fleet.run_for(fleet.plan.cutoff_s - 300)
+    for site in range(8):
+        leaving_bytes = fleet.plan.budget.last_reserve_bytes + 2.5 * merge.contribution_bytes + merge.total_bytes
+        spend(fleet, site, round(leaving_bytes))
+
+
+def test_a_cell_that_is_short_of_bytes_finishes_if_nobody_dies():
+    with story(8) as (fleet, _):
+        leave_too_little_for_three_copies(fleet)
+        assert contributors(fleet) == set(range(8))
+
+
+@known("a cell that is short of bytes decides contributions that only their own sites hold")
+def test_one_death_does_not_stop_a_cell_that_is_short_of_bytes():
+    with story(8) as (fleet, trouble):
+        leave_too_little_for_three_copies(fleet)
+        run_to(fleet, "decided")
+        trouble.crash(int(fleet.events("decided")[0].fields["of"].removeprefix("site-")), power_loss=True)
+        assert contributors(fleet)
+
+
+@known("restarts use up the bytes that the merge needs")
+def test_a_fleet_that_keeps_restarting_in_the_merge_finishes():
+    with story(6, **SMALL) as (fleet, trouble):
+        run_to(fleet, "frozen")
+        for _ in range(30):
+            for start in [trouble.crash(site) for site in range(6)]:
+                start()
+            fleet.run_for(8)
+        assert contributors(fleet)
+
+
+@known("each lost disk forfeits bytes, and a site without any cannot ask for the model")
+def test_a_finished_site_that_loses_its_disk_twenty_times_gets_the_model_again():
+    with story(7, passes=None, **SMALL) as (fleet, trouble):
+        run_to(fleet, "prepaid", site=0)
+        for _ in range(20):
+            trouble.crash(0, disk="empty")()
+            fleet.run_for(HOUR_S)
+        assert status(fleet, 0).model_digest
+
+
+@known("a site with an empty disk must send a few kB to learn that it may send nothing")
+def test_a_spent_site_stays_within_its_cap_however_often_it_is_wiped():
+    with simulate(Setting(4, **SMALL).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(10)
+        spend(fleet, 0, leaving_bytes=0)
+        for _ in range(60):
+            trouble.crash(0, disk="empty")()
+            fleet.run_for(60)
+        assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes
+
+
+@known("only a finished site's own disk counts what it serves without a quorum")
+def test_a_finished_site_whose_disk_is_rolled_back_does_not_spend_its_prepaid_bytes_again():
+    with simulate(Setting(6, linger_s=10 * DAY_S, passes=None).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(10)
+        trouble.crash(5)
+        run_to(fleet, "prepaid", site=0)
+        fleet.run_for(60)
+        server, latecomer, backed_up_s = fleet.machines[0], fleet.machines[5], fleet.now_s
+        for site in range(1, 5):
+            trouble.crash(site)
+        for _ in range(12):
+            trouble.crash(0)
+            server.control_db = server.control_db.as_of(backed_up_s)
+            fleet.start(server)
+            trouble.crash(5)
+            latecomer.control_db, latecomer.piece_db = latecomer.control_db.as_of(-1), latecomer.piece_db.as_of(-1)
+            fleet.start(latecomer)
+            fleet.run_for(HOUR_S)
+        assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes
