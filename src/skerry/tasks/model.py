@@ -26,6 +26,7 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, release, scalers_of
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
+from skerry.tasks.overlaps import check_no_overlaps
 from skerry.tasks.parent import Parent
 from skerry.tasks.portable import PortableArithmetic
 from skerry.tasks.tracing.layout import traced
@@ -134,6 +135,7 @@ def layout_of(model: nn.Module) -> Layout:
             raise BadInput(f"The model's {name} cannot be averaged. Keep only dense, real tensors in its state dict.")
         memory = (tensor.data_ptr(), tensor.shape, tensor.stride(), tensor.dtype) if tensor.numel() else name
         tied.setdefault(memory, (tensor, []))[1].append(name)
+    check_no_overlaps(model.state_dict(keep_vars=True))
     if not any(tensor.requires_grad for tensor, _ in tied.values()):
         raise BadInput("The model has nothing to train. Give it at least one parameter that requires a gradient.")
     return Layout(
