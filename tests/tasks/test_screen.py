@@ -121,6 +121,8 @@ def in_place(x):
     return x
 
 
+FILL = nn.Parameter(torch.tensor([8.0, 1400, 0]))
+MEANS = nn.Parameter(FILL.detach().clone(), requires_grad=False)
 MASKS = {
     "where": lambda x: torch.where(x == -9999, 0, x),
     "with its mask": lambda x: torch.cat([x.masked_fill(gaps := x < -999, 0), gaps.float()], 1),
@@ -132,6 +134,13 @@ MASKS = {
     "on a copy": lambda x: MASKS["where"](copy.deepcopy(x)),
     "compiled": lambda x: torch.compile(MASKS["where"], backend="aot_eager")(x),
     "after dropout": lambda x: nn.functional.dropout(x, 0.3).relu(),
+    "a threshold": lambda x: nn.functional.threshold(x, -9000, 0),
+    "in a parameter's type": lambda x: MASKS["where"](x.to(FILL).type_as(FILL)),
+    "behind a token": lambda x: MASKS["where"](torch.cat([FILL[None], x])),
+    "the second of two learned fills": lambda x: torch.where((y := torch.where(x == 999, FILL, x)) == -9999, FILL, y),
+    "after frozen means": lambda x: (z := (x - MEANS) / 200).where(z > -50, 0),
+    "a clamp after a learned shift": lambda x: ((x - FILL.view(1, 3)) / 200).clamp(-5, 5),
+    "on inputs with a gradient": lambda x: MASKS["where"](x.clone().requires_grad_()),
 }
 
 
@@ -143,18 +152,48 @@ def with_codes(screen, seed, code=-9999):
 
 @pytest.mark.parametrize("name", MASKS)
 def test_weights_meet_what_the_users_own_code_makes_of_a_code(name):
-    screen, gain = Screen(), nn.Parameter(torch.ones(()))
+    check_mask(MASKS[name])
+
+
+def into_a_plain_tensor(x):
+    padded = torch.zeros(40, 3)
+    padded[:32] = x
+    return MASKS["where"](padded)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="only the pulled-in readings get out of a batch's tensor"
+)
+@pytest.mark.parametrize("mask", [lambda x: MASKS["where"](torch.from_numpy(x.numpy())), into_a_plain_tensor])
+def test_a_mask_sees_a_code_after_the_readings_have_left_their_tensor(mask):
+    check_mask(mask)
+
+
+def check_mask(mask):
+    screen = Screen()
     for seed in range(8):
-        results = []
+        results, gradients = [], []
         for x in with_codes(screen, seed):
             torch.manual_seed(0)
-            results.append(gain * MASKS[name](x))
+            masked = mask(x)
+            layer = nn.Linear(masked.shape[1], 4, dtype=masked.dtype)
+            results.append(layer(masked))
+            gradients.append(torch.autograd.grad(results[-1].sum(), [layer.weight, FILL], materialize_grads=True))
         assert type(results[1]) is torch.Tensor and results[1].equal(results[0])
+        torch.testing.assert_close(*gradients)
+
+
+def test_a_model_that_only_scales_each_reading_learns_from_the_pulled_in_ones():
+    (_, tamed), gain = with_codes(Screen(), 0), nn.Parameter(torch.ones(3))
+    loss = (tamed * gain).mean()
+    loss.backward()
+    assert loss.item() == pytest.approx(tamed.numpy().mean())
+    torch.testing.assert_close(gain.grad, torch.from_numpy(tamed.numpy()).mean(0) / 3)
 
 
 def test_a_mask_for_one_code_lets_no_other_through():
     _, tamed = with_codes(Screen(), 0, code=999999)
-    assert (nn.Parameter(torch.ones(())) * MASKS["where"](tamed)).max() < 5000
+    assert nn.functional.linear(MASKS["where"](tamed), nn.Parameter(torch.eye(3))).max() < 5000
 
 
 def test_a_norm_without_weights_meets_a_wild_batch_once_and_pulled_in():

@@ -1,9 +1,11 @@
 """Wild readings that are pulled in for the weights, while the user's own code can still tell what they were.
 
 A model, a loss or a loop may deal with a code itself, as in `torch.where(x == -9999, 0, x)` or `x.clamp(min=0)`, and
-the shipped model then meets whatever that gives. So up to the first weight, all that is done to a batch is also done to
-the readings as they were, and to ones half as wild. A result that is no float, such as a mask or an index, goes by the
-readings as they were. And where half as wild gives the very same value, the code has dealt with it, and that counts.
+the shipped model then meets whatever that gives. So up to the first layer, all that is done to a batch is also done to
+the readings as they were, and to milder ones. A result that is no float, such as a mask or an index, goes by the
+readings as they were. And where the milder ones give the very same value, the code has dealt with it, and that counts.
+
+A parameter that only gives a type, fills a gap, or shifts and scales each reading is no layer: a mask may still follow.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -16,16 +18,21 @@ from torch import Tensor, nn
 from skerry.data.nested import leaves, with_leaves
 from skerry.tasks.undo import random_state_kept
 
+MILDER = 1 / 16  # of the way from a reading to where it is pulled in
+PLACING = {"to", "type_as", "view_as", "expand_as", "reshape_as", "cat", "concat", "concatenate", "stack"}
+PLACING |= {"where", "masked_fill", "masked_scatter", "index_put", "setitem"}
+ARITHMETIC = {"add", "sub", "rsub", "mul", "div", "maximum", "minimum", "clamp", "clip", "lerp", "addcmul"}
+
 
 class Tamed(Tensor):
     """Outside PyTorch's operations, as in NumPy or TorchScript, it is just the readings that were pulled in."""
 
-    versions: tuple[Tensor, Tensor, Tensor]  # pulled in, half as wild, and as they were
+    versions: tuple[Tensor, Tensor, Tensor]  # pulled in, milder, and as they were
 
     @staticmethod
     def of(pulled_in: Tensor, raw: Tensor) -> Tensor:
-        half = torch.where(pulled_in == raw, raw, pulled_in / 2 + raw / 2)
-        return cast(Tensor, _joined(pulled_in, half, raw.clone()))
+        milder = torch.where(pulled_in == raw, raw, pulled_in * MILDER + raw * (1 - MILDER))
+        return cast(Tensor, _joined(pulled_in, milder, raw.clone()))
 
     @classmethod
     def __torch_function__(
@@ -39,9 +46,9 @@ class Tamed(Tensor):
             return func(*positional, **named)
 
         wilder = []
-        if not any(_learns(_version(leaf, 0, lambda plain: plain)) for leaf in given):
+        if not _is_layer(func, given):
             for version in (1, 2):
-                with suppress(Exception), random_state_kept():
+                with suppress(Exception), random_state_kept(), torch.no_grad():
                     wilder.append(list(leaves(result_on(version, Tensor.clone))))  # `func` may write to its arguments
         result = result_on(0, lambda plain: plain)
         if [len(each) for each in wilder] != [len(found := list(leaves(result)))] * 2:
@@ -61,17 +68,22 @@ def _version(leaf: Any, version: int, other: Callable[[Tensor], Tensor]) -> Any:
     return leaf.versions[version] if isinstance(leaf, Tamed) else other(leaf) if isinstance(leaf, Tensor) else leaf
 
 
-def _learns(leaf: object) -> bool:
-    return isinstance(leaf, nn.Parameter) or (isinstance(leaf, Tensor) and leaf.requires_grad)
+def _is_layer(func: Any, given: Sequence[object]) -> bool:
+    plain = (leaf for leaf in given if isinstance(leaf, Tensor) and not isinstance(leaf, Tamed))
+    learned = [leaf for leaf in plain if isinstance(leaf, nn.Parameter) or leaf.requires_grad]
+    name = getattr(func, "__name__", "").strip("_")
+    are_parameters = all(isinstance(leaf if leaf._base is None else leaf._base, nn.Parameter) for leaf in learned)
+    return bool(learned) and name not in PLACING and not (name in ARITHMETIC and are_parameters)
 
 
-def _joined(pulled_in: Any, half: Any, raw: Any) -> Any:
-    if not isinstance(pulled_in, Tensor) or _learns(pulled_in) or pulled_in.is_sparse or pulled_in.shape != raw.shape:
+def _joined(pulled_in: Any, milder: Any, raw: Any) -> Any:
+    if type(pulled_in) is not Tensor or pulled_in.is_sparse or pulled_in.shape != getattr(raw, "shape", None):
         return pulled_in
     if not pulled_in.is_floating_point():
         return raw
-    if half.shape == raw.shape and (is_dealt_with := (half == raw) & (pulled_in != raw) & raw.isfinite()).any():
-        pulled_in.copy_(torch.where(is_dealt_with, raw, pulled_in))
+    if milder.shape == raw.shape and (is_dealt_with := (milder == raw) & (pulled_in != raw) & raw.isfinite()).any():
+        mended = torch.where(is_dealt_with, raw, pulled_in)
+        pulled_in = mended if pulled_in.requires_grad else pulled_in.copy_(mended)  # which may be a view
     tamed = pulled_in.as_subclass(Tamed)
-    tamed.versions = pulled_in, half, raw
+    tamed.versions = pulled_in, milder, raw
     return tamed
