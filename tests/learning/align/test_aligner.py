@@ -122,8 +122,9 @@ def test_cells_that_take_turns_tell_what_was_forgotten_since_their_last():
     assert fleet.worst_accuracy() > 0.95
 
 
-def test_a_tensor_with_a_side_longer_than_a_pass_is_aligned_in_blocks():
-    torch.manual_seed(0)
+@pytest.mark.parametrize("seed", [0, 1, 3])
+def test_a_tensor_with_a_side_longer_than_a_pass_is_aligned_in_blocks(seed):
+    torch.manual_seed(seed)
     rows = [(5000 * site + torch.randint(20, (ROWS,)), torch.full((ROWS,), site)) for site in range(SITES)]
     fleet = Fleet(nn.Embedding(20_000, SITES), rows, passes=150, models=1.2)
     assert fleet.plan.each_pass.total_bytes < 2000
