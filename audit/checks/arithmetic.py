@@ -1,13 +1,14 @@
 """Both models, from docs/formats.md, for float32 weights and small buffers such as the audit's task has."""
 
 import math
+from functools import partial
 
 import msgspec
 import numpy as np
 import zstandard
 from blake3 import blake3
 
-from audit.checks.grid import bits_of, integers, read_grid
+from audit.checks.grid import add_grids, bits_of, integers, read_grid
 
 CHUNK_VALUES = 8192
 
@@ -68,9 +69,12 @@ def average(plan, initial, cells):
     model = {}
     for position, (kind, tensors) in enumerate(bands(plan)):
         sizes = [math.prod(tensor["shape"]) for tensor in tensors]
-        total = sum(
-            sum(read_band(pieces, position, kind, sizes) * (1 if kind == "grid" else w) for w, pieces in cell)
-            for cell in cells
+        add = partial(add_grids, sizes=sizes, pieces=plan["merge"]["pieces"]) if kind == "grid" else sum
+        total = add(
+            [
+                add([read_band(pieces, position, kind, sizes) * (1 if kind == "grid" else w) for w, pieces in cell])
+                for cell in cells
+            ]
         )
         for tensor, part in zip(tensors, np.split(total, np.cumsum(sizes)[:-1], axis=-1), strict=True):
             start = initial[tensor["name"]]

@@ -1,6 +1,7 @@
 """The grid band of a contribution, read bit by bit as docs/formats.md describes it."""
 
 import math
+from fractions import Fraction
 from itertools import accumulate, groupby, islice
 
 import numpy as np
@@ -8,24 +9,42 @@ import numpy as np
 
 def read_grid(segments, sizes):
     """Three rows of Python integers in units of 2 ** -256: each value's multiple, its fade and its spacing."""
-    size, pieces = sum(sizes), len(segments)
-    each = math.ceil(size / pieces)
-    run = math.ceil(each / max(1, min(8, each // 128), math.ceil(each / 1024)))
-    tensor_at, band = np.repeat(range(len(sizes)), sizes), np.zeros((3, size), object)
-    for p, (level, width, body) in enumerate(segments):
+    band = np.zeros((3, sum(sizes)), object)
+    for (level, width, body), tensors in zip(segments, shares(sizes, len(segments)), strict=True):
         if not width:
             continue
-        starts = (run * (r * pieces + (p + r * (r + 1) // 2) % pieces) for r in range(math.ceil(each / run)))
-        places = [place for start in starts for place in range(start, min(start + run, size))]
-        tensors = [list(group) for _, group in groupby(places, tensor_at.__getitem__)]
         bits = bits_of(body)
         offsets, fades = integers(bits, len(tensors)), integers(bits, len(tensors))
-        multiples = iter(integers(bits, len(places)))
+        multiples = iter(integers(bits, sum(map(len, tensors))))
         for group, offset, fade in zip(tensors, offsets, fades, strict=True):
             band[0, group] = np.array([q << 256 + level + offset for q in islice(multiples, len(group))], object)
             band[1, group] = fade << 256 + level + offset
             band[2, group] = 1 << 256 + level + offset
     return band
+
+
+def shares(sizes, pieces):
+    """For each piece, the places that it has of each of its tensors."""
+    size, tensor_at = sum(sizes), np.repeat(range(len(sizes)), sizes)
+    each = math.ceil(size / pieces)
+    run = math.ceil(each / max(1, min(8, each // 128), math.ceil(each / 1024)))
+    for p in range(pieces):
+        starts = (run * (r * pieces + (p + r * (r + 1) // 2) % pieces) for r in range(math.ceil(each / run)))
+        places = [place for start in starts for place in range(start, min(start + run, size))]
+        yield [list(group) for _, group in groupby(places, tensor_at.__getitem__)]
+
+
+def add_grids(terms, sizes, pieces):
+    """The sum of bands from `read_grid`, rounded where their spacings are far apart."""
+    total = sum(terms, np.zeros((3, sum(sizes)), object))
+    for group in (group for share in shares(sizes, pieces) for group in share):
+        if spacings := [term[2, group[0]] for term in terms if term[:2, group].any()]:
+            mean = sum(spacings) // len(spacings)
+            spacing = min(spacings) if mean < 2 * min(spacings) else 1 << (3 * mean // 2).bit_length() - 1
+            for row in total[:2]:
+                row[group] = np.array([round(Fraction(number, spacing)) * spacing for number in row[group]], object)
+            total[2, group] = spacing
+    return total
 
 
 def bits_of(body):

@@ -5,7 +5,7 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from audit.checks.grid import read_grid
+from audit.checks.grid import add_grids, read_grid
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tensors import rice
 from skerry.tensors.codec import Codec
@@ -96,9 +96,10 @@ def test_lossless_equals_a_plain_loop(weights, pieces, seed):
     st.integers(1, 9),
     st.integers(1, 200),
 )
-def test_rounded_sums_are_exact_whatever_the_weights_and_scales(sites, bits, pieces, size):
+@pytest.mark.parametrize("version", [2, 3])
+def test_rounded_sums_are_exact_whatever_the_weights_and_scales(version, sites, bits, pieces, size):
     layout = Layout((TensorSpec("w", (size,), "float64"),))
-    codec, initial = Codec(layout, bits, pieces), {"w": np.zeros(size)}
+    codec, initial = Codec(layout, bits, pieces, version=version), {"w": np.zeros(size)}
     weights = [weight for weight, _ in sites]
     contributions = [
         codec.encode(trained(layout, initial, site, 10.0**scale), initial, weight, weight, site)
@@ -107,7 +108,12 @@ def test_rounded_sums_are_exact_whatever_the_weights_and_scales(sites, bits, pie
     assert all(sum(map(len, contribution)) <= codec.sizes.contribution_bytes for contribution in contributions)
     totals = add(codec, contributions, weights, [range(0, len(sites), 2), [], range(1, len(sites), 2)])
     final = codec.assemble(totals, sum(weights), initial)["w"]
-    exact = sum(grid_values(contribution, [size]) for contribution in contributions)
+    terms = [read_grid([msgspec.msgpack.decode(piece)[-1] for piece in each], [size]) for each in contributions]
+    exact = sum(terms)[:2]
+    if version == 3:
+        rounded = add_grids([add_grids(terms[cell::2], [size], pieces) for cell in (0, 1)], [size], pieces)[:2]
+        assert (abs(rounded - exact) <= 1.5 * np.max(terms, axis=0)[2]).all()
+        exact = rounded
     assert grid_values(totals, [size]).tolist() == exact.tolist()
     assert final.tolist() == [float(value) / 2**256 / sum(weights) for value in exact[0]]
 
@@ -262,7 +268,7 @@ def test_a_large_buffer_that_changes_costs_the_weights_no_precision(dtype):
     assert np.std(final["w"] - still["w"]) < 1.3 * np.std(planned["w"] - still["w"])
     error = (final["queue"] - changed["queue"]) / np.std(changed["queue"])
     assert np.std(error) < 0.015
-    assert np.abs(error).max() <= (0.05 if dtype == "float32" else 0)
+    np.testing.assert_allclose(final["queue"], changed["queue"], rtol=0, atol=0.1 if dtype == "float32" else 0)
 
 
 def test_an_untrained_site_leaves_the_model_as_it_was():

@@ -14,6 +14,7 @@ from torch import Tensor, nn
 
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.core import Core
+from skerry.learning.masks import masks_kept, masks_of
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.structure import followed_by, tables_of
 from skerry.learning.transforms.clip import Clip
@@ -43,6 +44,7 @@ class FleetSGD(torch.optim.Optimizer):
         self._tables = [table.weight for table in tables_of(model)]
         self._normalised = [layer.weight for layer, _ in followed_by(model, NORMS)]
         self._scales = initial_scales(self._weights, len(self._matrices), settings.vector_scale)
+        self._masked = [(weight, masks_of(weight)) for weight in self._weights]
         self.confine(Core(model))
 
     def confine(self, core: Core) -> None:
@@ -66,8 +68,9 @@ class FleetSGD(torch.optim.Optimizer):
         for update in updates:
             self._state_of(update.weight)["steps"] += 1
         step = Step(updates, self.param_groups[0]["lr"], progress, fleet_labels)
-        for transform in self._chain:
-            transform.apply(step)
+        with masks_kept(self._masked):
+            for transform in self._chain:
+                transform.apply(step)
         for update in updates:
             self._core.of(update.weight).add_(update.direction, alpha=-step.rate * update.size)
         return True

@@ -22,6 +22,7 @@ from skerry.merge.keeping.placement import Placement
 from skerry.merge.learner import Learner, NothingToContribute, Offload, Trained
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.tensors.codec import Codec
+from skerry.tensors.fidelity import Unfit
 from skerry.waiting import now, race, until
 
 FROZEN = "frozen"  # a series whose one piece is the record of this site's contribution
@@ -145,6 +146,6 @@ class Store:
             pieces = await self._offload(
                 lambda: self._codec.encode(trained.state, initial, trained.weight, trained.typical_weight, seed)
             )
-        except ValueError as error:
-            raise NothingToContribute("its weights were not finite") from error
+        except Unfit as error:
+            raise NothingToContribute(str(error)) from error
         return pieces, await self._offload(lambda: contribution_digest(pieces))

@@ -90,8 +90,8 @@ class Options:
 
     def _at(self, bits: float | None, core_values: int, aligning: bool) -> Option:
         request, costs = self._request, self._costs
-        layout, gossiping = with_core(request.layout, core_values or None), request.gossip_method != "none"
-        sizes = Sizes(layout, bits, self._pieces, gossiping=gossiping)
+        layout = with_core(request.layout, core_values or None)
+        sizes = Sizes(layout, bits, self._pieces)
         budget = self._budget(sizes, aligning)
         window_s = costs.window_s(costs.floor_s(sizes, self._batch_bytes), self._pieces)
         merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
@@ -123,12 +123,14 @@ class Options:
         """Set aside what a run can do without, as far as it has bytes free, and return how much that took.
 
         The cost of restarts does not shrink with the contribution, as that of repairs does, so they get more slack. A
-        last holder gets one contribution that it may have wasted. The observer gets enough for a snapshot.
+        last holder gets one contribution that it may have wasted. The observer gets enough for a snapshot. What
+        uneven weights add to the total would otherwise come out of the slack for repairs, which is always larger.
         """
         free_bytes = max(0, free_bytes)
         restart_bytes = self._costs.catch_up_bytes + budget.tranche_bytes // 2
         slack_bytes = min(RESTARTS * restart_bytes, round(MOST_RESTARTS_SHARE * free_bytes))
         slack_bytes += min(self._costs.bulk_bytes(sizes.contribution_bytes, self._batch_bytes), free_bytes // 3)
+        slack_bytes += min(self._costs.bulk_bytes(sizes.uneven_bytes(), self._batch_bytes), free_bytes // 6)
         snapshot_bytes = round(SNAPSHOT_ALLOWANCE * Sizes(layout, SNAPSHOT_BITS, 1).contribution_bytes)
         lacking_bytes = min(snapshot_bytes, self._budget_bytes // 40) - budget.observer_bytes
         watching_bytes = max(0, min(lacking_bytes, free_bytes // 4))

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.tensors import rice
 from skerry.tensors.band import difference, move_floats
+from skerry.tensors.masks import undecayed
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
 from skerry.tensors.state import State
 
@@ -83,7 +84,7 @@ class _Grid:
     """A tensor is rounded in proportion to its change, with a bit more for each factor of four fewer values."""
 
     def __init__(self, tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any], largest: int) -> None:
-        self._now, self._before = now.reshape(-1), before.reshape(-1)
+        self._now, self._before = undecayed(now, before).reshape(-1), before.reshape(-1)
         changes = difference(self._now, self._before, np.float32)
         self._peak, self.moved = float(np.abs(changes).max()), int(np.count_nonzero(changes))
         if not math.isfinite(self._peak):

@@ -8,14 +8,16 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors.band import Arrays, Band
+from skerry.tensors.fidelity import Unfit
 from skerry.tensors.planes import MalformedPiece, Segment, pack, unpack
 from skerry.tensors.state import State
 
 _FLOAT64 = np.dtype(np.float64)
+_LARGEST = np.float64(2.0**900)  # times any fleet's weight, a smaller value is still finite
 
 
 class ValueBand(Band):
-    """The tensors' own values, which all have one dtype."""
+    """The tensors' own values, which all have one dtype. A mask that no sum could take travels as 0, and stays."""
 
     def __init__(self, tensors: Sequence[TensorSpec], pieces: int, dtype: str) -> None:
         super().__init__(tensors, pieces)
@@ -23,8 +25,8 @@ class ValueBand(Band):
 
     def encode(self, state: State, initial: State) -> list[Segment]:
         flat = self._flatten(state, initial)
-        if not np.isfinite(flat).all():
-            raise ValueError("a contribution must be finite")
+        if not _is_summable(flat).all():
+            raise Unfit("its weights were not finite")
         return [_pack(flat[self.places(piece)]) for piece in range(self.pieces)]
 
     def add_parts(self, piece: int, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
@@ -48,11 +50,15 @@ class ValueBand(Band):
     def _flatten(self, state: State, initial: State) -> NDArray[Any]:
         flat = self.blank(self.dtype)
         for tensor, view in self.views(flat):
-            view[:] = state[tensor.name].reshape(-1)
+            now, before = state[tensor.name].reshape(-1), initial[tensor.name].reshape(-1)
+            np.copyto(view, now, where=_is_summable(before) | np.isnan(now))
         return flat
 
     def _unflatten(self, flat: NDArray[Any], initial: State) -> Arrays:
-        return {tensor.name: view.reshape(tensor.shape) for tensor, view in self.views(flat)}
+        state = {tensor.name: view.reshape(tensor.shape) for tensor, view in self.views(flat)}
+        for name, values in state.items():
+            np.copyto(values, initial[name], where=~_is_summable(initial[name]))
+        return state
 
     def _unpack(self, segments: Sequence[Segment], dtype: np.dtype[Any]) -> NDArray[Any]:
         """One row of values for each segment."""
@@ -78,6 +84,10 @@ class ChangeBand(ValueBand):
 
     def _unflatten(self, flat: NDArray[Any], initial: State) -> Arrays:
         return self.moved(initial, flat)
+
+
+def _is_summable(values: NDArray[Any]) -> NDArray[np.bool_]:
+    return np.asarray(np.abs(values) < _LARGEST)
 
 
 def _pack(values: NDArray[Any]) -> Segment:

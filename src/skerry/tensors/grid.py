@@ -7,7 +7,11 @@ A contribution gives weight x (state - initial) as
 with a multiple for each value, and an exponent and a fade for each tensor in each piece. The fade carries what weight
 decay has done to values that learned nothing, whose multiples are then zero and cost next to nothing. Because the
 weight is folded in first and all grids are powers of two, any sum of contributions has the same form. `rounding` makes
-contributions, and this module only adds them, without loss.
+contributions, and this module only adds them.
+
+An exact sum needs the finest grid among its terms, so one site with a thousandth of the others' rows would add ten bits
+to every value. So where the mean of the terms' spacings is twice the finest or more, the sum is rounded to a spacing
+near that mean. No site could do that to its own contribution, since it does not know which others will be in the sum.
 """
 
 import math
@@ -59,7 +63,8 @@ class Multiples(NamedTuple):
 class GridBand(Band):
     """Deals runs of neighbouring values, not single ones, so that a piece has few tensors and keeps their structure."""
 
-    def __init__(self, tensors: Sequence[TensorSpec], pieces: int) -> None:
+    def __init__(self, tensors: Sequence[TensorSpec], pieces: int, rounds_sums: bool = True) -> None:
+        self._rounds_sums = rounds_sums
         self._bounds = np.cumsum([0, *(tensor.size for tensor in tensors)])
         count = math.ceil(self._bounds[-1] / pieces)
         rounds = max(1, min(_USUAL_ROUNDS, count // _SHORTEST_RUN), math.ceil(count / _LONGEST_RUN))
@@ -74,7 +79,8 @@ class GridBand(Band):
 
     def add_parts(self, piece: int, parts: Sequence[Segment], weights: Sequence[int]) -> Segment:
         share = self.share(piece)
-        return _added([_unpacked(part, share) for part in parts if part.width or part.body], share).pack(share)
+        terms = [_unpacked(part, share) for part in parts if part.width or part.body]
+        return _added(terms, share, rounded=self._rounds_sums).pack(share)
 
     def add_sums(self, piece: int, sums: Sequence[Segment], total_weight: int) -> Segment:
         return self.add_parts(piece, sums, ())
@@ -115,8 +121,8 @@ def _unpacked(segment: Segment, share: Share) -> Multiples:
     return Multiples(offsets + segment.level, fades, values)
 
 
-def _added(terms: Sequence[Multiples], share: Share) -> Multiples:
-    """The exact sum. Each tensor takes the finest grid among the terms in which it is not all zero."""
+def _added(terms: Sequence[Multiples], share: Share, *, rounded: bool) -> Multiples:
+    """Each tensor's grid follows from those of the terms in which it is not all zero."""
     if not terms:
         return Multiples(*(np.zeros(0, np.int64),) * 3)
     exponents, fades, values = (np.array(column) for column in zip(*terms, strict=True))
@@ -127,4 +133,17 @@ def _added(terms: Sequence[Multiples], share: Share) -> Multiples:
     # Sites whose weights or changes differ by many orders of magnitude need Python's unbounded integers.
     if largest.bit_length() + shifts.max() + len(terms).bit_length() > rice.WORD_BITS:
         shifts = shifts.astype(object)
-    return Multiples(finest, (fades << shifts).sum(axis=0), (values << shifts.repeat(share.lengths, 1)).sum(axis=0))
+    total = Multiples(finest, (fades << shifts).sum(axis=0), (values << shifts.repeat(share.lengths, 1)).sum(axis=0))
+    mean_spacings = (np.ldexp(1.0, exponents) * used).sum(axis=0) / np.maximum(used.sum(axis=0), 1)
+    dropped = (np.frexp(1.5 * mean_spacings)[1] - 1 - finest) * (mean_spacings >= np.ldexp(2.0, finest))
+    if not (rounded and dropped.any()):
+        return total
+    bits = dropped.astype(shifts.dtype)
+    return Multiples(finest + dropped, _nearest(total.fades, bits), _nearest(total.values, bits.repeat(share.lengths)))
+
+
+def _nearest(numbers: rice.Integers, bits: rice.Integers) -> rice.Integers:
+    """To `numbers` over 2 ** `bits`. Ties go to the even one."""
+    whole = numbers >> bits
+    nearest: rice.Integers = whole + (2 * (numbers - (whole << bits)) + (whole & 1) > 1 << bits)
+    return nearest

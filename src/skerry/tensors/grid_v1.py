@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors.band import Arrays, Band
+from skerry.tensors.fidelity import Unfit
 from skerry.tensors.planes import Segment, pack, unpack
 from skerry.tensors.state import State
 
@@ -45,7 +46,7 @@ class GridBandV1(Band):
             view *= self._magnification(tensor)
         peak = weight * float(max(flat.max(), -flat.min()))
         if not math.isfinite(peak):
-            raise ValueError("a contribution must be finite")
+            raise Unfit("its weights were not finite")
         finest = (math.frexp(peak)[1] - _MOST_BITS) * LEVELS_PER_BIT
 
         def rounded(level: int, step: int = 1) -> Iterator[Segment]:

@@ -3,6 +3,8 @@
 A contribution's *level* is the base-2 logarithm of its grid's spacing. Each tensor has an offset from that level, and
 each piece rounds the result to a whole exponent from its own phase. So a size can lie anywhere between whole bits.
 
+Whatever the level, no tensor's step exceeds the one that `fidelity` allows it for what it has learned.
+
 Sites round together: for each value their thresholds are spread evenly over the unit interval, where independent ones
 would clump (Suresh et al. 2022, "Correlated quantization for distributed mean estimation"). Each site's rounding is
 still unbiased, whatever the others do. But where sites hold similar values, their errors cancel. journal/encodings.md
@@ -18,7 +20,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.tensors.band import chunks
+from skerry.tensors.fidelity import Unfit
 from skerry.tensors.grid import GridBand, Multiples, fade_unit
+from skerry.tensors.masks import HUGE, masks_in, unmasked
 from skerry.tensors.planes import Segment
 from skerry.tensors.state import State
 
@@ -32,7 +36,7 @@ _LARGEST_FADE = 2.0**60
 
 
 class Rounding:
-    def __init__(self, band: GridBand, state: State, initial: State, site: int) -> None:
+    def __init__(self, band: GridBand, state: State, initial: State, site: int, coarsest: Sequence[float]) -> None:
         self._band, self._turn = band, (site * _GOLDEN % 2**64 >> 11) / 2**53
         self._changes = band.changes(state, initial, np.dtype(np.float32))
         self._initial = [initial[tensor.name].reshape(-1) for tensor in band.tensors]
@@ -40,13 +44,14 @@ class Rounding:
         changes = [view for _, view in band.views(self._changes)]
         peaks = np.array([max(view.max(), -view.min()) for view in changes], np.float64)
         if not np.isfinite(peaks).all():
-            raise ValueError("a contribution must be finite")
+            raise Unfit("its weights were not finite")
         self._units = [fade_unit(before) for before in self._initial]
         self._fades = [
-            _fade(change, before) if unit else 0.0
+            _fade(change, before) if unit and not _has_huge_masks(before) else 0.0
             for change, before, unit in zip(changes, self._initial, self._units, strict=True)
         ]
-        self._offsets = _offsets(band, state, peaks)
+        self._offsets = _offsets(band, state, initial, peaks)
+        self._coarsest = np.log2(coarsest)
         moved = peaks > 0
         self._finest = np.log2(peaks, out=np.zeros(len(peaks)), where=moved) - _MOST_BITS
         tops = (self._finest - self._offsets)[moved] if moved.any() else np.zeros(1)
@@ -54,10 +59,11 @@ class Rounding:
         self._unplanned = moved & [not tensor.moving for tensor in band.tensors]
         self._coded: dict[int, dict[tuple[bytes, bytes], Segment]] = {}
 
-    def segments(self, weight: int, grid_weight: float, room_bytes: int) -> list[Segment]:
+    def segments(self, weight: int, grid_weight: float, room_bytes: int, most_bytes: float) -> list[Segment]:
         """On the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`.
 
         Large buffers that were planned as constant and have changed come on top, or they could take all the room.
+        If even the coarsest steps do not fit the room, they may take up to `most_bytes`.
         """
         pieces = range(self._band.pieces)
         stride = math.ceil(len(pieces) / _SAMPLED_PIECES)
@@ -77,15 +83,18 @@ class Rounding:
         level = level_for(room_bytes)
         if sampled_bytes := size_bytes(level, weight, sample):
             level = level_for(room_bytes * sampled_bytes / max(1, size_bytes(level, weight, pieces)))
-        while size_bytes(level, weight, pieces) > room_bytes:
+        while size_bytes(level, weight, pieces) > room_bytes and level < self._levels.stop + shift:
             level += 1
+        if size_bytes(level, weight, pieces) > most_bytes:
+            raise Unfit("the planned precision could not hold what it learned")
         return [self._segment(piece, level, weight) for piece in pieces]
 
     def _segment(self, piece: int, level: int, weight: float, *, planned_only: bool = False) -> Segment:
         """A small change of level changes few pieces, so the others are remembered."""
         share = self._band.share(piece)
-        levels = np.maximum(level / _LEVELS_PER_BIT + self._offsets, self._finest + math.log2(weight))
-        exponents = np.floor(levels[share.tensors] + piece / self._band.pieces).astype(np.int64)
+        phase, weight_bits = piece / self._band.pieces, math.log2(weight)
+        levels = np.minimum(level / _LEVELS_PER_BIT + self._offsets + phase, self._coarsest + weight_bits)
+        exponents = np.floor(np.maximum(levels, self._finest + weight_bits + phase)[share.tensors]).astype(np.int64)
         scales = np.ldexp(float(weight), -exponents) * ~(planned_only & self._unplanned[share.tensors])
         coded, key = self._coded.setdefault(piece, {}), (scales.tobytes(), exponents.tobytes())
         if key not in coded:
@@ -121,13 +130,19 @@ def _fade(change: NDArray[Any], initial: NDArray[Any]) -> float:
     return fade if np.abs(after - fade * before).sum() < (1 - _FADE_SAVES) * np.abs(after).sum() else 0.0
 
 
-def _offsets(band: GridBand, state: State, peaks: NDArray[np.float64]) -> NDArray[np.float64]:
+def _has_huge_masks(initial: NDArray[Any]) -> bool:
+    """A fade would move them too, and taking that back would cost more than it saves."""
+    masks = masks_in(initial)
+    return masks is not None and float(np.abs(initial[masks]).max()) >= HUGE
+
+
+def _offsets(band: GridBand, state: State, initial: State, peaks: NDArray[np.float64]) -> NDArray[np.float64]:
     """Each tensor is rounded in proportion to its own values, with a bit more for each factor of four fewer of them.
 
     That is the best split of bits if the same relative error does as much harm in every tensor, however small.
     """
     sizes = np.array([tensor.size for tensor in band.tensors])
-    scales = np.array([_root_mean_square(state[tensor.name]) for tensor in band.tensors])
+    scales = np.array([_root_mean_square(state[tensor.name], initial[tensor.name]) for tensor in band.tensors])
     scales = np.maximum(scales, np.ldexp(peaks, -_MOST_BITS))
     largest = max((tensor.size for tensor in band.tensors if tensor.trainable), default=1)
     extra_bits = np.clip(np.log2(largest / sizes) / 2, 0, _MOST_EXTRA_BITS)
@@ -135,7 +150,9 @@ def _offsets(band: GridBand, state: State, peaks: NDArray[np.float64]) -> NDArra
     return offsets
 
 
-def _root_mean_square(values: NDArray[Any]) -> float:
-    """Leaves out the infinities of an attention mask."""
-    squares = sum(np.square(chunk[np.isfinite(chunk)], dtype=np.float64).sum() for (chunk,) in chunks(values))
-    return math.sqrt(squares / values.size)
+def _root_mean_square(now: NDArray[Any], before: NDArray[Any]) -> float:
+    """Leaves out masks. Of a tensor that has nothing else, it takes those that have changed."""
+    values = unmasked(now, masks_in(before))
+    values = values if values.size else now[now != before]
+    squares = sum(np.square(chunk, dtype=np.float64).sum() for (chunk,) in chunks(values))
+    return math.sqrt(squares / max(1, values.size))

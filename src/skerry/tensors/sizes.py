@@ -15,7 +15,7 @@ SEGMENT_OVERHEAD_BYTES = 10  # at most
 # Measured on trained sites of uneven weight: see journal/commit-codec.md.
 _LIGHT_SITES_SAVE_SHARE, _LIGHT_SITES_SAVE_BITS = 0.17, 0.5  # whichever is less
 _SUM_SPREAD = 1.15
-_UNKNOWN_WEIGHT_SPREAD = 5.0  # if no site knows the typical weight, the lightest sets the grid
+_UNEVEN_BITS = 2  # the most that uneven weights add to a value: one in a cell's sum, and one in the total
 _PIECE_HEADER_BYTES = 4  # of the exponents and fades
 _CODED_SHARE = {"float16": 0.88, "bfloat16": 0.7, "float32": 0.84, "float64": 0.92}
 _CODED_SUM_SHARE = 0.7
@@ -49,9 +49,8 @@ class Sizes:
     `bits` is for each value that training moves.
     """
 
-    def __init__(self, layout: Layout, bits: float | None, pieces: int, *, gossiping: bool = True) -> None:
+    def __init__(self, layout: Layout, bits: float | None, pieces: int) -> None:
         bands = split(layout, bits)
-        self._sum_spread = _SUM_SPREAD * (1 if gossiping else _UNKNOWN_WEIGHT_SPREAD)
         self._rounded = sum(tensor.moving for tensor in bands.grid)
         self._bits = (bits or 0.0) if self._rounded else 0.0
         self._values = {dtype: sum(tensor.size for tensor in tensors) for dtype, tensors in bands.values.items()}
@@ -66,7 +65,7 @@ class Sizes:
 
     @staticmethod
     def of(plan: Plan) -> "Sizes":
-        return Sizes(plan.layout, plan.merge.bits, plan.merge.pieces, gossiping=plan.gossip.rounds > 0)
+        return Sizes(plan.layout, plan.merge.bits, plan.merge.pieces)
 
     def largest_contribution_bytes(self) -> int:
         """A rounded contribution fills its limit. A lossless one compresses to less."""
@@ -83,9 +82,13 @@ class Sizes:
     def total_bytes(self, sites: int) -> int:
         return self._expected_bytes(self._sum_bits(sites), self._coded_values_bytes())
 
+    def uneven_bytes(self) -> int:
+        """By how much a total can exceed `total_bytes`, however the sites' weights differ."""
+        return math.ceil(self._rounded * _UNEVEN_BITS / 8)
+
     def _sum_bits(self, sites: int) -> float:
         """Sites that gossip have nearly the same changes, so a sum grows with their number and not with its root."""
-        return math.log2(1 + sites * self._sum_spread * (2**self._bits - 1))
+        return math.log2(1 + sites * _SUM_SPREAD * (2**self._bits - 1))
 
     def _coded_values_bytes(self) -> float:
         return sum(size * np.dtype(dtype).itemsize * _CODED_SHARE.get(dtype, 1) for dtype, size in self._values.items())

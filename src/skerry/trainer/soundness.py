@@ -10,11 +10,12 @@ import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-import torch
 from torch import Tensor, nn
 
 from skerry.formats.layout import Layout
-from skerry.tasks.tracing.buffers import infinite_start
+from skerry.learning.masks import Norm
+from skerry.tasks.tracing.buffers import check_start
+from skerry.tensors.masks import LONGEST_ROUNDED_FALL
 
 SLACK = 3.0
 EARLY_STEPS = 8  # the initial weights say little about the scale that a model needs
@@ -27,26 +28,25 @@ class Soundness:
 
     def __init__(self, model: nn.Module, layout: Layout) -> None:
         self._model = model
-        self._weights = [parameter for parameter in model.parameters() if parameter.requires_grad]
+        self._norm = Norm([parameter for parameter in model.parameters() if parameter.requires_grad])
         tensors = model.state_dict()
         buffers = {spec.name: tensors[spec.name] for spec in layout.own_tensors if not spec.trainable}
+        self._starts = {name: buffer.clone() for name, buffer in buffers.items() if _has_sentinels(buffer)}
         # An attention mask may hold infinities by design.
-        self._masks = {name: _infinities(buffer) for name, buffer in buffers.items() if buffer.isinf().any()}
-        self._finite_buffers = buffers.keys() - self._masks.keys()
+        self._infinities = {name: int(buffer.isinf().sum()) for name, buffer in buffers.items()}
         self._size = self._measure()
         self.scale = EARLY_SLACK * self._size / _parabola(0)
 
     def holds(self, steps: int) -> bool:
         """Raises `BadInput` for a model that no rollback could make fit to average."""
         self._size = self._measure()
-        tensors = self._model.state_dict() if self._finite_buffers or self._masks else {}
-        if not all(tensors[name].isfinite().all() for name in self._finite_buffers):
-            return False
         if not self._size <= SLACK * self.scale * _parabola(steps):  # NaN fails too
             return False
-        for name, infinities in self._masks.items():
-            if not _infinities(tensors[name]).equal(infinities):
-                raise infinite_start(name)
+        tensors = self._model.state_dict() if self._infinities else {}
+        if any((~tensors[name].isfinite()).sum() > count for name, count in self._infinities.items()):
+            return False
+        for name, start in self._starts.items():
+            check_start(name, tensors[name], start)
         if steps >= EARLY_STEPS:
             self.scale = min(self.scale, self._size / _parabola(steps))
         return True
@@ -59,14 +59,12 @@ class Soundness:
         if math.isfinite(self._size):
             self.scale *= self._size / before
 
-    @torch.no_grad()
     def _measure(self) -> float:
-        norms = [torch.linalg.vector_norm(w, dtype=torch.promote_types(w.dtype, torch.float32)) for w in self._weights]
-        return NORM_FLOOR + math.hypot(*map(float, norms))
+        return NORM_FLOOR + self._norm()
 
 
-def _infinities(buffer: Tensor) -> Tensor:
-    return torch.stack([buffer.isfinite(), buffer.isposinf(), buffer.isneginf()]).cpu()
+def _has_sentinels(buffer: Tensor) -> bool:
+    return bool((buffer.float().abs() > LONGEST_ROUNDED_FALL).any())
 
 
 def _parabola(steps: int) -> int:

@@ -1,5 +1,6 @@
 """The plan takes a large buffer or frozen weight as constant unless tracing saw it change. A loop may still do so."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -10,11 +11,13 @@ from skerry.fleet.units import format_bytes
 from skerry.formats.plan import Plan
 from skerry.planning.forecast import forecast
 from skerry.tasks.model import to_numpy
+from skerry.tensors.fidelity import UNPLANNED_STEP
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
 from skerry.tensors.state import State
 
 EXACT_BITS = 32  # that a changed value takes in a lossless merge
 EXTRA_BITS = 6  # beyond the weights', in a rounded one: buffers tend to change more
+LEAST_BITS = 3 - math.log2(UNPLANNED_STEP)
 TIMES_SENT = 5  # to three keepers, into the sum, and in the result
 
 
@@ -25,7 +28,7 @@ def check_buffers(plan: Plan, model: nn.Module, initial: Callable[[], State]) ->
         return
     before, tensors = initial(), model.state_dict()
     changed = [s for s in large if not np.array_equal(to_numpy(tensors[s.name]), before[s.name], equal_nan=True)]
-    bits = EXACT_BITS if plan.merge.bits is None else plan.merge.bits + EXTRA_BITS
+    bits = EXACT_BITS if plan.merge.bits is None else max(plan.merge.bits + EXTRA_BITS, LEAST_BITS)
     needed_bytes = round(TIMES_SENT * sum(spec.size for spec in changed) * bits / 8)
     planned = forecast(plan)
     if needed_bytes > planned.unspent_bytes + planned.repair_bytes / 2:

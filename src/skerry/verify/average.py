@@ -21,6 +21,7 @@ from skerry.tensors.state import State
 from skerry.verify.grid import Grid, fade_unit
 
 LARGEST_EXACT_BUFFER = 16_384
+LARGEST_VALUE = np.float64(2.0**900)
 
 Table = NDArray[Any]
 Segment = tuple[int, int, bytes]  # level, width, body
@@ -40,11 +41,23 @@ class Amount:
 
     numbers: Table
     exponent: int = 0
+    spacings: tuple[Table, ...] = ()  # of each term on the grid, by piece and tensor
 
     def __add__(self, other: "Amount") -> "Amount":
         exponent = min(self.exponent, other.exponent)
         first, second = (_shifted(term.numbers, term.exponent - exponent) for term in (self, other))
-        return Amount(first + second, exponent)
+        return Amount(first + second, exponent, self.spacings + other.spacings)
+
+    def rounded(self, grid: Grid) -> "Amount":
+        """A finished sum, as one term of the next."""
+        if not self.spacings:
+            return self
+        each = np.array(self.spacings)
+        terms, finest = np.count_nonzero(each, axis=0), each.min(axis=0, where=each > 0, initial=2.0**500)
+        mean = each.sum(axis=0) / np.maximum(terms, 1)
+        exponents = np.frexp(np.where(mean < 2 * finest, finest, 1.5 * mean))[1].astype(np.int64) - 1
+        numbers = grid.rounded(self.numbers, np.where(terms, exponents - self.exponent, 0))
+        return Amount(numbers, self.exponent, (grid.spacings(numbers, exponents),))
 
 
 class Average:
@@ -77,10 +90,13 @@ class Average:
                     weighted += fades[rows[start + here]] * fade_unit(initial[tensor.name]) * before.astype(np.float64)
                 mean = weighted / float(weight * _magnification(band, tensor))
                 expected = mean.astype(before.dtype) if band.kind == "values" else moved(before, mean)
+                if band.kind == "values":
+                    expected = np.where(np.abs(before) < LARGEST_VALUE, expected, before)
                 names = (tensor.name, *tensor.aliases)
                 if slack and tensor.name in slack:
-                    gaps = np.abs(final[tensor.name].reshape(-1)[here] - expected)
-                    wrong += [] if (gaps <= slack[tensor.name].reshape(-1)[here]).all() else [tensor.name]
+                    differs = (found := final[tensor.name].reshape(-1)[here]) != expected
+                    gaps = np.abs(found[differs] - expected[differs])
+                    wrong += [] if (gaps <= slack[tensor.name].reshape(-1)[here][differs]).all() else [tensor.name]
                 else:
                     wrong += [name for name in names if final[name].reshape(-1)[here].tobytes() != expected.tobytes()]
                 start += tensor.size
@@ -99,7 +115,9 @@ class Average:
         ]
         for term in terms:
             sums = [so_far + amount for so_far, amount in zip(sums, term, strict=True)]
-        return sums
+        if self._plan.version < 3:
+            return sums
+        return [total.rounded(band.grid) if band.grid else total for band, total in zip(self._bands, sums, strict=True)]
 
     def _weighted(self, pieces: Sequence[bytes], weight: int) -> list[Amount]:
         try:
@@ -136,7 +154,8 @@ def _bands(plan: Plan) -> list[Band]:
 def _amount(band: Band, segments: Sequence[Segment], weight: int) -> Amount:
     if band.grid:
         multiples, powers = band.grid.read(segments)
-        return Amount(_shifted(multiples, powers - powers.min()), int(powers.min()))
+        spacings = band.grid.spacings(multiples, powers[:, band.grid.width :])
+        return Amount(_shifted(multiples, powers - powers.min()), int(powers.min()), (spacings,))
     dtype = np.dtype({"values": band.tensors[0].dtype, "changes": "float64", "grid": "uint64"}[band.kind])
     table = np.zeros((len(segments), band.width, dtype.itemsize), np.uint8)
     unpacker = zstandard.ZstdDecompressor()

@@ -1,4 +1,4 @@
-"""Reads the grid band of a version 2 piece, in plain code that shares nothing with the codec. See docs/formats.md."""
+"""Reads the grid band of version 2 or later, in plain code that shares nothing with the codec. See docs/formats.md."""
 
 import itertools
 import math
@@ -39,6 +39,29 @@ class Grid:
                 exponents[row, : len(multiples)] = np.repeat(level + offsets, counts[tensors])
                 exponents[row, self.width + tensors] = level + offsets
         return numbers, exponents
+
+    def spacings(self, numbers: Table, exponents: Table) -> Table:
+        """Given an exponent for each piece and tensor: its power of two, or 0 where the tensor is all zeros."""
+        is_used = numbers[:, self.width :] != 0
+        for row, counts in enumerate(self._counts):
+            is_used[row, self._owners(counts)[numbers[row, : counts.sum()] != 0]] = True
+        spacings: Table = np.ldexp(1.0, exponents) * is_used
+        return spacings
+
+    def rounded(self, numbers: Table, bits: Table) -> Table:
+        """To multiples of 2 ** `bits`, which are given for each piece and tensor. Ties go to even multiples."""
+        numbers = numbers.astype(object if bits.max() > 60 else numbers.dtype)
+        for row, counts in enumerate(self._counts):
+            columns = np.r_[: counts.sum(), self.width : self.columns]
+            units = 1 << np.r_[bits[row, self._owners(counts)], bits[row]].astype(numbers.dtype)
+            whole, rest = numbers[row, columns] // units, numbers[row, columns] % units
+            goes_up = (rest > units - rest) | (rest == units - rest) & (whole % 2 == 1)
+            numbers[row, columns] = (whole + goes_up) * units
+        return numbers
+
+    @staticmethod
+    def _owners(counts: Table) -> Table:
+        return np.repeat(np.arange(len(counts)), counts)
 
 
 def fade_unit(initial: Table) -> float:

@@ -1,8 +1,12 @@
 """Takes a final model back to the units in which it was averaged."""
 
+from typing import Any
+
 import numpy as np
+from numpy.typing import NDArray
 
 from skerry.formats.layout import Layout
+from skerry.tensors.masks import masks_in, unmasked
 from skerry.tensors.scales import Scales, unfold
 from skerry.tensors.state import State
 
@@ -18,5 +22,11 @@ def as_averaged(layout: Layout, final: State, scales: Scales) -> tuple[State, St
     nudged = {bias: np.nextafter(final[bias], np.inf) for _, bias in pairs if bias}
     averaged, beside = unfold(layout, final, scales), unfold(layout, {**final, **nudged}, scales)
     folded = {name for pair in pairs for name in pair if name}
-    slack = {name: SLACK * np.abs(averaged[name]).max() + 2 * np.abs(beside[name] - averaged[name]) for name in folded}
-    return averaged, slack
+    return averaged, {name: _slack(averaged[name], beside[name]) for name in folded}
+
+
+def _slack(values: NDArray[Any], beside: NDArray[Any]) -> NDArray[Any]:
+    """A mask widens only its own."""
+    largest = np.abs(unmasked(values, masks_in(values))).max(initial=0)
+    slack: NDArray[Any] = SLACK * np.maximum(largest, np.abs(values)) + 2 * np.abs(beside - values)
+    return slack

@@ -19,6 +19,7 @@ from skerry.learning.align.sketch import Directions, RankScheduler, Shape, Sketc
 from skerry.learning.align.slices import spread
 from skerry.learning.align.whitening import TINY, Side
 from skerry.tensors.addends import Values
+from skerry.tensors.masks import masks_in, unmasked
 
 LEAST_MATRIX_SPREAD, LEAST_VECTOR_SPREAD = 0.3, 0.05  # the first is against one over the root of a matrix's inputs
 LONGEST_SIDE = 0.4  # of a pass's values; a tensor with a longer side is cut into blocks
@@ -110,7 +111,7 @@ class Descent:
         for name, tensor in start.items():
             matrix = self.weights[name] = torch.tensor(tensor.reshape(*tensor.shape[:1] or (1,), -1), device=device)
             least = LEAST_MATRIX_SPREAD / math.sqrt(matrix.shape[1]) if tensor.ndim > 1 else LEAST_VECTOR_SPREAD
-            size = max(spread(tensor), least)
+            size = max(spread(rest), least) if (rest := unmasked(tensor, masks_in(tensor))).size else least
             for rows, columns in itertools.product(*(_cuts(side, LONGEST_SIDE * values) for side in matrix.shape)):
                 self.blocks.append(Block(name, matrix, (rows, columns), size, settings, seed + len(self.blocks)))
         self._matrices = [block for block in self.blocks if min(block.shape) > 1]

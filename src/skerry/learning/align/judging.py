@@ -19,8 +19,9 @@ from skerry.formats.score import headline
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
 from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.shared import MOST_GROWTH, size_of
+from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.masks import Norm
 from skerry.tasks.conversion import screened
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_state
@@ -99,11 +100,12 @@ class Judging:
         gradients.shift.adjust(self.adjusts)
         for name, state in self.states.items():
             load_state(self.model, state)
-            size = size_of(self.model.parameters()) + 1
+            norm = Norm([*self.model.parameters()])
+            size = norm() + 1
             with random_state_kept():
                 seed_random_state((self.site.seed, self.site.index))
                 yield name
-            if math.isfinite(size) and not size_of(self.model.parameters()) <= MOST_GROWTH * size:
+            if math.isfinite(size) and not norm() <= MOST_GROWTH * size:
                 return tried.clear()
 
     def _sums(

@@ -17,6 +17,7 @@ from skerry.learning.align.descent import Descent
 from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.slices import gather
+from skerry.learning.masks import Norm, masks_kept, masks_of
 from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
@@ -82,6 +83,8 @@ class SharedModel:
         self.model, self.settings, self._plan, self._seed, self._average = model, plan.settings, plan, seed, average
         self._layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
         self.parameters = {t.name: self._tensors[t.name] for t in self._layout.tensors if t.trainable and t.size}
+        self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
+        self._norm = Norm(self.parameters.values(), self._masks.values())
         copies = self._layout.structure.copies if self._layout.structure else ()
         self._teachers = {  # moving averages of trained tensors, which follow those in the passes
             copy: of
@@ -102,7 +105,7 @@ class SharedModel:
     @property
     def has_exploded(self) -> bool:
         """Whether this site's own code has blown up the weights since they were last loaded."""
-        return not size_of(self.parameters.values()) <= MOST_GROWTH * self._size
+        return not self._norm() <= MOST_GROWTH * self._size
 
     @property
     def pass_rows(self) -> float:
@@ -260,9 +263,13 @@ class SharedModel:
     def _fade(self, share: float) -> None:
         """Weight decay. Fixed statistics cannot follow a fading layer, so with BatchNorm only the last one fades."""
         matrices = [block for block in self.descent.blocks if min(block.shape) > 1 and block.gain]
-        for block in matrices:
-            if not self.norms.size or block.name == matrices[-1].name:
-                block.weights.mul_(1 - share)
+        weights = self.descent.weights
+        with masks_kept(
+            (weights[name].view(self.parameters[name].shape), masks) for name, masks in self._masks.items()
+        ):
+            for block in matrices:
+                if not self.norms.size or block.name == matrices[-1].name:
+                    block.weights.mul_(1 - share)
 
     def _resume(self, *, load: bool = True) -> None:
         self._load(self._weights if load else {})
@@ -273,6 +280,6 @@ class SharedModel:
         for name, values in weights.items():
             self._tensors[name].data.copy_(values.view(self._tensors[name].shape))
         torch.clear_autocast_cache()  # or a model that uses autocast would go on with its copies of the old weights
-        self._size = max(self._size, size_of(self.parameters.values()) if weights else 0.0)
+        self._size = max(self._size, self._norm() if weights else 0.0)
         for copy, original in self._teachers.items() if weights else ():
             self._tensors[copy].data.copy_(self._tensors[original])

@@ -9,13 +9,18 @@ from torch import Tensor, nn
 
 from skerry.learning.coding import Values
 from skerry.learning.core import Core
+from skerry.learning.masks import blanked, masks_of
 
 
 class Block:
-    """The core of one weight as a matrix with a row for each output, or many small weights as a single row."""
+    """The core of one weight as a matrix with a row for each output, or many small weights as a single row.
+
+    Build it while they hold their initial values. Their masks then read as 0, and no move reaches them.
+    """
 
     def __init__(self, weights: Sequence[Tensor], core: Core, rows: int = 1) -> None:
         self._weights, self._core, self.rows = weights, core, rows
+        self._masks = [None if (masks := masks_of(w)) is None else core.of(w, masks) for w in weights]
         self.size = sum(tensor.numel() for tensor in self.tensors)
         self.columns = self.size // rows
 
@@ -25,7 +30,7 @@ class Block:
         return [self._core.of(weight) for weight in self._weights]
 
     def matrix(self) -> Tensor:
-        parts = [tensor.reshape(self.rows, -1).float() for tensor in self.tensors]
+        parts = [tensor.reshape(self.rows, -1).float() for tensor in map(blanked, self.tensors, self._masks)]
         return parts[0] if len(parts) == 1 else torch.cat(parts, 1)
 
     def values(self) -> Values:
@@ -47,8 +52,8 @@ class Block:
     def add(self, move: Tensor, times: float) -> None:
         tensors = self.tensors
         parts = torch.split(move.reshape(-1), [tensor.numel() for tensor in tensors])
-        for tensor, part in zip(tensors, parts, strict=True):
-            tensor.add_(part.view(tensor.shape), alpha=times)
+        for tensor, part, masks in zip(tensors, parts, self._masks, strict=True):
+            tensor.add_(blanked(part.view(tensor.shape), masks), alpha=times)
 
 
 class Difference(NamedTuple):

@@ -21,9 +21,7 @@ def commit(fleet: Fleet, bits: float) -> dict[str, Tensor]:
 
 def _codec(setup: Setup, bits: float) -> Codec:
     layout = layout_of(setup.initial)
-    sizes = Sizes(
-        with_core(layout, setup.gossip.core_values or None), bits, pieces=1, gossiping=bool(setup.gossip.rounds)
-    )
+    sizes = Sizes(with_core(layout, setup.gossip.core_values or None), bits, pieces=1)
     return Codec(layout, bits, pieces=1, limit_bytes=sizes.contribution_bytes)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from torch import Tensor
 
+from skerry.learning.masks import masks_of
 from skerry.learning.transforms.step import Step
 
 LEAST_DEPTH = 3
@@ -26,7 +27,8 @@ def initial_scales(weights: Iterable[Tensor], matrices: int, vector_scale: float
 
 
 def _spectral_norm(weight: Tensor) -> float:
-    """Of a random matrix of this size and spread. A matrix that starts at zero gets a usual spread."""
+    """Of a random matrix of this size and spread, masks aside. A matrix that starts at zero gets a usual spread."""
     outputs, inputs = len(weight), weight[0].numel()
-    typical = max(float(weight.detach().float().square().mean().sqrt()), 0.3 / math.sqrt(inputs))
+    values = weight.detach() if (masks := masks_of(weight)) is None else weight.detach()[~masks]
+    typical = max(float(values.float().square().mean().sqrt()) if values.numel() else 0.0, 0.3 / math.sqrt(inputs))
     return typical * (math.sqrt(outputs) + math.sqrt(inputs))

@@ -5,10 +5,11 @@ from contextlib import suppress
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from skerry.errors import BadInput
 from skerry.tasks.tracing.passes import Call, trial_pass
+from skerry.tensors.masks import has_lost_sentinel
 
 NUDGE = 0.01
 
@@ -58,13 +59,21 @@ def changing_tensors(model: nn.Module, calls: Iterable[Call], batch: Any) -> set
             "Pass one batch through the model inside build_model(), or register it with persistent=False."
         )
     changed = {name for name, old in before.items() if not after[name].equal(old)}
-    for name in sorted(name for name in changed if before[name].isinf().any()):
-        raise infinite_start(name)
+    for name in sorted(changed):
+        check_start(name, after[name], before[name])
     return changed
 
 
-def infinite_start(name: str) -> BadInput:
-    return BadInput(
-        f"The model's {name} starts with infinities and training changes it, so it cannot be averaged. "
-        "Start it from finite values, or register it with persistent=False."
-    )
+def check_start(name: str, now: Tensor, before: Tensor) -> None:
+    """A buffer is averaged as its change from the start, which cannot spell a value that is far smaller than that."""
+    if has_lost_sentinel(*(each.detach().to("cpu", _wide(each)).numpy() for each in (now, before))):
+        start = "infinities" if before.isinf().any() else "huge values"
+        raise BadInput(
+            f"The model's {name} starts with {start} and training replaces them, so it cannot be averaged. "
+            "Start it from values near those that it will hold, such as 100, or register it with persistent=False."
+        )
+
+
+def _wide(tensor: Tensor) -> torch.dtype:
+    """NumPy has no bfloat16 of its own."""
+    return torch.float32 if tensor.dtype == torch.bfloat16 else tensor.dtype

@@ -25,6 +25,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.sample import BatchSample
+from skerry.learning.masks import blanked, masks_of
 from skerry.tasks.conversion import screened
 from skerry.tasks.objective import Loss
 from skerry.tasks.undo import random_state_kept, seed_random_state
@@ -146,7 +147,9 @@ class LoopGradients:
         for weight, old, new in zip(weights, before, first, strict=True):
             if not torch.allclose(weight, new):
                 weight.data.copy_(old)
-            breach = max(breach, float(torch.dist(weight.data, old) / (old.norm() + 1e-12)))
+            masks = masks_of(old)
+            moved, size = blanked(weight.data - old, masks).norm(), blanked(old, masks).norm()
+            breach = max(breach, float(moved / (size + 1e-12)))
         self._is_unseen = False
         return breach
 
