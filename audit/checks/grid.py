@@ -41,7 +41,7 @@ def add_grids(terms, sizes, pieces):
         if spacings := [term[2, group[0]] for term in terms if term[:2, group].any()]:
             mean = sum(spacings) // len(spacings)
             spacing = min(spacings) if mean < 2 * min(spacings) else 1 << (3 * mean // 2).bit_length() - 1
-            for row in total[:2]:
+            for row in total[:2] if spacing > min(spacings) else ():
                 row[group] = np.array([round(Fraction(number, spacing)) * spacing for number in row[group]], object)
             total[2, group] = spacing
     return total
