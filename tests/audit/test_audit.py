@@ -159,6 +159,12 @@ def blunt(_, tensors):
     tensors["5.bias"] = tensors["5.bias"] + np.float32([9, 0, 0, 0])
 
 
+def trail_the_average(record):
+    """From the average itself, since a blunted final model may still be far better than that."""
+    average = load_file(record.averages[0])
+    rewrite(record.finals, lambda _, tensors: tensors.update(average, **{"5.weight": -average["5.weight"]}))
+
+
 def trail_a_twin(record):
     shutil.copytree(record.folder, record.folder.parents[1] / "calm-twin/fleet")
     rewrite(record.finals, blunt)
@@ -176,7 +182,7 @@ DOCTORS = {
     "sealed_once": lambda record: log(record, {"event": "sealed", "correction": None, "cut_short": None}),
     "held_by_a_quorum": lose_copies,
     "judged": edit_final(judged_weight=1),
-    "no_worse_than_its_average": lambda record: rewrite(record.finals, blunt),
+    "no_worse_than_its_average": trail_the_average,
     "no_worse_than_its_twin": trail_a_twin,
     "own_models": blend_checkpoints,
     "survivors_are_saved": lambda record: drop_events(record, "saved"),
