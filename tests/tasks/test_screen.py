@@ -161,9 +161,7 @@ def into_a_plain_tensor(x):
     return MASKS["where"](padded)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only the pulled-in readings get out of a batch's tensor"
-)
+@pytest.mark.xfail(strict=True, reason="only the pulled-in readings get out of a batch's tensor")
 @pytest.mark.parametrize("mask", [lambda x: MASKS["where"](torch.from_numpy(x.numpy())), into_a_plain_tensor])
 def test_a_mask_sees_a_code_after_the_readings_have_left_their_tensor(mask):
     check_mask(mask)

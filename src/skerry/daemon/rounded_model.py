@@ -19,6 +19,7 @@ from skerry.net.packets import Packets
 from skerry.net.path_mtu import LEAST_IPV6_MSS
 from skerry.net.transport import Refusal
 from skerry.tensors.codec import Codec
+from skerry.tensors.fidelity import Unfit
 from skerry.tensors.sizes import Sizes
 from skerry.tensors.state import State
 
@@ -62,7 +63,10 @@ def round_checkpoint(bundle: Bundle, bits: float) -> bytes:
     initial = StateFolder(bundle.state_dir).initial_weights(plan)
     if checkpoint is None or initial is None or checkpoint.label.behind or not checkpoint.label.steps:
         raise Refusal("it has no checkpoint of the fleet's model yet")
-    encoded = Codec(plan.layout, bits, _pieces(plan)).encode(checkpoint.weights, initial, 1, 1, plan.seed)
+    try:
+        encoded = Codec(plan.layout, bits, _pieces(plan)).encode(checkpoint.weights, initial, 1, 1, plan.seed)
+    except Unfit as error:
+        raise Refusal(str(error)) from error
     return msgspec.msgpack.encode(RoundedModel(checkpoint.label.steps, bits, encoded))
 
 
