@@ -69,6 +69,16 @@ def test_sorted_files_are_mixed_and_resume_at_the_right_row(tmp_path):
     assert next(iter(torch.utils.data.DataLoader(restarted, 2)))[0].tolist() == FEATURES[:2].tolist()
 
 
+def test_a_flipped_bit_in_the_copy_changes_no_row(tmp_path):
+    (path := tmp_path / "a.csv").write_text(CLEAN)
+    sound = everything(read_rows(path))
+    [copy] = Path(os.environ["XDG_CACHE_HOME"]).glob("skerry/*/*")
+    whole = copy.read_bytes()
+    for place in range(0, len(whole), 3):
+        copy.write_bytes(whole[:place] + bytes([whole[place] ^ 1 << place % 8]) + whole[place + 1 :])
+        assert everything(read_rows(path)) == sound
+
+
 def test_the_copy_is_kept_until_it_is_stale_or_damaged(tmp_path):
     path = tmp_path / "a.csv"
     path.write_text(CLEAN)

@@ -5,6 +5,7 @@ length in 8 bytes. Windows share their records, so they add 8 bytes each however
 """
 
 import itertools
+import os
 import re
 import shutil
 import tempfile
@@ -25,11 +26,12 @@ from skerry.data.sources import read_chunks
 from skerry.data.timeline import Timeline, Windows, has_gap, without_repeats
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
-from skerry.storage.files import replacing
+from skerry.storage.files import opened, replacing
 
-COPY_VERSION = 4
+COPY_VERSION = 5
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
+CHECKED_BYTES = 1 << 20  # at a time
 START = np.dtype("<i8")
 
 Field = tuple[str, str, tuple[int, ...]]  # of a record: name, type and shape
@@ -46,6 +48,7 @@ class Summary(msgspec.Struct):
     notes: list[str] = []
     has_time: bool = False
     knows_order: bool = True  # of each group's rows
+    checksum: str = ""  # of all that comes before the summary, and of its other fields
 
 
 def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options) -> None:
@@ -70,8 +73,18 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot
             raise BadInput(f"{source}: there are no rows. Give the site data, or take it off the roster.")
         writer.summary.columns, writer.summary.knows_order = converter.features, converter.knows_order
         writer.summary.notes = notes.sentences() + [f"gaps by column: {list_names(gaps, 5)}"] * bool(gaps)
+        out.flush()
+        with opened(draft) as descriptor:
+            writer.summary.checksum = checksum_of(descriptor, out.tell(), writer.summary)
         text = msgspec.json.encode(writer.summary)
         out.write(text + len(text).to_bytes(LENGTH_BYTES))
+
+
+def checksum_of(descriptor: int, size_bytes: int, summary: Summary) -> str:
+    digest = blake3(msgspec.json.encode(msgspec.structs.replace(summary, checksum="")))
+    for start in range(0, size_bytes, CHECKED_BYTES):
+        digest.update(os.pread(descriptor, min(CHECKED_BYTES, size_bytes - start), start))
+    return digest.hexdigest(8)
 
 
 def first_features(files: list[Path], options: Options) -> list[str]:

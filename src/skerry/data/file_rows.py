@@ -17,7 +17,7 @@ from torch import Tensor
 
 from skerry.data.batches import Table, add_counts, count_classes
 from skerry.data.columns import Records
-from skerry.data.copying import LENGTH_BYTES, START, Summary
+from skerry.data.copying import LENGTH_BYTES, START, Summary, checksum_of
 from skerry.errors import BadInput
 from skerry.fleet.units import parse_time
 
@@ -30,12 +30,15 @@ Span = tuple[int, int]  # of the copy's rows: the first, and the one past the la
 class FileRows(Table):
     """`columns` names the features, in order. `notes` says which rows and files were left out, and why."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, checks: bool = False) -> None:
+        """With `checks`, reads the whole copy, and raises `msgspec.DecodeError` if it has gone bad."""
         self._path, self._descriptor = path, os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
         end = os.fstat(self._descriptor).st_size - LENGTH_BYTES
         length = min(end, int.from_bytes(os.pread(self._descriptor, LENGTH_BYTES, end)))
         self.summary = msgspec.json.decode(os.pread(self._descriptor, length, end - length), type=Summary)
+        if checks and self.summary.checksum != checksum_of(self._descriptor, end - length, self.summary):
+            raise msgspec.DecodeError("its checksum is wrong")
         self.columns, self.notes = self.summary.columns, self.summary.notes
         self._record, self._readings_a_row = np.dtype(self.summary.fields), self.summary.window or 1
         self._fields = self._record.names or ()

@@ -178,7 +178,7 @@ def _digest(value: object) -> str:
 
 def _open_copy(copy: Path, sources: str) -> FileRows | None:
     try:
-        rows = FileRows(copy)
-    except (OSError, msgspec.DecodeError):
+        rows = FileRows(copy, checks=True)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError):
         return None
     return rows if rows.summary.sources == sources else None
