@@ -11,11 +11,12 @@ difference: it reports every failure to open as a missing file, and a failed rea
 **Fix.** Only a wrong checksum or a malformed file is damage. A trainer waits five minutes for a read error to pass, at a start and in a
 rollback, and then takes it for a bad sector. The daemon tries until the storing deadline and names the wait, but takes an older checkpoint
 after a quarter of the grace. A file that was passed over is renamed, never deleted. One in a newer format is refused. A read error on both
-copies of `occupant.json` fails the start, and moves nothing.
+copies of `occupant.json` fails the start, and moves nothing. SQLite calls a failed read corruption, so a database is set aside only
+after three such verdicts, each time once the whole file can be read, or after two minutes.
 
 **Not done:** waiting for ever, since one bad sector would then cost more than a lost disk.
 
 **Tests.** `test_a_read_error_is_not_damage` and the two after it in `tests/daemon/test_checkpoints.py`, and
-`test_a_read_error_at_the_cutoff_is_named_and_waited_out`.
+`test_a_read_error_at_the_cutoff_is_named_and_waited_out`, and `test_a_passing_read_error_is_not_corruption`.
 
 **Cost.** A bad sector in the newest checkpoint holds a trainer up for five minutes.

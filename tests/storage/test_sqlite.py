@@ -1,5 +1,7 @@
 import asyncio
 import errno
+import itertools
+import os
 import random
 import sqlite3
 import subprocess
@@ -9,6 +11,7 @@ from contextlib import closing
 import pytest
 
 from skerry.errors import BadInput, RunFailed
+from skerry.storage import sqlite
 from skerry.storage.sqlite import SqliteDisk, read_values
 
 
@@ -191,3 +194,24 @@ def test_no_flipped_bit_of_the_header_keeps_a_site_from_starting_or_writing(tmp_
             with closing(SqliteDisk(path, "run")) as disk:
                 asyncio.run(disk.put({"later": b"2"}))
                 assert asyncio.run(disk.get(["vote"])) == [b"1"] or (place == 19 and disk.set_aside)
+
+
+def test_a_passing_read_error_is_not_corruption(path, monkeypatch):
+    """SQLite turns EIO into "malformed"."""
+
+    def failing(call, error, times):
+        calls = itertools.count()
+
+        def attempt(*arguments, **options):
+            if next(calls) < times:
+                raise error
+            return call(*arguments, **options)
+
+        return attempt
+
+    write(path, {"vote": b"1"})
+    monkeypatch.setattr(sqlite, "_is_intact", failing(sqlite._is_intact, sqlite._Damaged(), 2))
+    monkeypatch.setattr(os, "pread", failing(os.pread, OSError(errno.EIO, "Input/output error"), 5))
+    monkeypatch.setattr(sqlite, "_get", failing(sqlite._get, sqlite._Damaged(), 1))
+    with closing(SqliteDisk(path)) as disk:
+        assert (disk.set_aside, asyncio.run(disk.get(["vote"]))) == (None, [b"1"])

@@ -19,6 +19,7 @@ import os
 import queue
 import sqlite3
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager, suppress
@@ -30,10 +31,11 @@ from typing import Any, TypeVar
 from blake3 import blake3
 
 from skerry.errors import BadInput, RunFailed
-from skerry.storage.files import make_folder, sync, unused_name
+from skerry.storage.files import make_folder, opened, sync, unused_name
 
 FORMAT_VERSION = 1  # a later one must differ from it in two bits, and stay under 256: all else is damage
 _CACHE_KIB = 256
+_VERDICTS, _PAUSE_S, _READ_PATIENCE_S = 3, 0.02, 120.0
 # Our statements never change, so a plain error such as "no such column" means that the schema is damaged.
 _CORRUPT = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 # Newer versions read large values past their cache, and then report a short file as a failed read.
@@ -126,22 +128,27 @@ class SqliteDisk:
                 job.outcome.set_result(result)
 
     def _commit(self, jobs: list[_Job], *, retries: bool = True) -> list[Any]:
-        """On a full disk the log cannot grow. Once it is copied into the file, its own room serves again."""
+        """A read error may pass. On a full disk the log cannot grow, but once copied into the file it has room."""
         try:
             with self._connection:
                 return [job.work(self._connection) for job in jobs]
         except sqlite3.Error as error:
-            if not retries or _code(error) not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):  # that is a quota
+            is_full = _code(error) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)  # the second, for a quota
+            if not (retries and (is_full or _is_corruption(error))):
                 raise
-        self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").close()
+        if is_full:
+            self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").close()
         return self._commit(jobs, retries=False)
 
     def _open_or_replace(self) -> sqlite3.Connection:
-        try:
-            return _open(self.path, self._stamp)
-        except (sqlite3.Error, UnicodeDecodeError) as error:
-            if not _is_corruption(error):
-                raise
+        """SQLite reports a failed read as corruption. So it must say that repeatedly, of a file that can be read."""
+        for _ in range(_VERDICTS):
+            try:
+                return _open(self.path, self._stamp)
+            except (sqlite3.Error, UnicodeDecodeError) as error:
+                if not _is_corruption(error):
+                    raise
+            _wait_until_readable(self.path)
         self.set_aside = _set_aside(self.path)
         connection = _open(self.path, self._stamp)
         with suppress(sqlite3.Error), connection:  # the disk may have no room for both
@@ -188,6 +195,19 @@ def _open(path: Path, stamp: str) -> sqlite3.Connection:
         connection.close()
         raise
     return connection
+
+
+def _wait_until_readable(path: Path) -> None:
+    """Call it with no connection open, since closing the file drops SQLite's locks."""
+    gives_up_at_s = time.monotonic() + _READ_PATIENCE_S / _VERDICTS
+    while time.monotonic() < gives_up_at_s:
+        time.sleep(_PAUSE_S)
+        with suppress(OSError):
+            for file in filter(Path.exists, (path, Path(f"{path}-wal"))):
+                with opened(file) as descriptor:
+                    for start in range(0, os.fstat(descriptor).st_size, 1 << 20):
+                        os.pread(descriptor, 1 << 20, start)
+            return
 
 
 def _open_to_read(path: Path) -> sqlite3.Connection:
