@@ -1,5 +1,6 @@
 """What each release stored opens whole, and the runs that it stopped finish. `make.py` describes the archives."""
 
+import asyncio
 import json
 import re
 import shutil
@@ -15,10 +16,12 @@ from safetensors.numpy import load_file
 
 from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import Bundle
+from skerry.formats.manifest import Record, average_manifest, is_sealed
 from skerry.ops.fetch import planned_weights
 from skerry.tensors.files import read_manifest
 from skerry.tensors.scales import fold
 from skerry.trainer.jobs import run_job
+from tests.daemon.test_own_disk import learner_of
 from tests.ops.projects import skerry, skerry_json
 from tests.stored.make import SITES
 from tests.trainer.sites import FORKS, RealSite, free_ports
@@ -163,3 +166,16 @@ def test_a_late_site_gets_the_very_file_that_the_others_wrote_before_the_upgrade
     north, *_ = resume(project)
     north.wait_for("finished")
     assert north.bundle.final_path.read_bytes() == (project / "result/final.safetensors").read_bytes()
+
+
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_an_old_run_aligns_again_only_if_its_own_release_cannot_have_finished_it(stored):
+    def frozen_today(moment):
+        bundle = Bundle.open(stored / moment / "bundles/sites/north")
+        return Record(0, b"", 1, 1, correction=asyncio.run(learner_of(bundle).freeze()).correction)
+
+    plan = Bundle.open(stored / "merge/bundles/observer").plan
+    own, aligned, never_aligned = frozen_today("aligning"), frozen_today("merge"), Record(0, b"", 1, 1)
+    assert is_sealed(plan, [own, own]) and is_sealed(plan, [aligned, own])
+    assert not is_sealed(plan, [never_aligned, never_aligned]) and not is_sealed(plan, [aligned, never_aligned])
+    assert average_manifest(plan, [aligned, own], "") == average_manifest(plan, [aligned, never_aligned], "")

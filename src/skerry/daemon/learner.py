@@ -10,7 +10,7 @@ from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
 from skerry.daemon.workers import in_process
 from skerry.fleet.bundle import Bundle, file_digest
 from skerry.formats.events import Emit
-from skerry.formats.manifest import Manifest
+from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
 from skerry.formats.status import Waiting
 from skerry.formats.withheld import Withheld
 from skerry.merge.learner import NothingToContribute, Trained
@@ -29,7 +29,7 @@ class FolderLearner:
         self._average_digest, self._emit = "", emit
         self.waiting: dict[str, Waiting] = {}  # for its own disk, by what it reads
         trained = StateFolder(bundle.salvaged_state_dir or bundle.state_dir)
-        # A run of format 2 that was stopped in its commit must not mix sites' own models with their aligned ones.
+        # A site that had finished aligning in a run of format 2 contributes the model with its correction.
         self._checkpoints = [
             Checkpoints(folder, emit, bundle.trained_stamp) for folder in (trained.corrected, trained.checkpoints)
         ]
@@ -58,12 +58,12 @@ class FolderLearner:
             raise NothingToContribute(label.refused)
         if label.behind:
             raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
-        return _trained(checkpoint)
+        return self._trained(checkpoint)
 
     async def checkpoint(self, steps: int) -> Trained | None:
         with suppress(NothingToContribute):
             if (last := await self._last_checkpoint()) and last.label.steps == steps:
-                return _trained(last)
+                return self._trained(last)
         return None
 
     async def _last_checkpoint(self) -> Checkpoint | None:
@@ -125,10 +125,10 @@ class FolderLearner:
         path = self._bundle.final_path if manifest.stage == "final" else self._bundle.average_path
         await asyncio.to_thread(write_state, path, self._bundle.plan.layout, state, manifest)
 
-
-def _trained(checkpoint: Checkpoint) -> Trained:
-    label = checkpoint.label
-    return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, label.correction)
+    def _trained(self, checkpoint: Checkpoint) -> Trained:
+        label, plan = checkpoint.label, self._bundle.plan
+        correction = label.correction or (STILL_TO_ALIGN if plan.version == 2 and plan.align else None)
+        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, correction)
 
 
 def _why_untrained(trainer: TrainerStatus) -> str:

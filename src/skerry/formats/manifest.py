@@ -29,6 +29,10 @@ class Correction(Struct, frozen=True, omit_defaults=True):
     shaped_by: tuple[str, ...] = ()  # the sites whose gradients are in it, whether or not they are in the average
 
 
+# In a run of version 2, marks a contribution that has no correction and was frozen by a later release.
+STILL_TO_ALIGN = Correction("", 0, 0, None, None)
+
+
 class Record(Struct, frozen=True, array_like=True, tag=0):
     """A frozen contribution. `keepers` are the peers that held its bytes when it was proposed."""
 
@@ -116,8 +120,13 @@ def total_weight(decisions: Iterable[Decision]) -> int:
 
 
 def is_sealed(plan: Plan, decisions: Iterable[Decision]) -> bool:
-    """Whether aligning and a seal follow the average. In version 2, sites may have aligned before they contributed."""
-    return plan.align is not None and not any(isinstance(each, Record) and each.correction for each in decisions)
+    """Whether aligning and a seal follow the average.
+
+    In version 2 the average was final, and a site may have written it. None can have, if a contribution is from a
+    later release, since releases refuse each other.
+    """
+    is_open = plan.version > 2 or any(isinstance(d, Record) and d.correction == STILL_TO_ALIGN for d in decisions)
+    return plan.align is not None and is_open
 
 
 def average_manifest(
@@ -128,6 +137,7 @@ def average_manifest(
 ) -> Manifest:
     names = [site.name for site in plan.sites]
     records = [decision for decision in decisions if isinstance(decision, Record)]
+    records = [replace(r, correction=None) if r.correction == STILL_TO_ALIGN else r for r in records]
     return Manifest(
         stage="average",
         run=plan.name,
