@@ -14,6 +14,9 @@ against the recorded layout, with no rows. A setting that says what the plan doe
 constants. Once the start has passed, any other difference is refused by its key before anything is written. An authority that lacks
 the run takes the plan from the observer's bundle, and each site keeps a copy in `state/`.
 
+A translated plan also forgot `standardize = false`, so that an upgraded site could refuse its model in mid-run, with remedies that both
+change the plan. Such a plan now skips that trial, as its own release did.
+
 **Test.** `tests/ops/test_pinning.py`, which also takes the upgrade steps in the stored runs of 0.2.1 and 0.3.0.
 
 **Cost.** A trial run whose start has passed needs a new name for any change, even if no node was ever started. Of a plan that is taken

@@ -5,8 +5,10 @@ import time
 
 import pytest
 
+from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.ops.fetch import planned_weights
+from skerry.ops.task_checks import check_data
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold
 from tests.ops.projects import skerry
@@ -139,3 +141,11 @@ def test_an_upgrade_step_in_mid_run_keeps_the_plan_or_is_refused(stored, table, 
     fleet.write_text(text)
     skerry("provision", fleet, "--out", project / "again")
     assert Bundle.open(project / "again/observer").plan == plan
+
+
+def test_a_run_of_an_earlier_release_is_not_refused_for_its_raw_readings(stored, monkeypatch):  # noqa: F811
+    def refuse(*_):
+        raise BadInput("the readings are in raw units")
+
+    monkeypatch.setattr("skerry.ops.task_checks.is_better_unscaled", refuse)
+    assert "training rows" in check_data(Bundle.open(stored / "training/bundles/sites/north"))

@@ -56,6 +56,8 @@ def _translated(old: dict[str, Any]) -> Plan:
     """Version 2 had passes of all sites, before the commit. They become the closing, and pay for the seal."""
     fields = {name: value for name, value in old.items() if name not in ("align", "learning")}
     plan = msgspec.convert(fields | {"stored": msgspec.json.encode(old).decode()}, Plan)
+    # Its layout has settled which readings are scaled. Today's trial could only refuse the model, in mid-run.
+    plan = replace(plan, training=replace(plan.training, standardize=False))
     if not (align := old.get("align")):
         return plan
     seal_bytes = round(SEAL_SHARE * align["allowance_bytes"])
