@@ -44,6 +44,8 @@ def check_data(bundle: Bundle) -> str:
             check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
         checked_headline(score(task, model, heldout), bundle.plan.training.metric, task.name)
     counts = f"{row_count(data):,} training rows and {0 if heldout is None else row_count(heldout):,} held out"
+    if task.has_site_heldout and heldout is not None and not bundle.plan.training.hides(row_count(heldout)):
+        counts += ", which are too few to send a score of (training.least_rows)"
     if not bundle.plan.training.hides(row_count(data)):
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     else:

@@ -14,6 +14,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.formats.manifest import Excluded
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
@@ -43,7 +44,7 @@ def site_info(bundle: Bundle) -> SiteInfo:
 
 
 def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
-    """Does nothing if it was done before. The score is None if the task has no held-out rows.
+    """Does nothing if it was done before. There is no score without held-out rows enough to hide each.
 
     A site that `judges` also scores it on its withheld rows, as a seal would have, unless it was excluded.
     """
@@ -55,11 +56,24 @@ def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
     if manifest and bundle.name in {each.site for each in manifest.contributors}:
         with suppress(BadInput):  # a site that cannot read its rows abstains
             Record(folder.withheld, bundle.stamp).write({"sums": msgspec.msgpack.encode(_judged(bundle, task)).hex()})
-    if (rows := task.site_heldout(site_info(bundle))) is not None:
+    if (
+        not (task.has_site_heldout and _is_too_small(bundle))
+        and (rows := task.site_heldout(site_info(bundle))) is not None
+    ):
         model = task.build_model()
         load_state(model, read_state(bundle.final_path))
-        scores = score(task, model, rows)
+        scores = _shareable(score(task, model, rows), task, bundle.plan.training.least_rows)
     Record(folder.score, bundle.stamp).write(scores or {})
+
+
+def _is_too_small(bundle: Bundle) -> bool:
+    manifest = read_manifest(bundle.final_path)
+    return manifest is not None and Excluded(bundle.name, bundle.plan.training.too_few_rows) in manifest.excluded
+
+
+def _shareable(scores: Scores, task: Task, least_rows: int) -> Scores | None:
+    """The score of a few rows tells their labels. The fleet's `heldout()` is no secret of one site's."""
+    return None if task.has_site_heldout and scores["rows"] < least_rows else scores
 
 
 def _judged(bundle: Bundle, task: Task) -> Withheld:
@@ -77,15 +91,15 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
 class Spotcheck:
     """The scores of a site's own model on a few of its held-out rows, a few times in a run."""
 
-    def __init__(self, task: Task, site: SiteInfo, metric: Metric | None = None) -> None:
-        self._metric = metric
+    def __init__(self, task: Task, site: SiteInfo, metric: Metric | None = None, least_rows: int = 1) -> None:
+        self._metric, self._least_rows = metric, least_rows
         self.problem: str | None = None  # training does not need these rows, and goes on
         self._task, self._next_progress, self._not_before_s = task, 0.0, 0.0
         self._candidates: list[Data] = []  # a task's own metrics may need its Dataset whole
         try:
             if (heldout := task.site_heldout(site)) is not None:
                 with task.blamed("reading held-out rows"):
-                    self._candidates = [_sample(heldout, site.seed), heldout]
+                    self._candidates = [_sample(heldout, site.seed, max(SPOTCHECK_ROWS, least_rows)), heldout]
         except BadInput as error:
             self.problem = describe_error(error)
 
@@ -105,14 +119,14 @@ class Spotcheck:
                 self.problem = None if self._candidates else describe_error(error)
             else:
                 self._not_before_s = time.monotonic() + (time.thread_time() - began_cpu_s) / SPOTCHECK_SHARE
-                return scores
+                return _shareable(scores, self._task, self._least_rows)
         return None
 
 
-def _sample(data: Data, seed: int) -> Data:
+def _sample(data: Data, seed: int, rows: int) -> Data:
     if isinstance(data, IterableDataset):
         return data
-    indexes = np.random.default_rng(seed).choice(row_count(data), min(SPOTCHECK_ROWS, row_count(data)), replace=False)
+    indexes = np.random.default_rng(seed).choice(row_count(data), min(rows, row_count(data)), replace=False)
     if isinstance(data, Table) and len(batch := data.take(torch.from_numpy(indexes))) == 2:
         return Rows(*batch)
     return Subset(data, indexes.tolist())

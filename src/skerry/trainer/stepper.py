@@ -1,5 +1,6 @@
 """One batch of a task's training. A row that breaks a batch is found and left out, and the rest are trained on."""
 
+from collections.abc import Collection
 from typing import Any
 
 import torch
@@ -8,7 +9,7 @@ from torch import Tensor, nn
 from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
 from skerry.data.skipping import without_locals
 from skerry.learning.recipe import Recipe
-from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
+from skerry.trainer.buffer_undo import BufferUndo
 from skerry.trainer.gradients import GradientMean
 
 MOST_ERRORS_IN_A_ROW = 4  # of batches; past this, the trainer fails and is started again
@@ -16,12 +17,12 @@ NOT_FINITE = "its loss or its gradient is NaN or infinite"
 
 
 class Stepper:
-    def __init__(self, model: nn.Module, recipe: Recipe, data: Data) -> None:
+    def __init__(self, model: nn.Module, recipe: Recipe, data: Data, changing: Collection[str] = ()) -> None:
         self.skipped = skipped_rows(data)
         self.last_cause: Exception | str = ""  # of a batch that was skipped whole
         self.mean = GradientMean(model.parameters())
         self._model, self._recipe, self._data = model, recipe, data
-        self._owners = [module for module in model.modules() if list(module.buffers(recurse=False))]
+        self._buffers = BufferUndo(model, changing)
         self._errors_in_a_row = 0
 
     def add(self, indexes: Tensor | None, batch: Any) -> float | None:
@@ -61,8 +62,7 @@ class Stepper:
 
     def _try(self, batch: Any, mean: GradientMean) -> float | str | Exception:
         """The loss, or why there is none. Only a batch that is trained on leaves its mark on the model's buffers."""
-        buffers = [(owner, *named) for owner in self._owners for named in owner.named_buffers(recurse=False)]
-        before = [(owner, name, each.clone()) for owner, name, each in buffers if each.numel() <= LARGEST_EXACT_BUFFER]
+        self._buffers.remember()
         outcome: float | str | Exception = NOT_FINITE
         try:
             loss = self._recipe.loss(for_model(batch, self._model))
@@ -73,6 +73,5 @@ class Stepper:
             outcome = without_locals(error)
         if mean is not self.mean or not isinstance(outcome, float):
             self._model.zero_grad()
-            for owner, name, values in before:
-                owner.get_buffer(name).data = values
+            self._buffers.undo()
         return outcome

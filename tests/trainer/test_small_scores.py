@@ -1,0 +1,47 @@
+"""No score leaves a site unless enough rows hide each other in it."""
+
+import json
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from skerry.formats.manifest import Excluded
+from skerry.formats.plan import TrainingPlan
+from skerry.trainer import scoring
+from tests.tasks.test_valid_pytorch import SITE, task_with
+
+TRAINING = TrainingPlan(1, 32, 1.0, least_rows=16)
+MOSTLY_GAPS = "X[15:] = torch.nan\ndef site_heldout(site): return torch.utils.data.StackDataset(X, Y)"
+
+
+def sent_score(folder, monkeypatch, task, excluded=()):
+    monkeypatch.setattr(scoring, "site_task", lambda _: task)
+    monkeypatch.setattr(scoring, "site_info", lambda _: SITE)
+    monkeypatch.setattr(scoring, "read_state", lambda _: task.build_model().state_dict())
+    monkeypatch.setattr(scoring, "load_state", lambda *_: None)
+    monkeypatch.setattr(scoring, "read_manifest", lambda _: SimpleNamespace(excluded=excluded))
+    bundle = Mock(state_dir=folder, stamp="run", **{"plan.training": TRAINING})
+    bundle.name = SITE.name
+    scoring.score_final_model(bundle)
+    return json.loads((folder / "score.json").read_text())
+
+
+@pytest.mark.parametrize(
+    ("more", "is_sent"),
+    [
+        ("def site_heldout(site): return X[:16], Y[:16]", True),
+        ("def site_heldout(site): return X[:15], Y[:15]", False),
+        (MOSTLY_GAPS, False),
+        ("def heldout(): return X[:15], Y[:15]", True),
+    ],
+)
+def test_a_score_needs_enough_usable_rows_if_they_are_the_sites_own(tmp_path, monkeypatch, more, is_sent):
+    task = task_with(tmp_path, more)
+    assert ("accuracy" in sent_score(tmp_path, monkeypatch, task)) == is_sent
+    assert bool(scoring.Spotcheck(task, SITE, None, 16).scores(task.build_model(), 0.0)) == is_sent
+
+
+def test_a_site_that_is_too_small_to_train_sends_no_score(tmp_path, monkeypatch):
+    task = task_with(tmp_path, "def site_heldout(site): return X, Y")
+    assert "accuracy" not in sent_score(tmp_path, monkeypatch, task, [Excluded(SITE.name, TRAINING.too_few_rows)])
