@@ -39,7 +39,7 @@ class Site:
         self.disk = "new"
         self.command = SKERRY, "node"
         self.environment, self.clock_offset_s = {}, 0
-        self.capabilities = "-all,+net_admin"  # as under the systemd unit
+        self.capabilities = "-all,+net_admin"  # as under the unit of an earlier release
 
     def __repr__(self):
         return self.name

@@ -126,7 +126,7 @@ def knocking(stage):
 
 
 def knocking_bare(stage):
-    """The same at a site without CAP_NET_ADMIN, which may then only dial out."""
+    """The same at a site without CAP_NET_ADMIN."""
     knock(stage, "-all")
 
 

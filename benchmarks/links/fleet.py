@@ -64,3 +64,6 @@ class Tally:
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return purpose not in self.caps or self.spent[purpose] + amount <= self.caps[purpose]
+
+    def spares(self, amount: int, purpose: Purpose) -> bool:
+        return self.affords(amount, Purpose.GOSSIP, bulk=False)

@@ -74,3 +74,21 @@ def test_the_allowance_for_a_lost_disk_does_not_make_the_next_tranche_larger():
     intact = Ledger(PLAN, BUDGET)
     intact.open(20_000, {})
     assert first_tranche_bytes(Ledger(PLAN, BUDGET)) == first_tranche_bytes(intact)
+
+
+def test_spare_bytes_end_where_those_of_aligning_latecomers_and_fetch_begin():
+    def take_spare(purpose):
+        while ledger.spares(10, purpose):
+            ledger.charge(10, purpose)
+
+    plan = replace(PLAN, align_bytes=20_000, seal_bytes=3000)
+    ledger = Ledger(plan, BUDGET)
+    for purpose in (Purpose.UPKEEP, Purpose.OBSERVER):
+        take_spare(purpose)
+    assert ledger.align_room >= 0.94 * plan.align_bytes
+    ledger.start_aligning()
+    assert not ledger.spares(10, Purpose.OBSERVER) and ledger.affords(4000, Purpose.OBSERVER, bulk=False)
+    ledger.finish()
+    ledger.prepay(30_000)
+    take_spare(Purpose.OBSERVER)
+    assert ledger.bulk_room >= 30_000 + plan.seal_bytes + plan.merge_bytes // 4

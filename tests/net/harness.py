@@ -6,7 +6,6 @@ import socket
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-import pytest
 import uvloop
 
 from benchmarks.links.fleet import Tally, bare_plan
@@ -14,14 +13,11 @@ from skerry.budget.meter import Purpose
 from skerry.formats.messages import Urgency
 from skerry.formats.plan import OBSERVER, LinkPlan
 from skerry.net.link_emulator import EmulatedLink
-from skerry.net.sockets.listener import can_filter
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import OBSERVER_NAME, Authority, Identity
 from skerry.net.transport import Parcel, Refusal
 
 PATIENCE_S = 30
-
-needs_filter = pytest.mark.skipif(not can_filter(), reason="this kernel filters TCP only with CAP_NET_ADMIN")
 
 
 def on_loop(test):

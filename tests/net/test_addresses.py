@@ -8,7 +8,7 @@ from skerry.budget.meter import Purpose
 from skerry.errors import BadInput
 from skerry.net.sockets import kernel
 from skerry.net.transport import Unreachable
-from tests.net.harness import fleet_of, needs_filter, on_loop
+from tests.net.harness import fleet_of, on_loop
 
 pytestmark = pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="this machine has no IPv6")
 
@@ -27,7 +27,6 @@ def move(fleet, host):
     fleet.addresses = [(host, port) for _, port in fleet.addresses]
 
 
-@needs_filter
 @pytest.mark.parametrize(("host", "resolved"), [("::1", None), ("site.invalid", "::1"), ("site.invalid", "127.0.0.1")])
 @on_loop
 async def test_peers_get_through_the_token_filter_that_blocks_a_thief(tmp_path, monkeypatch, host, resolved):

@@ -11,7 +11,7 @@ from benchmarks.links.fleet import bare_plan
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import LinkPlan
 from skerry.net.patience import Patience, Redials, retry_bytes
-from skerry.net.sockets.listener import PREAMBLE
+from skerry.net.sockets.steering import PREAMBLE
 from skerry.net.transport import Unreachable
 from tests.net.harness import fleet_of, on_loop, until
 

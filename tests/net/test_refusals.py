@@ -2,7 +2,6 @@ import asyncio
 import dataclasses
 import random
 import socket
-from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -15,7 +14,7 @@ from skerry.net.frames import MOST_BODY_BYTES, Frame, Kind, pack_sizes
 from skerry.net.tls import greeting
 from skerry.net.tls.identity import OBSERVER_NAME, Authority, Identity
 from skerry.net.transport import Unreachable
-from tests.net.harness import fleet_of, needs_filter, on_loop, until
+from tests.net.harness import fleet_of, on_loop, until
 
 STRANGERS_CAP = 5000
 
@@ -127,7 +126,6 @@ async def test_a_replaced_key_stops_working_and_that_is_remembered(tmp_path):
             await new.ask(0)
 
 
-@needs_filter
 @on_loop
 async def test_strangers_use_up_only_their_allowance_and_keep_no_peer_out(tmp_path):
     rng = random.Random(0)
@@ -141,24 +139,6 @@ async def test_strangers_use_up_only_their_allowance_and_keep_no_peer_out(tmp_pa
         assert a.meter.spent.total() == a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
         assert await b.ask(0) == b"ping"
         assert len(a.events) == 1
-
-
-@on_loop
-async def test_without_a_filter_strangers_still_use_up_only_their_allowance(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.net.sockets.listener.can_filter", lambda: False)
-    async with fleet_of(tmp_path, sites=3) as fleet:
-        a, b, _ = await fleet.start_all()
-        await b.ask(0)
-        a.meter.caps[Purpose.STRANGERS] = STRANGERS_CAP
-        answered = 0
-        with suppress(TimeoutError):  # the one visitor that fits in the queue waits in vain
-            while await asyncio.wait_for(knock(fleet.addresses[0], bytes(500)), 3) is not None:
-                answered += 1
-        await until(lambda: not a.transport._connector._unproven)
-        assert answered
-        assert [await knock(fleet.addresses[0], bytes(500)) for _ in range(3)] == [None] * 3
-        assert a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
-        assert await b.ask(0) == await a.ask(2) == b"ping"
 
 
 @on_loop

@@ -91,7 +91,7 @@ def test_an_authority_from_before_the_run_takes_the_plan_from_a_sites_copy(proje
     project.set(name="second")
     project.provision()
     with (north := project.bundle("north")).occupy():
-        kept = (north.path / "plan.json").read_bytes()
+        kept = (north.state_dir / "plan.json").read_bytes()
     for lost in (project.out, project.folder / "authority"):
         shutil.rmtree(lost)
     backup.rename(project.folder / "authority")

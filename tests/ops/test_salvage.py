@@ -1,10 +1,14 @@
 """A salvage follows from the stuck run's record, whatever has become of the fleet file, the task and the data."""
 
+import shutil
+from pathlib import Path
+
 import numpy as np
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
-from skerry.tensors.files import read_manifest
+from skerry.tensors.files import read_manifest, write_state
+from skerry.tensors.scales import fold
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.scoring import site_info
 from tests.ops.projects import SITES, skerry
@@ -103,3 +107,18 @@ def test_sites_whose_data_has_gone_bad_contribute_their_checkpoints(project):
     project.await_event("north", "finished")
     contributors = read_manifest(project.bundle("north").final_path).contributors
     assert {each.site: each.steps for each in contributors} == {name: n for n, name in enumerate(SITES, 1)}
+
+
+def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):
+    project.provision()
+    with (stuck := project.bundle("north")).occupy():
+        write_state(stuck.average_path, stuck.plan.layout.plain, fold(stuck.plan.layout, initial_weights(stuck))[0])
+        stuck.events_path.touch()
+    ashore = shutil.copy(stuck.average_path, project.folder)
+    for name in ("second", "third", "fourth", "fifth", "sixth"):
+        project.set(name=name, init_from="average.safetensors")
+        project.provision()
+        with (bundle := project.bundle("north")).occupy():
+            bundle.events_path.touch()
+    Path(ashore).unlink()
+    assert bundle.init_from == bundle.path / "earlier/first-run/average.safetensors"

@@ -48,8 +48,9 @@ def test_a_run_of_an_hour_is_looked_at_and_finished_in_its_first_minute(project)
 
     fetched = skerry_json("fetch", project.observer, "--snapshot", "--site", "east", "--out", out)
     assert fetched["site"] == "east" and fetched["steps"] > 200 and accuracy(project, out / "snapshot.safetensors") > 80
-    command = "fetch", project.observer, "--snapshot", "--site", "east", "--out", out
-    wait_until(lambda: "allowance" in skerry(*command, status=None), "the end of the allowance")
+    for name in SITES:
+        command = "fetch", project.observer, "--snapshot", "--site", name, "--out", out
+        wait_until(lambda command=command: "allowance" in skerry(*command, status=None), "the end of the allowance")
 
     allowed_bytes = project.bundle("east").plan.budget.observer_bytes
     wait_until(lambda: not skerry_json("status", project.observer)["sites"], "the end of every site's allowance")

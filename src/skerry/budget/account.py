@@ -51,6 +51,9 @@ class Account:
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return self.ledger.affords(amount, purpose, bulk=bulk)
 
+    def spares(self, amount: int, purpose: Purpose) -> bool:
+        return self.ledger.spares(amount, purpose)
+
     def would_stall(self, amount: int, patience_s: float) -> bool:
         """Whether these bulk bytes need a tranche that the cell has already kept us waiting for."""
         is_overdue = self._asked_at is not None and now() - self._asked_at > patience_s

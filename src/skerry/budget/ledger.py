@@ -22,6 +22,7 @@ STRANGERS_SHARE = 0.01
 UPKEEP_SHARE = 0.06  # of aligning's bytes, which can shrink, may pay for upkeep before gossip loses its last rounds
 SMALLEST_TRANCHE_SHARE = 0.125  # of the planned one
 FORFEIT_SHARE = 0.2  # of what is left for a stage of the merge: the most that one restart in it may forfeit
+RESULT_SHARE = 0.25  # of the commit's bytes: over one download of the average, which a finished site keeps for `fetch`
 _RATIONED = {Purpose.GOSSIP, Purpose.PASSES, Purpose.HANDOVER, Purpose.EARLIER_RUN, Purpose.OBSERVER, Purpose.STRANGERS}
 
 
@@ -103,6 +104,16 @@ class Ledger:
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)
+
+    def spares(self, amount: int, purpose: Purpose) -> bool:
+        """Before the end, only gossip's bytes and the observer's own are spare."""
+        is_observer = purpose is Purpose.OBSERVER
+        if not self._finished:
+            return amount <= (
+                min(self.bulk_room, self._unused(purpose)) if is_observer else self._room(Purpose.GOSSIP, False)
+            )
+        result_bytes = self._plan.seal_bytes + int(RESULT_SHARE * self._plan.merge_bytes)
+        return amount <= max(self.bulk_room - self.prepaid - result_bytes, self._unused(purpose) if is_observer else 0)
 
     def covers(self, amount: int, *, bulk: bool) -> bool:
         """Whether a later incarnation would count these bytes, were the site to crash right after sending them."""
@@ -197,7 +208,7 @@ class Ledger:
                 return self.align_room if bulk and not self._finished else bulk_room
             case Purpose.OBSERVER if self._finished:
                 return bulk_room
-            case Purpose.OBSERVER if self._aligning and bulk:  # `fetch` of the average
+            case Purpose.OBSERVER if self._aligning:  # for `fetch` of the average; mere looks must pause
                 return bulk_room - self._plan.seal_bytes
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled
                 return min(bulk_room, self._unused(purpose) - self._plan.observer_bytes // 4)

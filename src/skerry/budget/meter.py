@@ -44,3 +44,6 @@ class Meter(Protocol):
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         """Whether the budget still has room. With none left for control messages, a transport goes silent."""
+
+    def spares(self, amount: int, purpose: Purpose) -> bool:
+        """Whether a caller could have these bytes, and none be missed by the merge, by latecomers or by `fetch`."""

@@ -42,6 +42,8 @@ class Caller:
             reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
             if self._purpose is Purpose.OBSERVER and reason == os.strerror(errno.ECONNRESET):
                 reason = "it hung up, as a site does once it has sent the observer all that the plan allows"
+            elif self._purpose is Purpose.OBSERVER and reason in ("no reply", os.strerror(errno.ETIMEDOUT)):
+                reason = "no reply: it is down or cut off, or has sent the observer all that the plan allows for now"
             raise Unreachable(reason) from None
         except msgspec.DecodeError:
             raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
@@ -64,12 +66,14 @@ class Caller:
 
 @asynccontextmanager
 async def calling(
-    bundle: Bundle, meter: Meter, handler: Handler | None = None, index: int | None = None
+    bundle: Bundle, meter: Meter, handler: Handler | None = None, index: int | None = None, *, only_looks: bool = True
 ) -> AsyncIterator[Caller]:
     """With a handler, also listens on the bundle's own address. `index` is claimed in place of the bundle's."""
     index = bundle.index if index is None else index
     identity = Identity.load(bundle.identity_dir)
-    transport = TcpTransport(bundle.plan, index, bundle.addresses, identity, unheard, listen=handler is not None)
+    transport = TcpTransport(
+        bundle.plan, index, bundle.addresses, identity, unheard, listen=handler is not None, only_looks=only_looks
+    )
     await transport.start(meter, handler or _refuse)
     try:
         yield Caller(bundle, transport)

@@ -24,7 +24,7 @@ from skerry.daemon.event_log import EventLog
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.gossip_relay import GossipRelay
 from skerry.daemon.host import Host
-from skerry.daemon.inspection import answer_inspection
+from skerry.daemon.inspection import PULSE, answer_inspection, pulse
 from skerry.daemon.learner import FolderLearner
 from skerry.daemon.metrics import serve_metrics
 from skerry.daemon.parent import ParentModel
@@ -203,6 +203,8 @@ class Daemon:
             return await rounded_model(self.bundle, self.site.account.ledger)
         if question == CALL_BACK and peer != OBSERVER:
             return await call_back(self.bundle, self.site.account, peer)
+        if question == PULSE:
+            return pulse(self.site.recorded_bytes(peer))
         return answer_inspection(question, self.snapshot)
 
     def _trainer_socket(self) -> socket.socket:

@@ -40,19 +40,22 @@ class Allowance:
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return self.sent_bytes + amount <= self.limit_bytes
 
+    def spares(self, amount: int, purpose: Purpose) -> bool:
+        return self.affords(amount, purpose, bulk=False)
+
 
 class DoctorUsage:
     def __init__(self, bundle_path: Path) -> None:
-        self._folder = bundle_path / "doctor"
+        self.folder = bundle_path / "doctor"
 
     def owed_bytes(self) -> int:
         return sum(_amount(path, path.read_bytes()) for path in self._files())
 
     @contextmanager
     def running_up(self, limit_bytes: int) -> Iterator[Allowance]:
-        make_folder(self._folder)
+        make_folder(self.folder)
         allowance = Allowance(limit_bytes)
-        draft = self._folder / f"{secrets.token_hex(4)}-{max(0, limit_bytes)}"
+        draft = self.folder / f"{secrets.token_hex(4)}-{max(0, limit_bytes)}"
         with draft.open("xb", buffering=0) as file:
 
             def note(amount: int) -> None:
@@ -63,7 +66,7 @@ class DoctorUsage:
             fcntl.flock(file, fcntl.LOCK_EX)
             note(limit_bytes)
             draft.rename(draft.with_suffix(".owed"))
-            sync(self._folder)
+            sync(self.folder)
             try:
                 yield allowance
             finally:
@@ -84,13 +87,13 @@ class DoctorUsage:
 
     def _hand_over(self, descriptor: int) -> None:
         """To the bundle's owner, whose daemon could not otherwise charge and delete a file that root wrote."""
-        owner = self._folder.parent.stat()
+        owner = self.folder.parent.stat()
         with suppress(OSError):
-            os.chown(self._folder, owner.st_uid, owner.st_gid, follow_symlinks=False)
+            os.chown(self.folder, owner.st_uid, owner.st_gid, follow_symlinks=False)
             os.chown(descriptor, owner.st_uid, owner.st_gid)
 
     def _files(self) -> list[Path]:
-        return list(self._folder.glob("*.owed"))
+        return list(self.folder.glob("*.owed"))
 
 
 def _checked(amount: int) -> bytes:

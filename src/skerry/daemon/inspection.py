@@ -22,6 +22,7 @@ class Pulse(Struct, frozen=True, array_like=True):
     unix_s: float
     version: str
     torch_version: str
+    asker_spent_bytes: int | None = None  # the most that the asking site may have sent, if a member of its cell answers
 
 
 def torch_version() -> str:
@@ -29,8 +30,8 @@ def torch_version() -> str:
     return version("torch").partition("+")[0]
 
 
-def pulse() -> bytes:
-    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version()))
+def pulse(asker_spent_bytes: int | None = None) -> bytes:
+    return msgspec.msgpack.encode(Pulse(time.time(), version("skerry"), torch_version(), asker_spent_bytes))
 
 
 def answer_inspection(question: Inspect, snapshot: Callable[[], Snapshot]) -> bytes | None:

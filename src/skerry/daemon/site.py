@@ -90,6 +90,11 @@ class Site:
         assert self.manifest
         return self.manifest
 
+    def recorded_bytes(self, member: int) -> int | None:
+        """The most that a member of this cell has said that it may have sent."""
+        is_known = self.caught_up.is_set() and member in self._context.members
+        return self._voter.memory.ceilings.get(member, 0) if is_known else None
+
     def status(self) -> SiteStatus:
         ledger, decision = self.account.ledger, self._voter.decided(self.index)
         excluded = isinstance(decision, Exclusion)

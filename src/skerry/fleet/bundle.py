@@ -16,6 +16,7 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Self
 
+import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
@@ -31,6 +32,7 @@ from skerry.formats.documents import Versioned, read_json
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
 from skerry.linux import try_lock
+from skerry.storage.files import write_atomically
 from skerry.storage.spare_room import keep_or_give_up_room
 
 BUNDLE_VERSION = 3
@@ -147,6 +149,8 @@ class Bundle:
             self.fetched_parent_path,
             *sorted(self.path.glob(f"{EARLIER_DIR}/*/{FINAL_FILE}")),
             self.final_path,  # an earlier run's, until this one first starts
+            *sorted(self.path.glob(f"{EARLIER_DIR}/*/{AVERAGE_FILE}")),  # all that a stuck run may have left
+            self.average_path,
             Path(parent.path),
         )
         files = (place for place in places if place.is_file())
@@ -197,6 +201,9 @@ class Bundle:
             if earlier and not self._earlier(earlier.run).exists():  # or else a backup has brought that run back
                 self._thin_out({self.plan.name, self.settings.salvages})
             make_way(self.path, self._owner)
+            with suppress(OSError):  # a spare, in case the operator loses every other
+                if not (kept := self.state_dir / PLAN_FILE).exists():
+                    write_atomically(kept, msgspec.json.encode(self.plan))
             for path in (self.path / name for name in (*RUN_FILES, EARLIER_DIR)):  # from 0.2.1, or from a backup
                 with suppress(OSError):
                     path.chmod(path.stat().st_mode & 0o700)
@@ -212,7 +219,8 @@ class Bundle:
         for age, folder in enumerate((folder for folder in folders if folder.name not in kept_whole), 1):
             if age >= MODELS_KEPT or (folder / FINAL_FILE).exists():
                 shutil.rmtree(folder / STATE_DIR, ignore_errors=True)
-                (folder / AVERAGE_FILE).unlink(missing_ok=True)
+                if folder / AVERAGE_FILE != parent:
+                    (folder / AVERAGE_FILE).unlink(missing_ok=True)
             if age >= MODELS_KEPT and folder / FINAL_FILE != parent:
                 (folder / FINAL_FILE).unlink(missing_ok=True)
 

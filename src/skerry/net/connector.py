@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
 from skerry.budget.meter import OverBudget, Purpose
+from skerry.fleet.cells import Topology
 from skerry.formats.events import Emit
 from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import OBSERVER, Plan
@@ -23,6 +24,8 @@ from skerry.net.patience import Redials, crossing_s, handshake_s, retry_bytes
 from skerry.net.rpc.tasks import Tasks
 from skerry.net.sockets.kernel import Address, new_socket
 from skerry.net.sockets.listener import Listener
+from skerry.net.sockets.pauses import Pauses
+from skerry.net.sockets.steering import VISITING, Caller
 from skerry.net.tls.greeting import Mismatch
 from skerry.net.tls.handshake import Handshakes, PeerInfo
 from skerry.net.tls.stream import Stream
@@ -59,12 +62,18 @@ class Connector:
         self._proofs, self._proved = Counter[int](), Signal()
         self._refused: dict[str, set[str]] = defaultdict(set)
         self._earlier_plans: Iterable[str] = ()
+        self._pauses: Pauses
+        self._processes: dict[int, int | None] = {}  # of each peer, when it last called
         self.listener: Listener | None = None
         self.tasks = Tasks(*FAILURES)
 
     def listen(self, address: Address, earlier_plans: Iterable[str]) -> None:
         self._earlier_plans = earlier_plans
-        self.listener = Listener(address, self._plan.link, self._handshakes.token, self._link_state.meter, self._admit)
+        plan, index, meter = self._plan, self._handshakes.index, self._link_state.meter
+        budget_bytes, token = plan.sites[index].budget_bytes, self._handshakes.token
+        self._pauses = Pauses(meter, budget_bytes, plan.link.patience_s, plan.duration_s, time.monotonic())
+        neighbours = (self._addresses[peer][0] for peer in Topology(plan.cells).neighbours(index))
+        self.listener = Listener(address, plan.link, token, meter, self._pauses, neighbours, self._admit)
 
     def stop_listening(self) -> None:
         if self.listener:
@@ -119,12 +128,13 @@ class Connector:
         """A connection's bytes are a stranger's until it shows the token, and again if it then fails its proof.
 
         One that only hangs up is a peer, which has crashed or given up. But a token can be copied off the wire, so
-        those too are strangers once they have cost more than the fleet's retries may.
+        those too are strangers once they have cost more than the fleet's retries may. One refused for bytes is not.
         """
-        peer, name, purpose = None, _STRANGER, Purpose.STRANGERS
+        peer, claim, name, purpose = None, 0, _STRANGER, Purpose.STRANGERS
         try:
             async with asyncio.timeout(_ACCEPTING_HANDSHAKES * handshake_s(self._link_state.patience.usual_s)):
-                peer = await self._handshakes.read_preamble(stream)
+                claim = await self._handshakes.read_preamble(stream)
+                peer = claim - VISITING if claim >= VISITING // 2 else claim
                 if peer in OBSERVERS or 0 <= peer < len(self._plan.sites):
                     name = self._handshakes.name_of(peer)
                 purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
@@ -138,18 +148,38 @@ class Connector:
                 with suppress(TimeoutError, asyncio.CancelledError):
                     await asyncio.wait_for(stream.delivered(), 2 * self._plan.link.round_trip_s + 0.1)
             self.drop(stream, name, error)
-            is_sound = not isinstance(error, Mismatch | Malformed) and purpose != Purpose.STRANGERS
-            self._abandoned_bytes += stream.meter.total_bytes if is_sound else 0
-            if purpose != Purpose.STRANGERS and not (is_sound and self._abandoned_bytes <= retry_bytes(self._plan)):
-                stream.meter.move(purpose, Purpose.STRANGERS)
-                if self.listener:
-                    self.listener.block(host)
+            self._note_failure(stream, (host, claim), purpose, error)
             self._review()
             raise
         finally:
             self._unproven.pop(stream, None)
             self._accepting.discard(peer)
+        self._note_visit((host, claim), peer, purpose, info)
         self._prove(stream, peer, info)
+
+    def _note_failure(self, stream: Stream, caller: Caller, purpose: Purpose, error: BaseException) -> None:
+        if purpose is Purpose.STRANGERS:
+            if self.listener:
+                self.listener.note_stranger(caller[0])
+        elif isinstance(error, OverBudget):
+            stream.meter.move(purpose, Purpose.UPKEEP)  # or refusals would eat what is kept of the observer's allowance
+            self._pauses.note_refusal(caller, purpose, time.monotonic())
+        else:
+            is_sound = not isinstance(error, Mismatch | Malformed)
+            self._abandoned_bytes += stream.meter.total_bytes if is_sound else 0
+            if not (is_sound and self._abandoned_bytes <= retry_bytes(self._plan)):
+                stream.meter.move(purpose, Purpose.STRANGERS)
+                self._pauses.note_failed_proof(caller, time.monotonic())
+
+    def _note_visit(self, caller: Caller, peer: int, purpose: Purpose, info: PeerInfo) -> None:
+        """A peer that calls again without having restarted has only lost its connection, which is not its fault."""
+        if info.process is None or self._processes.setdefault(peer, info.process) != info.process:
+            self._pauses.note_visit(caller, purpose, time.monotonic(), only_looks=caller[1] != peer)
+        if info.process is not None:
+            self._processes[peer] = info.process
+        if self.listener:
+            self.listener.note_proof(caller[0])
+            self.listener.review()
 
     async def _is_proved_soon(self, peer: int) -> bool:
         proofs = self._proofs[peer]

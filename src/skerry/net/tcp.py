@@ -72,6 +72,9 @@ class Unmetered:
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return True
 
+    def spares(self, amount: int, purpose: Purpose) -> bool:
+        return True
+
 
 class TcpTransport:
     """With `listen=False` it is a visitor, such as the observer or `doctor`: peers answer it but never call it."""
@@ -86,6 +89,7 @@ class TcpTransport:
         *,
         generations_path: Path | None = None,
         listen: bool = True,
+        only_looks: bool = False,
         link: Link | None = None,
         earlier_runs: Mapping[str, Handler] | None = None,
     ) -> None:
@@ -95,7 +99,7 @@ class TcpTransport:
         self._new_stream = link.stream if link else Stream
         self._listens = listen and index not in OBSERVERS
         self.generations = Generations(plan, identity, generations_path, emit, self._spread_retirements)
-        self._handshakes = Handshakes(plan, index, identity, self.generations, self._listens)
+        self._handshakes = Handshakes(plan, index, identity, self.generations, self._listens, only_looks)
         self._path_mtu = PathMtu(LEAST_IPV6_MSS) if index in OBSERVERS else PathMtu()  # no site can dial the observer
         self.patience = Patience(plan.link.patience_s, index, time.monotonic)
         self._link_state: UplinkState | None = None

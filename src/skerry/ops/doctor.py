@@ -23,12 +23,21 @@ async def examine(bundle: Bundle, wait_s: float) -> list[Finding]:
         checks = {"bundle": _check_bundle, "version": _check_version, "model": check_model}
         if bundle.index != OBSERVER:
             checks |= {"data": check_data, "disk": _check_disk}
-        return [_finding(name, check, bundle) for name, check in checks.items()]
+        as_root = _left_to_owner(bundle)
+        return [as_root.get(name) or _finding(name, check, bundle) for name, check in checks.items()]
 
     if not os.access(bundle.path, os.W_OK):
         return [Finding("disk", "failed", f"this user may not write to {bundle.path}; change its owner")]
     async with probing(bundle, wait_s) as network:  # first, since loading torch would hold up the handshakes
         return [*await asyncio.to_thread(check_here), *network]
+
+
+def _left_to_owner(bundle: Bundle) -> dict[str, Finding]:
+    """Root can read what the node cannot, and would leave files that the node cannot, such as a copy of the rows."""
+    if os.geteuid() != 0 or bundle.path.stat().st_uid == 0:
+        return {}
+    detail = f"that runs the task, so run doctor as the user who owns {bundle.path}, and not as root"
+    return {name: Finding(name, "not checked", detail) for name in ("model", "data")}
 
 
 def _finding(name: str, check: Callable[[Bundle], str], bundle: Bundle) -> Finding:

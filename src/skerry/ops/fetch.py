@@ -58,7 +58,7 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
     """Does only what is still missing from the folder, apart from the summaries, which it always asks for again."""
     plan, out = bundle.plan, FetchedFolder(path)
     manifest = _fetched_before(out, plan)
-    async with observing(bundle) as observer:
+    async with observing(bundle, only_looks=bool(manifest) and not audit) as observer:
         if wait and not manifest:
             await _await_merge(bundle, observer)
         fresh, unreachable = await _gather_summaries(observer, wait)

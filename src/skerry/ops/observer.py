@@ -21,12 +21,12 @@ SITES_A_SHARE = 128
 
 
 @asynccontextmanager
-async def observing(bundle: Bundle, *, ordering: bool = False) -> AsyncIterator[Caller]:
+async def observing(bundle: Bundle, *, ordering: bool = False, only_looks: bool = False) -> AsyncIterator[Caller]:
     """The observer has no budget of its own. Each site meters and caps what it sends in answer."""
     if bundle.index != OBSERVER:
         raise BadInput(f'{bundle.path} is the bundle of the site "{bundle.name}"; use the observer\'s bundle')
     linux.raise_file_limit()  # one socket for each site
-    async with calling(bundle, Unmetered(), index=ORDERER if ordering else OBSERVER) as caller:
+    async with calling(bundle, Unmetered(), index=ORDERER if ordering else OBSERVER, only_looks=only_looks) as caller:
         yield caller
 
 
@@ -47,7 +47,7 @@ def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
 
 def _inspect_share(bundle_path: Path, question: Inspect, sites: range) -> Answers:
     async def inspect() -> Answers:
-        async with observing(Bundle.open(bundle_path)) as observer:
+        async with observing(Bundle.open(bundle_path), only_looks=True) as observer:
             return await observer.inspect(question, sites)
 
     return uvloop.run(inspect())

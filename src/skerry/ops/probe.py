@@ -31,9 +31,10 @@ from skerry.fleet.roster import Address
 from skerry.fleet.units import format_address, format_bytes, format_duration, format_time, list_names
 from skerry.formats.plan import OBSERVER
 from skerry.net.transport import Parcel, Refusal, Unreachable
+from skerry.ops.doctor_limit import DoctorLimit
 from skerry.ops.finding import Finding
 from skerry.ops.observer import observing
-from skerry.ops.overview import WRONG_CLOCK_S, own_snapshot
+from skerry.ops.overview import WRONG_CLOCK_S
 
 PEER_BYTES = 16_000  # the allowance for each peer: a handshake each way, with room for retries
 NOT_LISTENING = os.strerror(errno.ECONNREFUSED)
@@ -51,14 +52,14 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
     """Tries peers for up to `wait_s`, and goes on answering them until the block ends."""
     probe = _Probe(bundle, wait_s)
     if bundle.index == OBSERVER:
-        async with observing(bundle) as observer:
+        async with observing(bundle, only_looks=True) as observer:
             yield await probe.ask_all(observer, list(range(len(bundle.plan.sites))))
         return
     peers, usage = Topology(bundle.plan.cells).neighbours(bundle.index), DoctorUsage(bundle.path)
-    limit_bytes = min(PEER_BYTES * len(peers), _spare_bytes(bundle) - usage.owed_bytes())
-    if limit_bytes < PEER_BYTES * len(peers) / 3:
-        detail = "asking them again would use up bytes that the merge needs; see `skerry status`"
-        yield [Finding("peers", "not checked", detail), _check_clock(bundle, [])]
+    allowed = DoctorLimit(bundle, usage)
+    limit_bytes, why_not = allowed.for_this_run(PEER_BYTES * len(peers))
+    if why_not:
+        yield [Finding("peers", "not checked", why_not), _check_clock(bundle, [])]
         return
     async with AsyncExitStack() as stack:
         try:
@@ -74,15 +75,9 @@ async def probing(bundle: Bundle, wait_s: float) -> AsyncIterator[list[Finding]]
             findings = await probe.ask_all(caller, peers)
             if port.verdict == "ok":
                 findings += await probe.check_incoming(caller)
+            allowed.note(probe.spent_bytes, allowance.sent_bytes)
             cost = f"asking sent {format_bytes(allowance.sent_bytes)}, which the site's budget will pay"
             yield [port, *findings, Finding("budget", "ok", cost)]
-
-
-def _spare_bytes(bundle: Bundle) -> int:
-    """What `doctor` may take. It comes out of gossip, never out of the merge or the reserves."""
-    held, snapshot = bundle.plan.budget, own_snapshot(bundle)
-    held_bytes = held.margin_bytes + held.last_reserve_bytes + held.merge_bytes
-    return bundle.plan.sites[bundle.index].budget_bytes - held_bytes - (snapshot.site.bytes_spent if snapshot else 0)
 
 
 class _Probe:
@@ -91,6 +86,7 @@ class _Probe:
         self._deadline = time.monotonic() + wait_s
         self._called: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._answered: list[int] = []
+        self.spent_bytes: list[int] = []  # by this site, as the members of its cell have recorded it
 
     async def open(self, stack: AsyncExitStack, meter: Meter) -> tuple[Caller, Finding]:
         bundle = self._bundle
@@ -147,6 +143,7 @@ class _Probe:
             try:
                 theirs = msgspec.msgpack.decode(await caller.ask(peer, PULSE, bytes), type=Pulse)
                 self._answered.append(peer)
+                self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
                 return _Reply(time.time() - theirs.unix_s, {"skerry": theirs.version, "PyTorch": theirs.torch_version})
             except (Unreachable, OverBudget) as error:
                 left_s = self._deadline - time.monotonic()

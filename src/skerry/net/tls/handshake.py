@@ -21,7 +21,8 @@ from skerry.formats.messages import OBSERVERS
 from skerry.formats.plan import Plan
 from skerry.net.frames import Frame, Kind, Malformed
 from skerry.net.sockets.kernel import Address
-from skerry.net.sockets.listener import PREAMBLE, fleet_token
+from skerry.net.sockets.listener import fleet_token
+from skerry.net.sockets.steering import PREAMBLE, VISITING
 from skerry.net.tls.generations import Generations
 from skerry.net.tls.greeting import Greeting, Mismatch
 from skerry.net.tls.identity import OBSERVER_NAME, Identity, holder
@@ -43,9 +44,12 @@ class PeerInfo(NamedTuple):
 class Handshakes:
     """The methods raise `Mismatch`, `Malformed`, `OverBudget` or `OSError`."""
 
-    def __init__(self, plan: Plan, index: int, identity: Identity, generations: Generations, listening: bool) -> None:
+    def __init__(
+        self, plan: Plan, index: int, identity: Identity, generations: Generations, listening: bool, only_looks: bool
+    ) -> None:
         self._plan, self.index, self._identity, self._generations = plan, index, identity, generations
         self._greeting = Greeting.of(plan, listening=listening)
+        self._claim = index + VISITING * only_looks
         self.token = fleet_token(identity.knock_key)
 
     def name_of(self, peer: int) -> str:
@@ -54,7 +58,7 @@ class Handshakes:
         return self._plan.sites[peer].name if 0 <= peer < len(self._plan.sites) else f"site number {peer}"
 
     async def dial(self, stream: Stream, peer: int, address: Address) -> PeerInfo:
-        await stream.connect(address, PREAMBLE.pack(self.token, self.index), Purpose.UPKEEP)
+        await stream.connect(address, PREAMBLE.pack(self.token, self._claim), Purpose.UPKEEP)
         name, generation = await _handshake(stream, self._identity.dialling, Purpose.UPKEEP, listening=False)
         if name != self.name_of(peer):
             raise Mismatch(f"{name} answers at its address; correct the roster, or give that machine its own bundle")
@@ -67,7 +71,7 @@ class Handshakes:
         return PeerInfo(self._hear(name, generation, own.check(greeting)), generation, frames, told=own.generations)
 
     async def read_preamble(self, stream: Stream) -> int:
-        """Returns the index that the dialler claims."""
+        """Returns the dialler's claim."""
         token, peer = PREAMBLE.unpack(await stream.accept(PREAMBLE.size))
         if not hmac.compare_digest(token, self.token):
             await stream.send_raw(_UNKNOWN_AUTHORITY_ALERT, Purpose.STRANGERS)

@@ -1,0 +1,109 @@
+"""No caller can spend the merge's bytes, and none can shut another out."""
+
+import asyncio
+import socket
+
+import pytest
+
+from skerry.budget.meter import Purpose
+from skerry.formats.messages import ORDERER
+from skerry.formats.plan import OBSERVER
+from skerry.net.sockets.pauses import LEAST_LOOKS, LEAST_VISITS, VISIT_BYTES, Pauses
+from tests.net.harness import Site, fleet_of, on_loop, until
+from tests.net.test_refusals import STRANGERS_CAP
+
+
+async def visit(fleet, index, **options):
+    """Whether a new process gets an answer. A dropped SYN shows only as silence."""
+    identity = fleet.identity(OBSERVER if index == ORDERER else index)
+    visitor = await fleet.start(index, identity=identity, **options)
+    call = asyncio.ensure_future(visitor.ask(0))
+    is_paused = fleet.started[0].transport._connector._pauses.in_force(0)
+    done, _ = await asyncio.wait([call], timeout=1.5 if is_paused else None)
+    call.cancel()
+    await visitor.transport.close()
+    return bool(done) and call.exception() is None
+
+
+@on_loop
+async def test_looks_past_the_allowance_cost_next_to_nothing_and_shut_nobody_out(tmp_path):
+    async with fleet_of(tmp_path) as fleet:
+        a, b = await fleet.start_all()
+        a.meter.caps = {Purpose.OBSERVER: 0, Purpose.STRANGERS: STRANGERS_CAP}
+        assert not await visit(fleet, OBSERVER, only_looks=True)
+        await until(lambda: not a.transport._connector._unproven)
+        spent_bytes = a.meter.spent.total()
+        assert not await visit(fleet, OBSERVER, only_looks=True)
+        assert a.meter.spent.total() == spent_bytes and not a.meter.spent[Purpose.STRANGERS]
+        assert await b.ask(0) == b"ping"
+        orderer = await fleet.start(ORDERER, identity=fleet.identity(OBSERVER))
+        assert await orderer.ask(0) == b"ping"
+        del a.meter.caps[Purpose.OBSERVER]  # as when the site finishes
+        a.transport._connector.listener.review()
+        assert await visit(fleet, OBSERVER, only_looks=True)
+
+
+@pytest.mark.parametrize(
+    ("options", "visits"),
+    [({"listen": False, "only_looks": True}, LEAST_LOOKS), ({}, LEAST_VISITS + 1)],
+    ids=["doctor", "crash loop"],
+)
+@on_loop
+async def test_a_caller_that_keeps_coming_must_pause_once_no_bytes_are_spare(tmp_path, monkeypatch, options, visits):
+    monkeypatch.setattr("skerry.net.sockets.pauses.SHARE", 1e-12)
+    async with fleet_of(tmp_path, sites=3) as fleet:
+        a = await fleet.start(0)
+        assert all([await visit(fleet, 1, **options) for _ in range(2 * visits)])
+        a.meter.caps[Purpose.GOSSIP] = 0
+        answered = 0
+        while await visit(fleet, 1, **options):
+            answered += 1
+            assert answered <= visits
+        other = await fleet.start(1 if options else 2)  # the doctor's own node, or another site
+        assert await other.ask(0) == await a.ask(1 if options else 2) == b"ping"
+
+
+def test_no_pause_lasts_longer_than_the_budget_needs():
+    meter = Site().meter
+    meter.caps[Purpose.OBSERVER] = 0
+    pauses = Pauses(meter, 10**9, patience_s=15, duration_s=72 * 3600, now_s=0)
+    for _ in range(100):
+        pauses.note_refusal(("192.0.2.1", OBSERVER), Purpose.OBSERVER, 0)
+    assert pauses.in_force(200) and not pauses.in_force(300)
+
+
+@pytest.mark.parametrize("has_fast_open", [True, False])
+@on_loop
+async def test_peers_get_in_on_a_budget_that_pays_for_no_stranger(tmp_path, monkeypatch, has_fast_open):
+    def plain_dial(sock, address, _):
+        sock.connect_ex(address)
+        return 0
+
+    if not has_fast_open:
+        monkeypatch.setattr("skerry.net.sockets.metered_socket.dial", plain_dial)
+    async with fleet_of(tmp_path) as fleet:
+        a, b = await fleet.start_all()
+        a.meter.caps[Purpose.STRANGERS] = VISIT_BYTES - 1
+        a.transport._connector.listener.review()
+        with socket.socket() as stranger, pytest.raises(TimeoutError):
+            stranger.bind(("127.0.0.2", 0))
+            stranger.settimeout(0.3)
+            stranger.connect(fleet.addresses[0])
+        assert await b.ask(0) == b"ping"
+        assert not a.meter.spent[Purpose.STRANGERS]
+
+
+@on_loop
+async def test_port_checks_that_queue_up_while_the_node_stands_still_stay_within_the_allowance(tmp_path):
+    async with fleet_of(tmp_path) as fleet:
+        a, b = await fleet.start_all()
+        a.meter.caps[Purpose.STRANGERS] = STRANGERS_CAP
+        a.transport._connector.listener.review()
+        for _ in range(30):
+            with socket.socket() as check:
+                check.bind(("127.0.0.2", 0))
+                check.settimeout(0.02)
+                check.connect_ex(fleet.addresses[0])
+        await until(lambda: a.meter.spent[Purpose.STRANGERS] and not a.transport._connector._unproven)
+        assert await b.ask(0) == b"ping"
+        assert a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
