@@ -222,7 +222,7 @@ class StandInLearner:
 class StandInTrainer:
     """Says the planned number of bytes in each exchange. While `behind`, it asks for as many as it can get."""
 
-    gossips = True
+    gossips = has_trained = True
     patience_s = 1.0
 
     def __init__(self, plan: Plan, is_behind: Callable[[], bool]) -> None:

@@ -5,6 +5,7 @@ import fcntl
 import os
 import resource
 import signal
+import time
 from contextlib import suppress
 from typing import IO
 
@@ -35,6 +36,15 @@ def withhold_net_admin() -> None:
 def let_timers_slip(most_s: float) -> None:
     """This thread's timers may then fire this much later, along with whatever wakes it next."""
     call("prctl", _PR_SET_TIMERSLACK, round(most_s * 1e9), 0, 0, 0)
+
+
+def processor_s(pid: int) -> float:
+    """What a process has used so far, with all of its threads. 0 once it has ended."""
+    clock = ctypes.c_int()
+    with suppress(OSError):
+        if _libc.clock_getcpuclockid(pid, ctypes.byref(clock)) == 0:
+            return time.clock_gettime(clock.value)
+    return 0.0
 
 
 def raise_file_limit() -> None:

@@ -21,7 +21,7 @@ class Site:
 
     def __init__(self, index, fleet):
         self.index, self.fleet = index, fleet
-        self.gossips = self.up = self.has_budget = self.answers = True
+        self.gossips = self.has_trained = self.up = self.has_budget = self.answers = True
         self.parts_missing = 0
         self.now_s = 0.0
         self.open, self.done, self.asked = Counter(), [], []

@@ -24,10 +24,10 @@ def plan_for(model, rounds=100, round_bytes=2500, method="sketch", core=False):
 
 
 class Site:
-    def __init__(self, start, plan, rows=100, settings=DEFAULT_LEARNING):
+    def __init__(self, start, plan, rows=100, settings=DEFAULT_LEARNING, **place):
         self.model = copy.deepcopy(start)
         self.optimizer = torch.optim.SGD(self.model.parameters(), lr=0.1)
-        self.mixer = Mixer(plan, 7, self.model, self.optimizer, rows, settings=settings)
+        self.mixer = Mixer(plan, 7, self.model, self.optimizer, rows, settings=settings, **place)
 
     @property
     def weights(self):

@@ -177,9 +177,11 @@ def test_a_restored_mixer_goes_on_exactly_as_the_original():
     assert torch.equal(twins[0].weights, a.weights)
 
 
-def veterans(rounds=30):
-    gossip, sites = apart()
-    for round in range(rounds):
+def veterans(start=None, share=0.3, **plan):
+    gossip, sites = apart(start, **plan)
+    for round in range(int(gossip.rounds * share)):
+        for site in sites:
+            site.mixer.after_step((round + 1) / gossip.rounds, momentum=False)
         play_round([site.mixer for site in sites], round)
     return gossip, sites
 

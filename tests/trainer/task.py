@@ -1,6 +1,7 @@
 """A small task with dropout and AdamW, which misbehaves from its 60th step in a process as MISCHIEF says."""
 
 import os
+import threading
 import time
 from pathlib import Path
 
@@ -25,6 +26,12 @@ def site_data(site):
     match os.environ.get("MISCHIEF", "").split(" ", 1):
         case ["needs", path]:
             Path(path).read_bytes()
+        case ["prefetches", path]:
+            threading.Thread(target=time.sleep, args=[1e6]).start()
+            Path(path).read_bytes()
+        case ["sleeps", path] if not Path(path).exists():
+            Path(path).touch()
+            time.sleep(1e6)
         case ["quotes", "in site_data"]:
             float(SECRET)
         case ["few", "rows"]:
@@ -64,3 +71,8 @@ def misbehave(model):
             model[0].weight.data[0, 0] = torch.nan
         case "explode":
             model[0].weight.data *= 1.5
+        case str(mischief) if mischief.startswith("waits "):
+            path = Path(mischief.removeprefix("waits "))
+            path.with_suffix(".wanted").touch()
+            while not path.exists():
+                time.sleep(0.05)

@@ -31,13 +31,13 @@ def test_a_large_buffer_may_change_only_if_the_budget_has_room_for_it(enough_byt
         check_buffers(planned(model, 2 * 10**6, **fields), model, lambda: initial)
 
 
-@pytest.mark.parametrize("weights_only", [False, True])
-def test_no_checkpoint_holds_a_later_change_that_the_budget_has_no_room_for(weights_only):
+@pytest.mark.parametrize("at_cutoff", [False, True])
+def test_no_checkpoint_holds_a_later_change_that_the_budget_has_no_room_for(at_cutoff):
     model = nn.Linear(300, 300)
     model.register_buffer("queue", torch.zeros(500_000))
     initial = state_of(model)
     trainee = Trainee(planned(model, 2 * 10**6), model, torch.optim.SGD(model.parameters()), 10, {}, lambda: initial)
-    trainee.capture(0.5, weights_only=weights_only)
+    trainee.capture(0.5, at_cutoff=at_cutoff)
     model.queue[0] = 1
     with pytest.raises(BadInput, match="changes the model's queue"):
-        trainee.capture(0.6, weights_only=weights_only)
+        trainee.capture(0.6, at_cutoff=at_cutoff)

@@ -7,8 +7,11 @@ machine is overloaded or the last exchange was slow, runs late. Nothing is retri
 
 import asyncio
 import itertools
+import math
 from random import Random
 from typing import Protocol
+
+import msgspec
 
 from skerry.budget.meter import Meter, Purpose
 from skerry.cell.clock import RunClock
@@ -25,6 +28,7 @@ OVERLAP_AFTER_ROUNDS = 4
 MOST_FOLLOWING = 8
 CATCH_UP_RETRY_S = 0.1  # after a pass over all neighbours; grows up to a share of the training time
 CATCH_UP_RETRY_SHARE = 1 / 50
+FEWEST_LOOKS = 64  # in a run, at whether the trainer is behind
 
 
 class Trainer(Protocol):
@@ -32,6 +36,9 @@ class Trainer(Protocol):
 
     @property
     def gossips(self) -> bool: ...
+
+    @property
+    def has_trained(self) -> bool: ...
 
     @property
     def behind(self) -> bool:
@@ -64,6 +71,10 @@ class GossipRelay:
     async def follow(self, peer: int, message: Gossip) -> bytes | None:
         key, opening = (peer, message.round), message.turn == 0
         if opening:
+            if not (
+                self._trainer.gossips or self._trainer.has_trained
+            ):  # so that a late peer does not wait for its model
+                return msgspec.msgpack.encode(self._index)
             if not self._may_gossip():
                 return None
             self._end(key)
@@ -82,16 +93,16 @@ class GossipRelay:
         skip_before_s = self._clock.elapsed_s()  # an earlier incarnation may have led those
         leading: set[asyncio.Task[None]] = set()
         async with asyncio.TaskGroup() as tasks:
-            for round in range(self._plan.gossip.rounds):
-                due_s = round_progress(self._plan.gossip, round) * self._plan.cutoff_s
+            for round, share in self._moments():
+                due_s = round_progress(self._plan.gossip, round) * self._plan.cutoff_s + share * round_s
                 if due_s < skip_before_s:
                     continue
                 await self._clock.until(due_s)
                 if self._trainer.behind:
-                    await self._catch_up(round)
+                    await self._catch_up(max(round, 0))
                     skip_before_s = self._clock.elapsed_s()
                     continue
-                peer = partner(self._plan, round, self._index)
+                peer = None if share else partner(self._plan, round, self._index)
                 if peer is None or not leads(round, self._index, peer):
                     continue
                 if leading:
@@ -99,6 +110,12 @@ class GossipRelay:
                 if len(leading) >= MOST_LEADING:
                     _, leading = await asyncio.wait(leading, return_when=asyncio.FIRST_COMPLETED)
                 leading.add(tasks.create_task(self._lead(round, peer)))
+
+    def _moments(self) -> list[tuple[int, float]]:
+        """Each is a round, and a share of the time until the next. Fetching cannot wait for a rare round."""
+        rounds = self._plan.gossip.rounds
+        looks = math.ceil(FEWEST_LOOKS / (rounds + 1)) if rounds else 1
+        return [(round, look / looks) for round in range(-1, rounds) for look in range(looks)][1:]
 
     async def _catch_up(self, round: int) -> None:
         """Each part comes from another neighbour, so that no one budget pays for it all."""

@@ -6,7 +6,9 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
+from skerry import linux
 from skerry.daemon.daemon import Daemon, run_daemon
+from skerry.daemon.trainer_server import AWAY
 from skerry.daemon.workers import Failure, Job, RunJob, in_process, in_thread
 from skerry.errors import QuotingError
 from skerry.fleet.bundle import Bundle
@@ -15,7 +17,10 @@ from skerry.waiting import race
 
 FIRST_RETRY_S = 1.0
 LONGEST_RETRY_S, LONGEST_RETRY_SHARE = 1800.0, 1 / 32  # of the training time
-HUNG_AFTER_TIMEOUTS = 60  # ten minutes at least
+HUNG_AFTER_TIMEOUTS = 60  # ten minutes at least, and twice as many after each trainer that was killed
+BUSY_TIMEOUT = 1 / 6  # what one counts while a trainer that has not joined is at work
+IDLE_SHARE = 0.005  # of a processor
+HUNG = Failure("the trainer hung, and was killed")
 
 Worker = Callable[[Job, Bundle], Awaitable[Failure | None]]
 
@@ -58,11 +63,12 @@ class Supervisor:
         plan, site, trainer = daemon.bundle.plan, daemon.site, daemon.trainer
         longest_s = max(FIRST_RETRY_S, min(LONGEST_RETRY_S, LONGEST_RETRY_SHARE * plan.cutoff_s))
         fatal_causes = ("task",) if self.waits_for_data else ("task", "data")
-        retry_s = FIRST_RETRY_S
+        retry_s, most_timeouts = FIRST_RETRY_S, HUNG_AFTER_TIMEOUTS
         await daemon.parent.is_here.wait()
         while True:
             began_s = time.monotonic()
-            if failure := await self._train(daemon):
+            if failure := await self._train(daemon, most_timeouts):
+                most_timeouts *= 2 if failure is HUNG else 1  # it may only be slow
                 if failure.cause in fatal_causes and not daemon.folder.joined.exists():
                     raise QuotingError(failure.detail, failure.problem)
                 trainer.record_failure(failure.problem)
@@ -76,17 +82,24 @@ class Supervisor:
             if trainer.dismissed or has_initial:
                 return
 
-    async def _train(self, daemon: Daemon) -> Failure | None:
+    async def _train(self, daemon: Daemon, most_timeouts: int) -> Failure | None:
         """One run of the trainer. A process that hangs is killed, which a thread cannot be."""
-        job, trainer = asyncio.ensure_future(self.worker("train", daemon.bundle)), daemon.trainer
-        timeouts = 0  # counted, not timed, because the whole machine may have been asleep
+        if self.worker is not in_process:
+            return await self.worker("train", daemon.bundle)
+        pids: list[int] = []
+        job, trainer = asyncio.ensure_future(in_process("train", daemon.bundle, pids.append)), daemon.trainer
+        timeouts = used_s = 0.0  # counted, not timed, because the whole machine may have been asleep
         try:
-            while timeouts < HUNG_AFTER_TIMEOUTS or self.worker is not in_process:
+            while timeouts < most_timeouts:
                 await asyncio.wait([job], timeout=trainer.patience_s)
                 if job.done():
                     return job.result()
-                timeouts = timeouts + 1 if trainer.status.state == "stalled" else 0
-            return Failure("the trainer hung, and was killed")
+                before_s, used_s = used_s, sum(map(linux.processor_s, pids))
+                trainer.is_idle = used_s - before_s < IDLE_SHARE * trainer.patience_s
+                state = trainer.status.state
+                timeouts = timeouts + 1 if state == "stalled" else timeouts + BUSY_TIMEOUT if state in AWAY else 0
+            return HUNG
         finally:
+            trainer.is_idle = False
             job.cancel()
             await asyncio.wait([job])

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.snapshot import TrainerState, TrainerStatus
+from skerry.errors import RunFailed
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.withheld import Withheld
@@ -22,9 +23,11 @@ from skerry.waiting import Signal, until
 
 ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training", "aligning")
 WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
+AWAY: tuple[TrainerState, ...] = ("absent", "failed", "stopped")
+UNSAVED: tuple[TrainerState, ...] = ("fetching_model", "training", *WRITING)
 LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
-DISMISSAL_S = 60.0  # for writing a checkpoint
+DISMISSAL_S = 100.0  # for ending a step and writing a checkpoint, within what the unit allows
 COMEBACK_S = 120.0  # how long a trainer in trouble is expected back
 
 _decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
@@ -34,6 +37,7 @@ class TrainerServer:
     def __init__(self, plan: Plan, emit: Emit, last_status: TrainerStatus, on_report: Callable[[], None]) -> None:
         self.visits = 0  # how many trainers have attached
         self.dismissed = False
+        self.is_idle = False  # the trainer's process has lately used no processor time
         self.align_port: TrainerPort | None = None
         self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
         self._plan, self._emit, self._on_report = plan, emit, on_report
@@ -51,6 +55,8 @@ class TrainerServer:
         silent_s = time.monotonic() - self._heard_at_s
         if self._status.state in ACTIVE and silent_s > self.patience_s:
             return replace(self._status, state="stalled", problem=f"the trainer has been silent for {silent_s:.0f} s")
+        if self._status.state in AWAY and self.is_idle:
+            return replace(self._status, state="stalled", problem="the trainer hangs in opening the task or its data")
         return self._status
 
     @property
@@ -77,6 +83,10 @@ class TrainerServer:
         return self.status.state in ("training", "fetching_model")
 
     @property
+    def has_trained(self) -> bool:
+        return self._status.steps > 0
+
+    @property
     def behind(self) -> bool:
         return self.status.state == "fetching_model"
 
@@ -93,11 +103,15 @@ class TrainerServer:
             self.announce(clock)
 
     async def dismiss(self) -> None:
-        """Have the trainer checkpoint and leave, and wait for that while it shows signs of life."""
+        """Have the trainer checkpoint and leave, and wait for that. Raises `RunFailed` if its last steps are lost."""
         self.dismissed = True
         self.announce(messages.Stop())
+        if self._status.state in UNSAVED:
+            await self.wait_for(lambda: self._status.state not in UNSAVED, DISMISSAL_S)
+            if self._status.state in (*UNSAVED, "failed"):
+                cause = self.status.problem or f"the trainer took over {DISMISSAL_S:.0f} s"
+                raise RunFailed(f"The site has stopped without a new checkpoint: {cause.rstrip('.')}.")
         await self.wait_for(lambda: not self.attached or self.status.state == "stalled", self.patience_s)
-        await self.wait_for(lambda: not self.attached or self.status.state not in WRITING, DISMISSAL_S)
 
     def record_failure(self, problem: str) -> None:
         self._first_failed_at_s = min(self._first_failed_at_s, time.monotonic())
@@ -116,6 +130,7 @@ class TrainerServer:
         try:
             return await asyncio.wait_for(self._turns[exchange], self.patience_s)
         except TimeoutError:
+            self._emit("slow_turn", round=round)
             return None
         finally:
             del self._turns[exchange]
@@ -174,6 +189,7 @@ class TrainerServer:
         self._heard_at_s = time.monotonic()
         match message:
             case messages.Report(status):
+                self.is_idle = False
                 before = self._status  # which may be that of an earlier trainer
                 if status.state == "training" and status.steps > before.steps:
                     self._first_failed_at_s = math.inf

@@ -31,7 +31,7 @@ class Failure(Struct, frozen=True):
 RunJob = Callable[[Job, Bundle], Failure | None]
 
 
-async def in_process(job: Job, bundle: Bundle) -> Failure | None:
+async def in_process(job: Job, bundle: Bundle, on_start: Callable[[int], None] = lambda pid: None) -> Failure | None:
     """Cancelling this kills the child."""
     environment = {"OMP_WAIT_POLICY": "PASSIVE", **os.environ}  # paced steps leave gaps that threads would spin through
     linux.withhold_net_admin()  # the daemon needs it for its listener, but the task's code must not have it
@@ -41,6 +41,7 @@ async def in_process(job: Job, bundle: Bundle) -> Failure | None:
             *command, stdin=asyncio.subprocess.DEVNULL, stdout=verdict, env=environment
         )
         try:
+            on_start(child.pid)
             status = await child.wait()
         finally:
             if child.returncode is None:

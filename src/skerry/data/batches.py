@@ -2,7 +2,7 @@
 
 import itertools
 from abc import abstractmethod
-from collections.abc import Callable, Iterator, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from typing import Any, cast
 
 import numpy as np
@@ -176,14 +176,18 @@ def shuffled(data: Data, size: int, seed: Sequence[int], start: int = 0) -> Iter
 
 
 def shuffled_with_indexes(
-    data: Data, size: int, seed: Sequence[int], start: int = 0
+    data: Data, size: int, seed: Sequence[int], start: int = 0, read_pass: Callable[[int], Iterable[Any]] | None = None
 ) -> Iterator[tuple[Tensor | None, Any]]:
-    """A stream's rows have no indexes, and a batch of which no row can be used is None."""
+    """A stream's rows have no indexes, and a batch of which no row can be used is None.
+
+    `read_pass` gives a stream's rows in the pass with that number.
+    """
     rows = row_count(data)
     first_pass, skipped = divmod(start * size, rows)
     batches: Iterator[tuple[Tensor | None, Any]]
     if isinstance(data, GuardedStream):
-        stream = itertools.islice(itertools.chain.from_iterable(itertools.repeat(data)), skipped, None)
+        passes = map(read_pass, itertools.count(first_pass)) if read_pass else itertools.repeat(data)
+        stream = itertools.islice(itertools.chain.from_iterable(passes), skipped, None)
         batches = ((None, batch) for batch in data.batches(stream, size, skipped))
     else:
         batches = ((indexes, take(data, indexes)) for indexes in _orders(rows, size, seed, first_pass, skipped))

@@ -10,6 +10,8 @@ from skerry import linux
 from skerry.daemon.workers import Job
 from skerry.fleet.bundle import Bundle
 
+EXIT_S = 5
+
 
 def main(job: Job, bundle_path: str, parent_pid: int) -> None:
     linux.follow_parent(parent_pid, signal.SIGKILL)
@@ -19,6 +21,8 @@ def main(job: Job, bundle_path: str, parent_pid: int) -> None:
         from skerry.trainer.jobs import run_job  # imports torch, which takes seconds
 
         verdict.write(msgspec.json.encode(run_job(job, Bundle.open(bundle_path), use_gpu=True)))
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.alarm(EXIT_S)  # Python would wait for ever for a thread that the task has left running
 
 
 if __name__ == "__main__":

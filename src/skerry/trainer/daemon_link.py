@@ -1,6 +1,7 @@
 """The trainer's end of the link to its daemon, which it starts if none is running."""
 
 import fcntl
+import os
 import select
 import socket
 import subprocess
@@ -9,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from weakref import WeakSet
 
 import msgspec
 
@@ -20,6 +22,7 @@ from skerry.fleet.bundle import Bundle
 CONNECT_POLL_S = 0.05
 
 _decoder: msgspec.msgpack.Decoder[messages.FromDaemon] = msgspec.msgpack.Decoder(messages.FromDaemon)
+_not_for_forks = WeakSet[socket.socket]()
 
 
 class Stopped(SystemExit):
@@ -37,10 +40,14 @@ class DaemonLink:
         if (connection := _connect(self._folder)) is None and not starts:
             raise Stopped
         self._socket = connection or _start_daemon(bundle, self._folder)
+        self._bell, self._ringer = socket.socketpair()
+        self._ends = self._socket, self._bell, self._ringer
+        _not_for_forks.update(self._ends)
         self._readable = select.poll()
-        self._readable.register(self._socket, select.POLLIN)
+        for each in (self._socket, self._bell):
+            self._readable.register(each, select.POLLIN)
         self._sending = threading.Lock()  # the thread that writes a checkpoint reports it
-        self._interrupted = False
+        self.is_stopping = False
 
     @contextmanager
     def attached(self) -> Iterator[None]:
@@ -61,30 +68,34 @@ class DaemonLink:
     def emit(self, event: str, /, **fields: object) -> None:
         self.send(messages.Event(event, fields))
 
-    def receive(self, timeout_s: float | None) -> messages.FromDaemon | None:
+    def receive(self, timeout_s: float | None, *, may_stop: bool = True) -> messages.FromDaemon | None:
         """The daemon's next message, or None if there is none in time. Raises when told to stop, or if it has ended."""
-        if not self._readable.poll(None if timeout_s is None else 1000 * max(0.0, timeout_s)):
+        ready = self._readable.poll(None if timeout_s is None else 1000 * max(0.0, timeout_s))
+        if self.is_stopping and may_stop:
+            raise Stopped
+        if self.is_stopping or not ready:
             return None
         try:
             (length,) = messages.LENGTH.unpack(self._read(messages.LENGTH.size))
             message = _decoder.decode(self._read(length))
         except ConnectionError:
-            message = messages.Stop() if self._interrupted else messages.Failed("it has ended. Run this program again")
+            message = messages.Failed("it has ended. Run this program again")
         if isinstance(message, messages.Stop):
-            raise Stopped
+            self.interrupt()
+            return self.receive(0, may_stop=may_stop)
         if isinstance(message, messages.Failed):
             raise DaemonGone(f"The daemon of {self._bundle.path} cannot go on: {message.reason.rstrip('.')}.")
         return message
 
     def interrupt(self) -> None:
         """Safe in a signal handler. Wakes `receive`, which then raises `Stopped`."""
-        self._interrupted = True
-        self._socket.shutdown(socket.SHUT_RD)
+        if not self.is_stopping:
+            self.is_stopping = True
+            self._ringer.send(b"!")
 
     def close(self) -> None:
-        with suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)  # a loader's forked workers hold the socket too
-        self._socket.close()
+        for each in self._ends:
+            each.close()
 
     def _read(self, size: int) -> bytearray:
         data = bytearray(size)
@@ -94,6 +105,15 @@ class DaemonLink:
                 raise ConnectionResetError
             missing = missing[count:]
         return data
+
+
+def _close_in_child() -> None:
+    """A fork that kept the link would hide its parent's death from the daemon."""
+    for each in _not_for_forks:
+        each.close()
+
+
+os.register_at_fork(after_in_child=_close_in_child)
 
 
 def _connect(folder: StateFolder) -> socket.socket | None:

@@ -9,7 +9,7 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset
 
 from skerry.errors import BadInput
-from skerry.tasks.undo import random_state, random_state_kept, set_random_state
+from skerry.trainer.streams import DataGone, OwnRandom
 
 MOST_FAILURES_IN_A_ROW = 16  # of batches; past this, the data itself has gone
 
@@ -23,11 +23,13 @@ class Feed:
     With `exact`, that also holds for a loader's workers, whose own random state would otherwise outlast an epoch.
     """
 
-    def __init__(self, *, exact: bool = True) -> None:
+    def __init__(self, *, exact: bool = True, planned_updates: int | None = None) -> None:
+        self.on_replay: Callable[[], None] = lambda: None  # for each batch that is discarded
+        self._planned_updates = planned_updates
         self.drawn = 0  # over all restarts, including batches whose steps were rolled back
         self.updates = 0  # of the plan's that are over, likewise
         self.skipped = 0  # batches
-        self._exact = exact
+        self.exact = exact
         self._drawn_in_epoch = 0
         self._epoch_start: dict[str, Any] | None = None
 
@@ -43,16 +45,23 @@ class Feed:
             yield batch
 
     def state_dict(self) -> dict[str, Any]:
-        counts = {"drawn": self.drawn, "updates": self.updates, "skipped": self.skipped}
+        counts = {
+            "drawn": self.drawn,
+            "updates": self.updates,
+            "skipped": self.skipped,
+            "planned": self._planned_updates,
+        }
         return {**counts, "drawn_in_pass": self._drawn_in_epoch, "pass_start": self._epoch_start}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.drawn = state["drawn"]
         self._drawn_in_epoch, self._epoch_start = state["drawn_in_pass"], state["pass_start"]
         self.updates, self.skipped = state.get("updates", self.drawn), state.get("skipped", 0)
+        if self._planned_updates and (planned := state.get("planned")):  # they differ if the site's rows have changed
+            self.updates = self.updates * self._planned_updates // planned
 
     def _repeatable(self, loader: Iterable[Batch]) -> Iterable[Batch]:
-        if self._exact and is_plain(loader) and loader.persistent_workers:
+        if self.exact and is_plain(loader) and loader.persistent_workers:
             return rebuilt(loader, persistent_workers=False)
         return loader
 
@@ -61,16 +70,19 @@ class Feed:
             try:
                 yield from loader(self.drawn)
                 return
+            except DataGone as gone:
+                raise gone.error from gone.error.__cause__
             except Exception as error:
                 yield error
 
     def _epochs(self, loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
+        random = OwnRandom(self._epoch_start)
         if self._epoch_start is not None:
-            yield from self._counted(self._replay(loader, self._epoch_start))
+            yield from self._counted(random.read(self._replay(loader, self._epoch_start)))
         while True:
-            self._epoch_start = {**random_state(), "loader": [g.get_state() for g in _generators(loader)]}
+            self._epoch_start = {**random.state, "loader": [g.get_state() for g in _generators(loader)]}
             self._drawn_in_epoch = 0
-            yield from self._counted(one_epoch(loader))
+            yield from self._counted(random.read(one_epoch(loader)))
             if self._drawn_in_epoch == 0:
                 raise BadInput("The loader gave no batches. Pass one that has rows and can be iterated more than once.")
 
@@ -80,13 +92,11 @@ class Feed:
             yield batch
 
     def _replay(self, loader: Iterable[Batch], start: dict[str, Any]) -> Iterator[Batch | Exception]:
-        with random_state_kept():
-            set_random_state(start)
-            for generator, state in zip(_generators(loader), start["loader"], strict=False):
-                generator.set_state(state)
-            batches = one_epoch(loader)
-            for _ in itertools.islice(batches, self._drawn_in_epoch):
-                pass
+        for generator, state in zip(_generators(loader), start["loader"], strict=False):
+            generator.set_state(state)
+        batches = one_epoch(loader)
+        for _ in itertools.islice(batches, self._drawn_in_epoch):
+            self.on_replay()
         yield from batches
 
 

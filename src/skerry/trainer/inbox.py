@@ -44,7 +44,10 @@ class Inbox:
         return answer
 
     def listen(self, timeout_s: float, *, hold_turns: bool = False) -> None:
-        """Wait that long at most for the daemon to say something, and deal with all that it has said."""
+        """Wait that long at most for the daemon to say something, and deal with all that it has said.
+
+        With `hold_turns` the loop is in the middle of a step, which a stop waits for too.
+        """
         self._reporter.report_if_due()
         message = self._next_message(min(timeout_s, self._reporter.every_s), hold_turns)
         while message is not None:
@@ -65,4 +68,6 @@ class Inbox:
             message = self._next_message(0, hold_turns)
 
     def _next_message(self, timeout_s: float, hold_turns: bool) -> messages.FromDaemon | None:
-        return self._held_turns.pop(0) if self._held_turns and not hold_turns else self._link.receive(timeout_s)
+        if self._held_turns and not hold_turns:
+            return self._held_turns.pop(0)
+        return self._link.receive(timeout_s, may_stop=not hold_turns)

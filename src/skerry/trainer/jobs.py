@@ -9,7 +9,7 @@ from functools import partial
 import torch
 
 from skerry.daemon.workers import Failure, Job
-from skerry.data.batches import in_order, label_counts, row_count, shuffled_with_indexes
+from skerry.data.batches import in_order, label_counts, row_count
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -17,13 +17,16 @@ from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit
+from skerry.tasks.loading import Task
 from skerry.tasks.undo import seed_random_state
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
 from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
+from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info
 from skerry.trainer.stepper import Stepper
+from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
 
 
@@ -73,9 +76,11 @@ def train(bundle: Bundle, device: str) -> None:
     rows, data, gradients.objective = row_count(data), gradients.training_rows, objective
     stepper = Stepper(model, recipe, data)
     with join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
+        if run.await_rows(partial(_count_rows, task, bundle)):
+            return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.intake.take_task(objective, unscaled=unscaled)
-        for indexes, batch in run.batches(partial(shuffled_with_indexes, data, plan.training.batch_size, seed)):
+        for indexes, batch in run.batches(partial(task_batches, data, plan.training.batch_size, seed, run.show_life)):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
                 if metric := headline(scores, plan.training.metric):
@@ -92,6 +97,11 @@ def train(bundle: Bundle, device: str) -> None:
                 stepper.update(run.progress)
 
 
+def _count_rows(task: Task, bundle: Bundle) -> int:
+    with _reading_data():
+        return row_count(task.site_data(site_info(bundle)))
+
+
 @contextmanager
 def _reading_data() -> Iterator[None]:
     try:
@@ -102,10 +112,11 @@ def _reading_data() -> Iterator[None]:
 
 def _failure(error: BaseException) -> Failure:
     """Also writes the error's whole text to the site's own log."""
-    problem, is_ours = describe_error(error), isinstance(error, BadInput | RunFailed)
+    problem, detail = printable(describe_error(error)), printable(str(error))
+    is_ours = isinstance(error, BadInput | RunFailed)
     with suppress(OSError):  # the log may be on a full disk
         print(f"The trainer failed: {error if is_ours else traceback.format_exc()}", file=sys.stderr)
     if isinstance(error, UnreadableData):
-        return Failure(problem, str(error), "data")
+        return Failure(problem, detail, "data")
     may_pass = isinstance(error.__cause__, OSError | MemoryError | torch.OutOfMemoryError)
-    return Failure(problem, str(error), "task") if isinstance(error, BadInput) and not may_pass else Failure(problem)
+    return Failure(problem, detail, "task") if isinstance(error, BadInput) and not may_pass else Failure(problem)

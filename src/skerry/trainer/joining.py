@@ -1,10 +1,8 @@
 """`skerry.join`: fits a site's part in a run around the user's own training loop."""
 
 import os
-import signal
-import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
 from functools import partial
 from numbers import Integral
@@ -28,6 +26,7 @@ from skerry.tasks.objective import Loss
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights
 from skerry.trainer.run import Run
+from skerry.trainer.signals import on_sigterm
 from skerry.trainer.trainee import Stateful, Trainee
 
 LOOK_EVERY_S = 2.0
@@ -48,7 +47,7 @@ def join(
 
     `rows` is the site's weight in the final average. Checkpoints hold the model, the optimizer and its rate schedulers,
     and whatever else with a `state_dict` is named in `extra`. The site's daemon is started if need be, and outlives
-    this program. SIGTERM writes a checkpoint and exits with status 0.
+    this program. SIGTERM writes a checkpoint and exits with status 0, or raises `RunFailed` if it cannot.
 
     With `loss(model, batch)`, the run aligns the model by itself. Without it, the loop gets more batches for that.
     """
@@ -61,7 +60,7 @@ def join(
         DaemonLink(bundle, starts=not is_supervised).close()
         time.sleep(LOOK_EVERY_S)
     adopt(bundle, model)
-    with closing(DaemonLink(bundle, starts=not is_supervised)) as link, link.attached(), _on_sigterm(link.interrupt):
+    with closing(DaemonLink(bundle, starts=not is_supervised)) as link, link.attached(), on_sigterm(link.interrupt):
         initial = partial(initial_weights, bundle)
         trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, initial, bundle.index)
         if stuck := bundle.salvaged_state_dir:
@@ -102,21 +101,3 @@ def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object, loss:
     optimized = {parameter for group in optimizer.param_groups for parameter in group["params"]}
     if optimized.isdisjoint(model.parameters()):
         raise BadInput("The optimizer given to skerry.join holds none of the model's parameters. Build it from them.")
-
-
-@contextmanager
-def _on_sigterm(action: Callable[[], None]) -> Iterator[None]:
-    """Signals reach only the main thread. A program with a handler of its own keeps it."""
-    if threading.current_thread() is not threading.main_thread() or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
-        yield
-        return
-
-    def handle(*_: object) -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a second one ends a step that hangs
-        action()
-
-    signal.signal(signal.SIGTERM, handle)
-    try:
-        yield
-    finally:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)

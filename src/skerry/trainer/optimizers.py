@@ -43,7 +43,7 @@ class OptimizerWatch:
         self._watched: dict[Optimizer, _Watched] = {}
         self._stepping: list[Optimizer] = []  # more than one while a `step` calls its superclass's
         self._updates_before: int | None = None  # None in the passes
-        self._in_batch = self._ends_update = False
+        self._in_batch = self._ends_update = self._has_moved = False
 
     @property
     def optimizers(self) -> list[Optimizer]:
@@ -53,10 +53,16 @@ class OptimizerWatch:
     def is_accumulating(self) -> bool:
         return 0 < self.unstepped < MOST_ACCUMULATED
 
+    @property
+    def has_updated(self) -> bool:
+        """Whether the last batch moved the weights. A loop that steps no optimizer at all does that by itself."""
+        return self._has_moved if self._watched else bool(self.constraints) or not self.is_accumulating
+
     def begin_batch(self, updates_before: int | None = None, ends_update: bool = False) -> None:
         """By default it is a batch of the passes, whose gradients are left for `release_gradients`."""
         self._updates_before, self._ends_update, self._in_batch = updates_before, ends_update, True
         self.skipped, self.unstepped, self._stepping = False, self.unstepped + 1, []
+        self._has_moved = False
         self.constraints.begin_batch()
 
     def end_batch(self) -> None:
@@ -98,6 +104,7 @@ class OptimizerWatch:
         self.rivalry.note_step(optimizer, parameters)
         updates = (self._updates_before or 0) + self._ends_update
         is_due = self._ends_update or updates > watched.updates_made  # a loop may not step with every batch
+        self._has_moved |= is_due or callable(closure)
         watched.updates_made, watched.mean.parameters = updates, parameters
         if not (callable(closure) or (is_due and not watched.mean.count and not self.screens)):
             watched.hidden = {parameter: parameter.grad for parameter in parameters}

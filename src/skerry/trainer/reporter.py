@@ -23,6 +23,11 @@ FEWEST_REPORTS = 100  # in a short run
 LOSSES_AVERAGED = 32
 
 
+def printable(text: str) -> str:
+    """A file's name need not be UTF-8, but a message must be."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 class Reporter:
     def __init__(self, plan: Plan, trainee: Trainee, checkpointer: Checkpointer, link: DaemonLink) -> None:
         self.state: TrainerState = "waiting"
@@ -50,7 +55,7 @@ class Reporter:
         """Only the first since a start is described, in the status and, with its whole text, in the site's own log."""
         self._skipped_rows = max(self._skipped_rows, rows)
         if self._skip_cause is None:
-            self._skip_cause = f"{what}: {describe_error(cause) if isinstance(cause, Exception) else cause}"
+            self._skip_cause = printable(f"{what}: {describe_error(cause) if isinstance(cause, Exception) else cause}")
             self._link.emit("skipped", problem=self._skip_cause)
             with suppress(OSError):
                 print(f"skerry: skipping {what}: {cause!r}", file=sys.stderr)
@@ -79,7 +84,7 @@ class Reporter:
         problems = self.problem or self._checkpointer.problem, failures if self._pass_errors else None
         status = TrainerStatus(
             state=self.state,
-            problem=self._trainee.refusal or "; ".join(filter(None, problems)) or None,
+            problem=printable(self._trainee.refusal or "; ".join(filter(None, problems))) or None,
             warning=warning,
             steps=self._trainee.steps,
             checkpoint_steps=self._checkpointer.durable_steps,
@@ -94,6 +99,6 @@ class Reporter:
             skipped_batches=self._trainee.feed.skipped,
             skipped_rows=self._skipped_rows,
             skip_cause=self._skip_cause,
-            data_notes=(*agreement.notes(), *self._trainee.notes()),
+            data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes()))),
         )
         self._link.send(Report(status))

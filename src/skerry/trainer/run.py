@@ -8,9 +8,10 @@ that always has a forward pass open is not waited for: weights are written throu
 """
 
 import math
+import os
 import time
 from collections import deque
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
@@ -19,8 +20,9 @@ from torch import nn
 
 from skerry.daemon import trainer_messages as messages
 from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerState
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.task_gradients import TaskGradients
@@ -32,7 +34,7 @@ from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.aligning.source import GradientSource
 from skerry.trainer.checkpointer import Checkpointer
-from skerry.trainer.daemon_link import DaemonLink
+from skerry.trainer.daemon_link import DaemonLink, Stopped
 from skerry.trainer.effort import Effort
 from skerry.trainer.exchanges import Exchanges
 from skerry.trainer.feed import Batch, Loader
@@ -47,6 +49,8 @@ from skerry.trainer.schedules import Schedules
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 
+_END = object()
+FIRST_RECOUNT_S, LONGEST_RECOUNT_SHARE = 1.0, 1 / 32  # of the training time
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
 
 
@@ -65,10 +69,11 @@ class Run(Recording):
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
         self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loss)
         self._passes: Generator[Any, None, None] | None = None
-        self._pass_batches = 0
+        self._pass_batches, self._pid = 0, os.getpid()
         self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
         self._elapsed_s = self._inbox.elapsed_s
-        self._owes_mixer = False
+        self.show_life = trainee.feed.on_replay = self._reporter.report_if_due
+        self._owes_mixer = self._has_begun = self._has_updated = False
         self._step_began_s: float | None = None  # set while the user's loop holds a batch
         self._check_at_s = 0.0
         self._stepped = False  # since this program started
@@ -77,12 +82,13 @@ class Run(Recording):
         if (checkpoint := self._checkpointer.last()) is not None:
             trainee.resume(checkpoint)
             link.emit("resumed", steps=trainee.steps)
-            self._frozen |= not checkpoint.rest
+            self._frozen |= trainee.has_frozen
+        self._lacks_rows = not (self._frozen or self._plan.training.hides(trainee.rows))
         if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass
             self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
             link.emit("too_few_rows", problem=self._reporter.problem)
         self._follower = Follower(bundle, trainee, self._inbox.offer)
-        self._reporter.enter(self._frozen_state() if self._frozen else "waiting")
+        self._reporter.enter(self._frozen_state() if self._frozen and not self._lacks_rows else "waiting")
 
     @property
     def steps(self) -> int:
@@ -110,9 +116,8 @@ class Run(Recording):
         schedules = Schedules(self._trainee.schedulers(()) if self._plan.training.updates else ())
         while self._await_batch():
             began_s = time.monotonic()
-            try:
-                batch = next(batches)
-            except StopIteration:
+            self._trainee.begin_batch()
+            if (batch := self._next(batches)) is _END:
                 break
             self._step_began_s = began_s
             updates, last_s = self._trainee.feed.updates, self._reporter.step_s
@@ -140,6 +145,17 @@ class Run(Recording):
         self._source.take_task(gradients)
         self._optimizers.constraints.weights = []
 
+    def await_rows(self, count: Callable[[], int]) -> bool:
+        """For `skerry node`. Whether a site that had too few rows has found enough by the cutoff."""
+        pause_s = FIRST_RECOUNT_S
+        while self._lacks_rows and self._elapsed_s() < self._pace.end_s:
+            due_s, pause_s = time.monotonic() + pause_s, min(2 * pause_s, LONGEST_RECOUNT_SHARE * self._plan.cutoff_s)
+            while (wait_s := min(due_s - time.monotonic(), self._pace.end_s - self._elapsed_s())) > 0:
+                self._inbox.listen(wait_s)
+            if self._plan.training.hides(count()):
+                return True
+        return False
+
     @contextmanager
     def watching(self) -> Iterator[None]:
         """Entered by `join`."""
@@ -166,26 +182,64 @@ class Run(Recording):
         return self._trainee.model
 
     def leave(self, problem: str | None) -> None:
-        """Called by `join`. A step that failed halfway is no state to resume from, so that makes no checkpoint."""
+        """Called by `join`. A step that failed halfway is no state to resume from, so that makes no checkpoint.
+
+        Raises `RunFailed` if the checkpoint could not be written.
+        """
+        if os.getpid() != self._pid:  # a fork that is ending
+            return
         if not self._frozen and problem is None:
             self._reporter.enter("stopping")
             self._end_step()
+            self._trainee.drop_open_update()
             if self._stepped:
                 self._checkpoint()
         self._checkpointer.wait()
-        if not self._frozen or self._follower.is_due:
+        is_unsaved = problem is None and self._stepped and self._checkpointer.durable_steps < self._trainee.steps
+        problem = problem or (self._checkpointer.problem if is_unsaved and not self._frozen else None)
+        if not self._frozen or self._lacks_rows or self._follower.is_due:
             self._reporter.problem = problem or self._reporter.problem
             self._reporter.enter("stopped" if problem is None else "failed")
+        if is_unsaved and problem:
+            raise RunFailed(f"The steps after step {self._checkpointer.durable_steps:,} are lost, because {problem}.")
 
     def _begin(self) -> None:
         self._end_step()  # of a loop that was left with `break`
         self._leave_passes()
-        if self._reporter.state == "waiting":
-            self._trainee.enter_loop()
+        if self._has_begun:
+            return
+        self._has_begun = True
+        self._trainee.enter_loop()
+        if self._lacks_rows:
+            self._give_up_on_rows()
+        elif not self._frozen:
             while self._elapsed_s() < 0:
                 self._inbox.listen(-self._elapsed_s())
-            self._trainee.mixer.resume(self._clock_progress())
+            self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
+
+    def _give_up_on_rows(self) -> None:
+        """A loop that has trained here must be run again once its rows are back."""
+        while self.steps and self._elapsed_s() == -math.inf:
+            self._inbox.listen(math.inf)
+        if self.steps and self._elapsed_s() < self._pace.end_s:
+            raise RunFailed(
+                f"This site has trained, but now {self._reporter.problem}. Run this again once they are back."
+            )
+        self._lacks_rows = False
+        self._reporter.enter(self._frozen_state())
+
+    def _next(self, batches: Iterator[Any]) -> Any:
+        """The signal that stops this program may have killed its loader's workers too."""
+        try:
+            batch = next(batches, _END)
+        except Exception:
+            if not self._link.is_stopping:
+                raise
+            raise Stopped from None
+        if isinstance(batch, Exception) and self._link.is_stopping:
+            raise Stopped
+        return batch
 
     def _await_batch(self) -> bool:
         """False once there are no more steps to take."""
@@ -196,19 +250,19 @@ class Run(Recording):
 
     @property
     def _is_mid_step(self) -> bool:
-        return bool(self._source.loop) and self._optimizers.is_accumulating and not self._trainee.mixer.behind
+        return bool(self._source.loop) and self._optimizers.is_accumulating and not self._trainee.mixer.lacks_model
 
     def _await_step(self) -> bool:
         feed = self._trainee.feed
         if not self._frozen:
             self._inbox.listen(0)
         while not (self._frozen or self._pace.is_over(feed.updates, self._elapsed_s())):
-            if self._stepped and self._checkpointer.is_due():
+            if self._stepped and self._checkpointer.is_due() and not self._trainee.is_mid_update:
                 self._checkpoint()
-            behind = self._trainee.mixer.behind
-            wait_s = (self._pace.end_s if behind else self._pace.due_s(feed.updates)) - self._elapsed_s()
+            lacks_model = self._trainee.mixer.lacks_model
+            wait_s = (self._pace.end_s if lacks_model else self._pace.due_s(feed.updates)) - self._elapsed_s()
             if wait_s <= 0:
-                return not behind
+                return not lacks_model
             self._inbox.listen(wait_s)
         return False
 
@@ -231,14 +285,29 @@ class Run(Recording):
             self._trainee.feed.updates += 1
             self._owes_mixer = True
             self._pace.note_step(self._elapsed_s())
+        if self._optimizers.has_updated if self._source.loop else self.ends_update:
+            self._end_update()
         if not self._is_mid_step:
             self._settle()
+
+    def _end_update(self) -> None:
+        self._trainee.end_update()
+        if self._has_updated:
+            return
+        self._has_updated = True
+        try:
+            self._trainee.check_state()
+        except BadInput:
+            if not self._checkpointer.durable_steps:  # starting again would not help
+                StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)
+            raise
 
     def _settle(self) -> None:
         """What follows a step, and may change the weights."""
         if self._owes_mixer:
             self._owes_mixer = False
             self._trainee.mixer.after_step(self.progress, momentum=not self._optimizers.rivalry)
+            self._follow_mixer()
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
 
@@ -246,6 +315,7 @@ class Run(Recording):
         """Gossip until the cutoff, then write the checkpoint that the daemon will contribute."""
         if self._frozen:
             return
+        self._trainee.drop_open_update()
         if self._stepped:
             self._link.emit("trained", steps=self.steps)
         if self._stepped and self._pace.end_s - self._elapsed_s() > self._plan.training.checkpoint_every_s:
@@ -257,7 +327,7 @@ class Run(Recording):
         self._exchanges.drop_all()
         self._trainee.mixer.scales.stop()
         if changed:
-            self._checkpoint(weights_only=True)
+            self._checkpoint(at_cutoff=True)
         self._checkpointer.wait()
         self._frozen = True
         self._reporter.enter(self._frozen_state())
@@ -280,9 +350,9 @@ class Run(Recording):
         if passes is not None:
             passes.close()
 
-    def _checkpoint(self, *, weights_only: bool = False) -> None:
+    def _checkpoint(self, *, at_cutoff: bool = False) -> None:
         if self._ensure_sound():
-            self._checkpointer.start(partial(self._trainee.capture, self._clock_progress(), weights_only=weights_only))
+            self._checkpointer.start(partial(self._trainee.capture, self._clock_progress(), at_cutoff=at_cutoff))
 
     def _ensure_sound(self) -> bool:
         """Roll back unless the weights are sound. Returns whether they were."""
@@ -299,7 +369,7 @@ class Run(Recording):
         self._trainee.roll_back(self._checkpointer.last(), self._optimizers.optimizers)
         self._optimizers.forget_gradients()
         self._optimizers.screens = True  # a site that has met one bad batch is likely to meet more
-        self._trainee.mixer.resume(self._clock_progress())
+        self._trainee.mixer.resume(self.progress, self._clock_progress())
         self._pace.note_rollback(self._trainee.feed.updates, self._elapsed_s())
         self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
         reporter.losses.clear()
@@ -311,13 +381,14 @@ class Run(Recording):
         if self._reporter.state not in ("training", "fetching_model"):
             return None
         seen_rows = self.steps * self._plan.training.batch_size
-        if self._reporter.state == "training" and seen_rows and not self._plan.training.hides(seen_rows):
+        if not self._trainee.mixer.lacks_model and seen_rows and not self._plan.training.hides(seen_rows):
             return None
         if not (self._checked or self._ensure_sound()):
             return None
+        was_behind = self._trainee.mixer.behind
         with self._trainee.soundness.gossiping():
             said = self._exchanges.take_turn(self._trainee.mixer, turn)
-        if self._reporter.state == "fetching_model" and not self._trainee.mixer.behind:
+        if was_behind and not self._trainee.mixer.behind:
             self._checkpoint()  # or a crash or a rollback would make peers pay for it again
         self._follow_mixer()
         return said

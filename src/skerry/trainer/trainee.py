@@ -1,22 +1,26 @@
 """Everything that training changes, and its way into a checkpoint and back."""
 
 import gc
-from collections.abc import Callable, Iterable, Mapping
-from typing import Any, Protocol
+from collections.abc import Callable, Collection, Iterable, Mapping
+from functools import partial
+from typing import Any, NamedTuple, Protocol
 
 import torch
 from msgspec.structs import replace
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
+from skerry.fleet.cells import Topology, majority
 from skerry.formats.plan import Plan
 from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.statistics.panel import Profile
-from skerry.tasks.conversion import column_name, screen_of
+from skerry.planning.compute import site_updates
+from skerry.tasks.conversion import column_name, scalers_of, screen_of
 from skerry.tasks.model import load_state, state_of
+from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
 from skerry.trainer.feed import Feed
@@ -35,8 +39,16 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> object: ...
 
 
+class Position(NamedTuple):
+    steps: int
+    feed: dict[str, Any]
+    random: dict[str, Any] | None  # only where resuming is exact
+
+
 class Trainee:
     """`steps` counts the steps that are in the weights, so it goes back whenever they do."""
+
+    steps: int
 
     def __init__(
         self,
@@ -50,10 +62,14 @@ class Trainee:
     ) -> None:
         self.model, self.rows = model, rows
         self._profile = Profile(site, 0, {}, kept=plan.sites[site].name in plan.training.keep_outliers)
-        self.feed = Feed(exact=plan.training.steps is not None and not plan.gossip.rounds)
+        self.feed = Feed(
+            exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
+        )
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
         self._devices = _devices(model)
+        self._before_update: Position | None = None
+        self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
         self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
         self._reset()
@@ -74,36 +90,62 @@ class Trainee:
         self._profile = replace(self._profile, flags=flags, unscaled=unscaled)
         self.mixer.scales.vote(self._profile)
 
-    def capture(self, clock_progress: float, *, weights_only: bool = False) -> Checkpoint:
+    @property
+    def is_mid_update(self) -> bool:
+        """Whether batches have been counted whose gradients are not in the weights yet. No checkpoint counts those."""
+        return self._before_update is not None
+
+    def begin_batch(self) -> None:
+        self._before_update = self._before_update or self._position()
+
+    def end_update(self) -> None:
+        """One without a step has not begun, so a restart makes up for the batches of data that had gone."""
+        if self._before_update and self.steps > self._before_update.steps:
+            self._before_update = None
+
+    def drop_open_update(self) -> None:
+        self.steps = self._before_update.steps if self._before_update else self.steps
+
+    def capture(self, clock_progress: float, *, at_cutoff: bool = False) -> Checkpoint:
         """A copy. Call it between steps. Raises `BadInput` rather than copy what the merge could not afford.
 
         Early weights have changed little, so they would be rounded on a fine grid, which every sum must then follow.
         They therefore count as light. Steps are no guide: a late site has few, and all of its peers' change.
         """
         self.check_buffers()
-        mixer = self.mixer
+        mixer, (steps, feed, random) = self.mixer, self._before_update or self._position()
         typical_weight = mixer.typical_weight / max(clock_progress, LEAST_PROGRESS) ** 0.5
         label = Label(
-            steps=self.steps, weight=self.rows, typical_weight=typical_weight, behind=not mixer.may_contribute
+            steps=steps,
+            weight=self.rows,
+            typical_weight=typical_weight,
+            behind=not mixer.may_contribute_at(clock_progress),
         )
         label = replace(label, refused=self.refusal)
-        if weights_only:
-            return Checkpoint(label, state_of(self.model), {})
         rest = {
             "optimizer": self._optimizer.state_dict(),
-            "mixer": mixer.state_dict(),
+            "mixer": None if at_cutoff else mixer.state_dict(),
             "soundness": self.soundness.scale,
-            "feed": self.feed.state_dict(),
-            "loop": {"random": random_state(), "extra": self._extra_state()},
+            "feed": feed,
+            "readings": [each.state_dict() for each in self._readings()],
+            "loop": {"random": random or random_state(), "extra": self._extra_state()},
         }
         return Checkpoint(label, state_of(self.model), flatten(rest))
+
+    def check_state(self) -> None:
+        """Raises `BadInput` for what no checkpoint could hold. An optimizer has no state before its first update."""
+        unflatten(flatten([self._optimizer.state_dict(), self._extra_state()]))
 
     def check_buffers(self) -> None:
         check_buffers(self._plan, self.model, self._initial)
 
     def resume(self, checkpoint: Checkpoint) -> None:
-        if rest := self._load(checkpoint):
+        rest = self._load(checkpoint)
+        self.has_frozen = not rest.get("mixer")
+        if rest:
             self.feed.load_state_dict(rest["feed"])
+            for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
+                each.load_state_dict(state)
             self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
 
     def enter_loop(self) -> None:
@@ -155,9 +197,20 @@ class Trainee:
     def _reset(self) -> None:
         load_state(self.model, self._initial())
         self.steps = 0
+        self._before_update = None
         self.soundness = Soundness(self.model, self._plan.layout)
-        plan, others = self._plan, self._extra.values()
-        self.mixer = Mixer(plan.gossip, plan.seed, self.model, self._optimizer, self.rows, others, plan.learning)
+        plan, others, site = self._plan, self._extra.values(), self._profile.site
+        self.mixer = Mixer(
+            plan.gossip,
+            plan.seed,
+            self.model,
+            self._optimizer,
+            self.rows,
+            others,
+            plan.learning,
+            site=site,
+            is_quorum=partial(_is_quorum, Topology(plan.cells), site),
+        )
         self.mixer.scales.vote(self._profile)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
@@ -167,18 +220,33 @@ class Trainee:
             return {}
         rest: dict[str, Any] = unflatten(checkpoint.rest)
         if self._plan.version == 1:  # it guessed its core, so the optimizer's state and gossip's may fit no other
-            self.mixer.load_state_dict({"tally": rest["mixer"]["tally"]})
+            if rest["mixer"]:
+                self.mixer.load_state_dict({"tally": rest["mixer"]["tally"]})
             return rest
         try:
             _restore(self._optimizer, rest["optimizer"])
         except (ValueError, KeyError) as error:
             raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
-        self.mixer.load_state_dict(rest["mixer"])
+        if rest["mixer"]:
+            self.mixer.load_state_dict(rest["mixer"])
         self.soundness.scale = rest["soundness"]
         return rest
 
+    def _position(self) -> Position:
+        return Position(self.steps, self.feed.state_dict(), random_state() if self.feed.exact else None)
+
+    def _readings(self) -> list[Stateful]:
+        """What has been learned of the data and the loss, which no rollback undoes."""
+        return [screen_of(self.model), *(each for each in scalers_of(self.model) if isinstance(each, OutputScaler))]
+
     def _extra_state(self) -> dict[str, Any]:
         return {name: item.state_dict() for name, item in self._extra.items()}
+
+
+def _is_quorum(topology: Topology, site: int, peers: Collection[int]) -> bool:
+    """Whether a site and these neighbours are a majority of its cell, and in a majority of cells."""
+    cells, members = [topology.cell_of(each) for each in (site, *peers)], topology.members(site)
+    return cells.count(cells[0]) >= majority(len(members)) and len(set(cells)) >= majority(len(topology.cells))
 
 
 def _devices(model: nn.Module) -> list[torch.device]:
@@ -186,13 +254,29 @@ def _devices(model: nn.Module) -> list[torch.device]:
 
 
 def _restore(item: Stateful, state: Any) -> None:
-    """An optimizer keeps its groups, which it may share with one that it wraps."""
+    """An optimizer keeps its groups, which it may share with one that it wraps, and the types of its state."""
     groups = list(getattr(item, "param_groups", ()))
     item.load_state_dict(state)
     if isinstance(item, Optimizer):
         for group, loaded in zip(groups, item.param_groups, strict=True):
             group.update(loaded)
         item.param_groups[:] = groups
+        for weight, saved in _saved_states(item, state):
+            for key, values in saved.items():
+                loaded = item.state[weight].get(key)
+                if isinstance(values, Tensor) and isinstance(loaded, Tensor) and values.dtype != loaded.dtype:
+                    item.state[weight][key] = values.to(loaded.device)
+
+
+def _saved_states(optimizer: Optimizer, state: Any) -> list[tuple[Tensor, dict[str, Any]]]:
+    """By weight. Empty for an optimizer whose state dict has a form of its own."""
+    match state:
+        case {"state": dict(by_number), "param_groups": list(groups)}:
+            numbers = (number for group in groups for number in group["params"])
+            weights = (weight for group in optimizer.param_groups for weight in group["params"])
+            pairs = zip(weights, map(by_number.get, numbers), strict=False)
+            return [(weight, saved) for weight, saved in pairs if isinstance(saved, dict) and weight in optimizer.state]
+    return []
 
 
 def _settings(optimizer: Optimizer) -> list[dict[str, Any]]:

@@ -12,6 +12,7 @@ from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective
 from skerry.trainer.stepper import Stepper
+from skerry.trainer.tree import flatten
 
 TIMED_BATCHES, MOST_TIMING_S = 20, 2.0
 
@@ -26,7 +27,8 @@ def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective,
     with task.blamed("a training step"):
         measure_scales(model, objective.loss, [for_model(next(shuffled(data, batch_size, [0])), model)])
         counts = label_counts(data) if objective.kind == "classes" else None
-        stepper = Stepper(model, Recipe(model, counts, task.build_optimizer, objective.recipe_loss), data)
+        recipe = Recipe(model, counts, task.build_optimizer, objective.recipe_loss)
+        stepper = Stepper(model, recipe, data)
         batches = shuffled_with_indexes(data, batch_size, [0])
         for _ in range(TIMED_BATCHES):
             began_s, began_cpu_s = time.monotonic(), time.process_time()
@@ -35,4 +37,5 @@ def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective,
             times_s.append(min(time.monotonic() - began_s, time.process_time() - began_cpu_s))  # a busy machine waits
             if sum(times_s[1:]) > MOST_TIMING_S:
                 break
+        flatten(recipe.optimizer.state_dict())  # refuses what no checkpoint could hold
     return statistics.median_low(times_s)

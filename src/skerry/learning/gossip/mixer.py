@@ -8,7 +8,7 @@ the site's own weights are sound before each turn.
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated, Any, cast
 
 import msgspec
 import numpy as np
@@ -24,10 +24,11 @@ from skerry.learning import coding
 from skerry.learning.coding import BadTurn, decode
 from skerry.learning.core import Core
 from skerry.learning.gossip.blocks import Difference, blocks_of
-from skerry.learning.gossip.catch_up import CatchUp
+from skerry.learning.gossip.catch_up import CatchUp, IsQuorum
 from skerry.learning.gossip.drift import Drift
 from skerry.learning.gossip.methods import METHODS
 from skerry.learning.gossip.methods.protocol import Turns
+from skerry.learning.gossip.model_parts import ModelParts
 from skerry.learning.gossip.outer_step import OuterStep
 from skerry.learning.statistics.buffers import FleetBuffers
 from skerry.learning.statistics.scales import FleetScales
@@ -39,6 +40,7 @@ __all__ = ["BadTurn", "Mixer", "Turns"]
 SILENT_ROUNDS = 8  # after this many without an exchange, momentum fades
 LONGEST_MOVE = 4.0  # in lengths of the site's own weights; a peer further away than that is broken
 LONGEST_CATCH_UP = 1000.0  # likewise, for a site that may still be at the start
+AGE_TICKS = 2**16  # in the training time
 
 
 class Greeting(Struct, array_like=True, omit_defaults=True):
@@ -50,6 +52,7 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     statistics: list[bytes]
     body: bytes = b""
     scales: bytes = b""
+    site: int = 0  # only in the answer to a site that asks for a part
 
 
 class Tally(Struct):
@@ -82,9 +85,12 @@ class Mixer:
         rows: float,
         others: Iterable[object] = (),
         settings: LearningSettings = DEFAULT_LEARNING,
+        *,
+        site: int = 0,
+        is_quorum: IsQuorum = bool,
     ) -> None:
         self._plan, self._seed, self._optimizer, self._rows = gossip, seed, optimizer, rows
-        self._inertia = settings.inertia
+        self._inertia, self._site = settings.inertia, site
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
         self._buffers = FleetBuffers(model, gossip, rows)
         self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
@@ -94,18 +100,27 @@ class Mixer:
         self._blocks = blocks_of(model, self.core) if gossip.rounds else []
         self._drift = Drift(self._blocks)
         self._method = METHODS[gossip.method](gossip, self._blocks, self._drift)
-        self._catch_up = CatchUp(self._drift.initial, gossip.rounds)
+        self._model_parts = ModelParts(model, self.core, self._drift.initial)
+        self._catch_up = CatchUp(self._model_parts, gossip.rounds, is_quorum)
         self._outer_step = OuterStep(self._blocks, gossip.rounds, settings)
         self._tally, self._progress = Tally(float(rows)), 0.0
 
     @property
     def behind(self) -> bool:
         """While a site is behind, `lead` fetches a part of the peer's model, in any round and from any peer."""
-        return bool(self._catch_up.missing) and not self.scales.refusal
+        return self._catch_up.wanted is not None and not self.scales.refusal
+
+    @property
+    def lacks_model(self) -> bool:
+        """It is behind, and has no model of its own to train meanwhile."""
+        return self.behind and self._catch_up.lacks
 
     @property
     def may_contribute(self) -> bool:
-        return not self.scales.refusal and (not self.behind or self._tally.exchanges > 0)
+        return self.may_contribute_at(self._progress)
+
+    def may_contribute_at(self, clock_progress: float) -> bool:
+        return not self.scales.refusal and self._catch_up.may_contribute(clock_progress)
 
     @property
     def typical_weight(self) -> float:
@@ -120,13 +135,15 @@ class Mixer:
             )
         return GossipReport(self._tally.exchanges, drift, warning)
 
-    def resume(self, progress: float) -> None:
-        """Call when training starts or starts again. What was sent since the last checkpoint counts as on plan."""
+    def resume(self, progress: float, clock_progress: float | None = None) -> None:
+        """Call when training starts or starts again. What was sent since the last checkpoint counts as on plan.
+
+        The two differ where progress is counted in steps.
+        """
         self.scales.before_step(progress)
         rounds_gone = int(progress * self._plan.rounds)
         self._tally.sent_bytes = max(self._tally.sent_bytes, rounds_gone * self._plan.round_bytes)
-        if not self._catch_up.age:
-            self._catch_up.compare(rounds_gone)
+        self._catch_up.resume(progress, progress if clock_progress is None else clock_progress)
 
     def after_step(self, progress: float, *, momentum: bool = True) -> None:
         self._progress = progress
@@ -134,6 +151,7 @@ class Mixer:
         self.scales.after_step(progress)
         self._buffers.after_step(progress)
         silence = progress * self._plan.rounds - self._tally.last_round
+        self._catch_up.after_step(progress, is_alone=silence > SILENT_ROUNDS)
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
         rate = float(self._optimizer.param_groups[0].get("lr") or 0)
         self._outer_step.after_step(progress, rate, trust if momentum else 0.0)
@@ -147,19 +165,20 @@ class Mixer:
         if self.scales.holds_back and not self.behind:
             if self._left_bytes() >= self._plan.round_bytes:
                 self._meet((yield self._send(self._greeting(), scales=self.scales.offer())), is_answer=True)
-        elif self.behind:
-            yield from self._fetch_part()
+        elif self.behind and (part := self._catch_up.wanted) is not None:
+            yield from self._fetch_part(part)
         elif self._blocks and self._left_bytes() >= self._plan.round_bytes:
             yield from self._lead_round(round)
 
     def follow(self, round: int, opening: bytes) -> Turns:
         peer = self._meet(opening)
-        scales, peer_lags = self.scales.answer(peer.scales), self._catch_up.lags(peer.age, self._catch_up.age)
-        declines = self.behind or self.scales.holds_back or (not peer.body and peer.part is None)
-        if declines or self._left_bytes() < self._plan.round_bytes or peer_lags != (peer.part is not None):
+        scales, peer_lags = self.scales.answer(peer.scales), self._catch_up.lags(peer.age / AGE_TICKS, self._age)
+        declines = self.behind or self.scales.holds_back
+        if peer.part is not None:  # which goes before the site's own rounds, as long as its meter allows
+            body = self._charge(self._model_parts.give(peer.part)) if peer_lags and not declines else b""
+            yield encode(replace(self._greeting(), body=body, scales=scales, site=self._site))
+        elif declines or peer_lags or not peer.body or self._left_bytes() < self._plan.round_bytes:
             yield self._send(self._greeting(), scales=scales)
-        elif peer.part is not None:
-            yield self._send(self._greeting(), self._catch_up.give(peer.part), scales)
         else:
             yield from self._follow_round(round, peer, scales)
 
@@ -175,8 +194,11 @@ class Mixer:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._tally = msgspec.convert(state["tally"], Tally)
+        if "standing" not in (catch_up := state.get("catch_up", {})):
+            catch_up = self._catch_up.migrated(catch_up, self._tally.exchanges)
         if state.keys() == {"tally"}:
-            return
+            return self._catch_up.load_state_dict(catch_up)
+        state = state | {"catch_up": catch_up}
         self._method.load_state_dict(state)
         self.scales.load_state_dict(state["scales"])
         self._buffers.load_state_dict(state["buffers"])
@@ -203,14 +225,11 @@ class Mixer:
             while True:
                 heard = yield self._charge(turns.send(heard))
 
-    def _fetch_part(self) -> Turns:
-        catch_up = self._catch_up
-        part = catch_up.missing[0]
-        peer = self._meet((yield self._send(self._greeting(part=part), scales=self.scales.offer())), True)
-        if not catch_up.lags(catch_up.age, peer.age):
-            catch_up.doubt()
-        elif peer.body and part in catch_up.missing:
-            catch_up.take(part, peer.body, peer.age, LONGEST_CATCH_UP * self._drift.own_length())
+    def _fetch_part(self, part: int) -> Turns:
+        peer = self._meet((yield encode(replace(self._greeting(part=part), scales=self.scales.offer()))), True)
+        longest = LONGEST_CATCH_UP * self._drift.own_length()
+        if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, peer.body, longest):
+            self._buffers.restart()
             self._outer_step.restart()
             self._drift.look()
 
@@ -225,7 +244,7 @@ class Mixer:
             statistic.merge(encoded, pull)
         for difference in differences:
             self._outer_step.move(difference, pull)
-        self._catch_up.age = max(self._catch_up.age, peer.age) + 1
+        self._catch_up.age = max(self._catch_up.age, peer.age / AGE_TICKS)
         tally = self._tally
         tally.exchanges, tally.last_round = tally.exchanges + 1, round
         tally.mean_rows += (peer.rows - tally.mean_rows) / (tally.exchanges + 1)
@@ -236,17 +255,25 @@ class Mixer:
         if round is not None:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
-        return Greeting(self._catch_up.age, self._rows, part, statistics)
+        return Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics)
+
+    @property
+    def _age(self) -> float:
+        """As peers see it. They must not wait for a model that the site will not give."""
+        return 0.0 if self.scales.refusal else self._catch_up.age
 
     def _send(self, greeting: Greeting, body: bytes = b"", scales: bytes = b"") -> bytes:
         return self._charge(encode(replace(greeting, body=body, scales=scales)))
 
     def _meet(self, turn: bytes, is_answer: bool = False) -> Greeting:
-        peer = decode(turn, Greeting)
+        """For a site that has never trained and has no trainer now, its daemon answers with its bare number."""
+        peer: Greeting | int = decode(turn, cast(type, Greeting | int) if is_answer else Greeting)
+        if isinstance(peer, int):
+            return Greeting(0, self._rows, None, [], site=peer)
         if is_answer:
             self.scales.take(peer.scales)
-        if not self.scales.holds_back:
-            self._catch_up.compare(peer.age)
+        if self.behind or not self.scales.holds_back:
+            self._catch_up.compare(peer.age / AGE_TICKS)
         return peer
 
     def _charge(self, turn: bytes) -> bytes:

@@ -55,6 +55,12 @@ class FleetBuffers:
             buffer.data.copy_(self._held.get(name, buffer))
         self.set_owners_training(False)
 
+    def restart(self) -> None:
+        """The buffers have been replaced by a peer's, and give the site no rank."""
+        self.set_owners_training(True)
+        self._held, self._exchanges, self._best_rank = {}, 0, 0.0
+        self._ranks[:] = 0
+
     def set_owners_training(self, training: bool) -> None:
         """Out of training, a module computes with its held buffers just as it will in the final model."""
         for path in {name.rpartition(".")[0] for name in self._held} - {""}:

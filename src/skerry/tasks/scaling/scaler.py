@@ -148,6 +148,13 @@ class OutputScaler(Scaler):
         self._nesting, self.trained_batches, self._has_target = nesting, 0, False
         module.register_forward_hook(self._after)
 
+    def state_dict(self) -> dict[str, Any]:
+        """What it has seen of the loss."""
+        return {"slopes": self.slopes, "batches": self.trained_batches, "has_target": self._has_target}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.slopes, self.trained_batches, self._has_target = state["slopes"], state["batches"], state["has_target"]
+
     def standardised(self, units: Units, targets: Tensor) -> Tensor:
         """For a loss that is given the model inside a `Standardized`."""
         if self.measuring and torch.is_grad_enabled():

@@ -53,6 +53,16 @@ class Columns:
         self._batches, self._range = 0, np.zeros((3, self.size))  # its low end, its high end, and its width
         self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, int], dict[float, Floats]]()
 
+    def state_dict(self) -> dict[str, Any]:
+        return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
+
+    @staticmethod
+    def of_state(state: dict[str, Any]) -> "Columns":
+        columns = Columns(torch.Size([0, *state["shape"]]))
+        columns._random.bit_generator.state = state["_random"]
+        vars(columns).update(state, shape=columns.shape, moments=Moments(**state["moments"]), _random=columns._random)
+        return columns
+
     def fitted(self, shape: torch.Size) -> "Columns":
         tails = (self.shape[axis:] for axis in range(len(self.shape) + 1))
         shared = next(tail for tail in tails if shape[1:][len(shape) - 1 - len(tail) :] == tail)
@@ -118,6 +128,14 @@ class Screen:
         self.has_own_loss = False  # the user's code, which may mask targets by their value
         self._target_rows = self._marked_rows = 0
         self.first_wild: tuple[int, int] | None = None  # its tensor and its column
+
+    def state_dict(self) -> dict[str, Any]:
+        counts = self.wild_rows, self._target_rows, self._marked_rows, self.first_wild
+        return {"columns": {place: each.state_dict() for place, each in self.columns.items()}, "counts": counts}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.columns = {place: Columns.of_state(each) for place, each in state["columns"].items()}
+        self.wild_rows, self._target_rows, self._marked_rows, self.first_wild = state["counts"]
 
     def __call__(self, batch: Any) -> Any:
         leaves = list(nested.leaves(batch))

@@ -1,0 +1,66 @@
+"""Reading data so that a restart can find its place again, whatever the reading and the steps draw at random."""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar, cast
+
+import torch
+
+from skerry.data.batches import Data, shuffled_with_indexes
+from skerry.data.skipping import GuardedStream
+from skerry.tasks.undo import random_state, random_state_kept, seed_random_state, set_random_state
+
+Item = TypeVar("Item")
+
+
+class DataGone(Exception):
+    """Raised by a function that gives batches, if calling it again would not help."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
+
+
+class OwnRandom:
+    """A random state that only the reading of data draws on, so that reading again draws the same."""
+
+    def __init__(self, state: dict[str, Any] | None = None) -> None:
+        """By default it is seeded by one draw on the program's."""
+        if state is None:
+            seed = int(torch.randint(2**62, (), device="cpu"))
+            with random_state_kept():
+                seed_random_state([seed])
+                state = random_state()
+        self.state = state
+
+    def read(self, items: Iterator[Item]) -> Iterator[Item]:
+        while True:
+            with random_state_kept():
+                set_random_state(self.state)
+                try:
+                    item = next(items)
+                except StopIteration:
+                    return
+                finally:
+                    self.state = random_state()
+            yield item
+
+
+def task_batches(
+    data: Data, size: int, seed: Sequence[int], on_row: Callable[[], None], start: int
+) -> Iterator[tuple[torch.Tensor | None, Any]]:
+    """`shuffled_with_indexes`, with each pass over a stream under a seed of its own."""
+
+    def read_pass(number: int) -> Iterator[Any]:
+        seed_random_state([*seed, number])
+        for row in cast(GuardedStream, data):
+            on_row()
+            yield row
+
+    batches, was_unusable = shuffled_with_indexes(data, size, seed, start, read_pass), False
+    try:
+        for indexes, batch in OwnRandom(random_state()).read(batches) if isinstance(data, GuardedStream) else batches:
+            was_unusable = batch is None
+            yield indexes, batch
+    except Exception as error:
+        if was_unusable:
+            raise DataGone(error) from None
+        raise
