@@ -40,6 +40,11 @@ def write_files(project, north, others=USUAL):
         (project.folder / f"{name}.csv").write_text(text)
 
 
+def unwrapped(*arguments, **options):
+    """Where a line breaks depends on the length of the test's path."""
+    return " ".join(skerry(*arguments, **options).split())
+
+
 def doctors_word(project, name):
     project.start(name, "-m", "skerry", "doctor", "--json", "--wait", "1 s")
     return project.wait(name, status=1)
@@ -50,7 +55,7 @@ def test_a_rehearsal_names_the_odd_site(project, features, north):
     use_files(project, features)
     write_files(project, north)
     message = 'differ at north: at north, feature 1 is "rpm", where the fleet\'s is "gear_temp"'
-    assert message in skerry("local", project.fleet, "--out", project.folder / "run", status=2)
+    assert message in unwrapped("local", project.fleet, "--out", project.folder / "run", status=2)
 
 
 def test_the_odd_node_never_trains_and_the_others_do(project):
@@ -65,7 +70,7 @@ def test_the_odd_node_never_trains_and_the_others_do(project):
     wait_until(lambda: "other feature columns" in (project.folder / "north.log").read_text(), "the refusal")
     wait_until(lambda: project.status("east")["trainer"]["steps"], "a step")
     assert project.status("north")["trainer"]["steps"] == 0
-    assert "half-written last lines" in skerry("status", project.site("east"))
+    assert "half-written last lines" in unwrapped("status", project.site("east"))
 
 
 @pytest.mark.parametrize(
@@ -86,7 +91,7 @@ def test_files_that_provision_cannot_see(project, features, header, expected):
     project.provision()
     write_files(project, header)
     status = 0 if expected.startswith("200") else 1
-    assert expected in skerry("doctor", project.site("north"), "--wait", "1 s", status=status)
+    assert expected in unwrapped("doctor", project.site("north"), "--wait", "1 s", status=status)
 
 
 def test_the_task_may_read_through_an_installed_library(project, tmp_path_factory, monkeypatch):
