@@ -24,4 +24,4 @@ find a lost tensor: at 2 bits an honest error is as large. Hence the limit on th
 **Tests.** `tests/tensors/test_masks.py` and `tests/learning/test_masked_weights.py`.
 
 **Cost.** Freezing also decodes once. A real weight that starts 8 times beyond the rest of its tensor, and at 16 or more, is not gossiped, though it trains and is averaged.
-A tensor with a mask beyond 500,000 has no fade, so decay outside its core takes bits.
+A tensor with a mask beyond 500,000 has no fade, so decay outside its core takes bits, and at worst the sites refuse to contribute it.

@@ -61,6 +61,18 @@ def test_masks_that_decay_cost_no_tensor_what_it_learned(mask):
     assert np.std(final["w"] - state["w"]) < 0.15
 
 
+def test_a_masked_tensor_that_has_hardly_learned_is_no_reason_to_refuse():
+    layout, initial, (state, *_) = masked_model(-1e4)
+    state["table"] *= np.where(FORBIDDEN, np.float32(0.9), np.float32(1e-8))
+    assert np.abs(merge(Codec(layout, 4.9, 8), [state], initial, [4000])["table"][~FORBIDDEN]).max() < 1e-5
+
+
+def test_a_large_buffer_of_raw_readings_may_take_a_small_one():
+    layout = Layout((TensorSpec("queue", (20_000,), "float32", False, changes=True),))
+    initial, state = ({"queue": 1000 * random_state(layout, seed)["queue"]} for seed in (0, 1))
+    assert np.std(merge(Codec(layout, 8, 8), [state], initial, [1])["queue"] - state["queue"]) < 20
+
+
 def test_a_tensor_whose_values_dwarf_its_change_is_not_rounded_away():
     layout, initial, (state, *_) = masked_model(0)
     initial["table"], state["table"] = initial["table"] + 5000, state["table"] + 5000

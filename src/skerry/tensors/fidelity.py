@@ -8,11 +8,12 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors.band import chunks, difference
-from skerry.tensors.masks import has_lost_sentinel, masks_in, unmasked
+from skerry.tensors.masks import HUGE, has_lost_sentinel, masks_in, unmasked
 
 SPARED_BITS = 5  # a step of 2 ** (5 - bits) times a tensor's change costs 2 or 3 bits a value fewer than the plan's
 MOST_BITS = 16
 UNPLANNED_STEP = 2.0**-10  # of the change, in a large buffer that was planned as constant
+FINEST_STEP = 2.0**-29  # that the grid has, against the decay of a mask in the same tensor
 EXACT_TOLERANCE = 1e-4
 _LAST_PLACES = {"float16": 2.0**-10, "bfloat16": 2.0**-7}
 
@@ -30,7 +31,9 @@ def coarsest_step(tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any], b
     if not squares:
         return math.inf
     learned = math.sqrt(squares / min(changed, tensor.moving or changed))
-    return learned * (2 ** (SPARED_BITS - min(bits, MOST_BITS)) if tensor.moving else UNPLANNED_STEP)
+    step: float = learned * (2 ** (SPARED_BITS - min(bits, MOST_BITS)) if tensor.moving else UNPLANNED_STEP)
+    decay = 0.0 if masks is None else float(np.abs(difference(now[masks], before[masks])).max())
+    return max(step, FINEST_STEP * min(decay, HUGE))
 
 
 def check_start(tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any]) -> None:

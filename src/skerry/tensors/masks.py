@@ -42,9 +42,10 @@ def unmasked(values: NDArray[Any], masks: Flags | None) -> NDArray[Any]:
 
 def undecayed(now: NDArray[Any], before: NDArray[Any]) -> NDArray[Any]:
     """Weight decay moves a mask of -1e9 by millions, which means nothing and would take all of a tensor's bits."""
-    if (masks := masks_in(before)) is None or masks.all():
+    if (masks := masks_in(before)) is None:
         return now
-    return np.where(masks & (before <= np.float64(-HUGE)) & (now <= np.float64(-HUGE / GAP)), before, now)
+    least = np.float64(HUGE**3 if masks.all() else HUGE)  # by themselves, a few millions may be an amount
+    return np.where(masks & (before <= -least) & (now <= -least / GAP), before, now)
 
 
 def has_lost_sentinel(now: NDArray[Any], before: NDArray[Any]) -> bool:
@@ -52,4 +53,5 @@ def has_lost_sentinel(now: NDArray[Any], before: NDArray[Any]) -> bool:
     is_rounded = "float" in before.dtype.name and before.size > LARGEST_EXACT_BUFFER
     fall, changed = LONGEST_ROUNDED_FALL if is_rounded else LONGEST_FALL, now != before
     after, start = (np.abs(values[changed].astype(np.float64)) for values in (now, before))
+    after = after.max(initial=0) if is_rounded else after  # all of it has one grid
     return bool((np.isinf(start) | (start / fall > np.maximum(after, 1))).any())
