@@ -28,7 +28,7 @@ In the short ones the norm grew by 2.8 at most, and a fixed multiple of the init
 the long ones it grew by 5.6 (4,096 steps) and 11.9 (20,000 steps). A fixed limit then stops the site for good, since
 every retry meets it again, and 72 hours flat out is far more steps than that.
 
-The parabola costs one number of state. Its weakness is in the table: growth of 2% a step is close to what it permits,
+The parabola costs one number of state. Its weakness, since [narrowed](bug-15-steady-explosions.md), is in the table: growth of 2% a step is close to what it permits,
 so it reaches ten times the initial norm before it is caught. It also sees only the norm of the whole model, so one small
 layer can grow by much more.
 

@@ -51,6 +51,24 @@ def test_an_explosion_is_caught_early_however_steady(model, factor):
     assert factor ** (steps - 501) < 6
 
 
+def growth_let_through(model, start, grow):
+    soundness, steps = settled(model, start), start
+    while soundness.holds(steps):
+        grow()
+        steps += 1
+    return 1.02 ** (steps - start - 1)
+
+
+@pytest.mark.parametrize("start", [300, 310, 320, 5000])
+def test_weights_that_swell_by_two_percent_a_step_are_stopped_before_they_double(model, start):
+    assert growth_let_through(model, start, lambda: grow(model, 1.02)) < 2
+
+
+@pytest.mark.xfail(strict=True, reason="in the first hundred steps, honest weights may grow by 2% a step too")
+def test_weights_that_swell_from_the_first_step_are_stopped_before_they_triple(model):
+    assert growth_let_through(model, 1, lambda: grow(model, 1.02)) < 3
+
+
 def test_the_fastest_honest_growth_is_sound(model):
     """Every weight moves the same way at every step, at a rate that is still warming up."""
     soundness = settled(model, 1)
