@@ -5,8 +5,8 @@ the weights a bounded distance, so even under a rising rate their norm grows no 
 count, while an explosion is exponential. The limit is therefore a parabola through the lowest point seen so far, with
 slack that can be used only once. Peers send nothing unsound, so what gossip does to the norm moves the limit too.
 
-That slack is wide, since honest weights may set off in a new direction. They do not suddenly swell along the one that they
-already have, so `_Swelling` stops that sooner.
+That slack is wide, since honest weights may set off in a new direction. They do not suddenly swell along the one
+that they already have, so `_Swelling` stops that sooner.
 """
 
 import math
