@@ -1,6 +1,7 @@
 """What skerry adds to a user's model while it trains, and how all of that is taken off again."""
 
 from collections.abc import Iterable
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import Any
 
@@ -13,12 +14,14 @@ from skerry.tasks.batchnorm import accept_single_rows
 from skerry.tasks.objective import Loss, split
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
 from skerry.tasks.scaling.screen import Screen
+from skerry.tasks.scaling.spreads import Spreads
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.scaling.targets import Nesting
 from skerry.tensors.scales import is_identity
 
 # Attributes of the model, so that a deep copy has them too.
 _LAYOUT, _SCALERS, _SCREEN = "_skerry_layout", "_skerry_scalers", "_skerry_screen"
+_SPREADS = "_skerry_spreads"
 _HOOKS = ("_forward_pre_hooks", "_forward_hooks", "_load_state_dict_post_hooks")
 
 
@@ -28,6 +31,7 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     accept_single_rows(model)
     nesting, scalers = Nesting(), [(OutputScaler if each.outputs else InputScaler)(each) for each in layout.scalings]
     vars(model).update({_SCALERS: scalers, _SCREEN: Screen()})
+    vars(model)[_SPREADS] = Spreads([each for each in scalers if isinstance(each, OutputScaler)], nesting)
     for scaler in scalers:
         for path in scaler.scaling.modules:
             scaler.attach(model.get_submodule(path), nesting)
@@ -56,6 +60,15 @@ def screen_of(model: nn.Module) -> Screen:
 def screened(model: nn.Module, batch: Any) -> Any:
     """The batch without its wild readings."""
     return screen_of(model)(batch)
+
+
+def spreads_of(model: nn.Module) -> Spreads:
+    return vars(model).get(_SPREADS) or Spreads((), Nesting())
+
+
+def in_spreads(model: nn.Module) -> AbstractContextManager[None]:
+    """Meanwhile a plain loss gives its value in the targets' spreads. Only for use once the scales are final."""
+    return spreads_of(model).counted(model)
 
 
 def column_name(model: nn.Module, part: str, column: int) -> str:
@@ -93,7 +106,7 @@ def within_standardized(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
 
 def release(model: nn.Module) -> None:
     """Afterwards the model can be scripted, exported, or pickled and loaded without skerry."""
-    for name in (_LAYOUT, _SCALERS, _SCREEN):
+    for name in (_LAYOUT, _SCALERS, _SCREEN, _SPREADS):
         vars(model).pop(name, None)
     for module in model.modules():
         if _is_ours(vars(module).get("forward")):

@@ -22,7 +22,7 @@ from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
-from skerry.tasks.conversion import screened
+from skerry.tasks.conversion import screened, spreads_of
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_state
 from skerry.tasks.objective import split
@@ -137,6 +137,8 @@ class Judging:
         # Errors on a site's own mix of classes favour a model that guesses it.
         metric = headline(tallies["final"].scores() if tallies else None, self.training.metric)
         errors_count = wanted is None and metric and metric.name in OF_ERRORS
+        if metric and metric.name == "r2" and spreads_of(self.model).are_uneven:  # it counts each target equally
+            errors_count = False
         return Withheld(
             weight=rows,
             sites=1,

@@ -16,7 +16,7 @@ from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.withheld import split_rows
-from skerry.tasks.conversion import screened
+from skerry.tasks.conversion import in_spreads, screened
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 
@@ -128,5 +128,5 @@ class TaskGradients:
 
     def _loss(self, batch: Any) -> Tensor:
         objective = self.objective
-        with self.shift.applied():
+        with self.shift.applied(), in_spreads(self._model):
             return objective.loss(self._model, for_model(screened(self._model, batch), self._model))

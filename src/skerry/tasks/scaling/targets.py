@@ -36,6 +36,10 @@ class Nesting:
 
     is_inside = False
 
+    def __init__(self) -> None:
+        self.spreads: dict[Layer, Tensor] = {}  # in which errors count for now: see `spreads`
+        self.by_hand: set[tuple[float, float] | None] = set()  # the slopes that subtractions have had
+
     def enter(self, *_: object) -> None:
         self.is_inside = True
 
@@ -66,7 +70,7 @@ class Output(Tensor):
         name, kwargs = getattr(func, "__name__", ""), kwargs or {}
         with torch._C.DisableTorchFunctionSubclass():
             origins = [origin for arg in tree_leaves(args[:2]) if (origin := getattr(arg, "origin", None))]
-            if not origins or not torch.is_grad_enabled():
+            if not origins or not (torch.is_grad_enabled() or origins[0].nesting.spreads):
                 return func(*args, **kwargs)
             origin, is_pair = origins[0], len(origins) == 1 and len(args) > 1 and isinstance(args[1], Tensor)
             if is_pair and (name in SLOPES or (name in SUBTRACTIONS and not origin.nesting.is_inside)):
@@ -131,12 +135,27 @@ def _compare(
 
     def note_slopes(gradient: Tensor) -> None:
         found, weight = (slopes, gradient.abs().sum()) if slopes else _slopes_of(error.detach(), gradient)
+        found = found if weight >= LEAST_WEIGHT else None
+        origin.nesting.by_hand.update(() if slopes else [found])
         for layer in origin.units:
-            layer.slopes = found if weight >= LEAST_WEIGHT else None
+            layer.slopes = found
 
-    if error.requires_grad:
+    counted = [layer for layer in origin.units if layer in origin.nesting.spreads]
+    is_known = counted and all(layer.slopes for layer in counted) and (slopes or origin.nesting.by_hand)
+    if error.requires_grad and not is_known:
         error.register_hook(note_slopes)
-    return error
+    is_plain = slopes or (None not in origin.nesting.by_hand and len(origin.nesting.by_hand) == 1)
+    if not (counted and is_plain):  # another subtraction, such as a penalty's, cannot be told from the error's
+        return error
+    sizes = torch.ones(outputs.shape, device=outputs.device)
+    for layer in counted:
+        units, spreads = origin.units[layer], origin.nesting.spreads[layer].to(sizes.device)
+        sizes = torch.where(units >= 0, spreads[units], sizes)
+    zero = error - error.detach()  # it carries the gradient, which must stay as it is
+    if slopes:
+        gaps = (outputs - targets).detach() / sizes
+        return func(gaps, torch.zeros_like(gaps), *args[2:], **kwargs) + zero
+    return error.detach() / sizes + (zero * sizes if SLOPES["mse_loss"] in origin.nesting.by_hand else zero)
 
 
 def _slopes_of(errors: Tensor, gradient: Tensor) -> tuple[tuple[float, float] | None, Tensor]:

@@ -26,7 +26,7 @@ from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.masks import blanked, masks_of
-from skerry.tasks.conversion import screened
+from skerry.tasks.conversion import in_spreads, screened
 from skerry.tasks.objective import Loss
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
@@ -181,7 +181,7 @@ class LoopGradients:
         self._model.zero_grad()
         for batch in itertools.islice(batches, 1):
             try:
-                with self.shift.applied(), torch.enable_grad():
+                with self.shift.applied(), in_spreads(self._model), torch.enable_grad():
                     torch.autograd.backward(value := loss(self._model, batch))
             except Exception as error:
                 self._on_error(error)
@@ -204,7 +204,7 @@ class LoopGradients:
 
     @contextmanager
     def _diverted(self) -> Iterator[None]:
-        with self.shift.applied(), self._schedules.still(), ExitStack() as undo:
+        with self.shift.applied(), in_spreads(self._model), self._schedules.still(), ExitStack() as undo:
             for module in self._model.modules():
                 if not module.training:
                     undo.enter_context(module.register_forward_pre_hook(_stay_in_eval_mode, prepend=True))

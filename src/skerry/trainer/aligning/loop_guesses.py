@@ -16,6 +16,7 @@ from torch import Tensor, nn
 
 from skerry.data.batches import for_model
 from skerry.learning.align.judging import Tried
+from skerry.tasks.conversion import in_spreads
 from skerry.tasks.objective import Objective, class_axis, split
 from skerry.tasks.scoring import evaluating, prediction
 from skerry.trainer.aligning.loop_gradients import LoopGradients
@@ -38,7 +39,7 @@ def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objectiv
         return loss, losses, []
     is_proven = bool(places) and objective.kind != "quantities"
     if not places:
-        with suppress(Exception), evaluating(model):
+        with suppress(Exception), evaluating(model), in_spreads(model):
             pairs = [(model(*features), targets) for features, targets in parts]
             if sum(objective.of_outputs(*pair).item() for pair in pairs) / len(pairs) <= loss:
                 return loss, losses, [prediction(objective, *pair) for pair in pairs]
@@ -48,7 +49,10 @@ def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objectiv
 
         def perfect(_: nn.Module, __: object, outputs: Tensor) -> Tensor:
             with suppress(Exception):
-                return 0 * outputs + _perfect(objective, outputs, parts[places[next(numbers)]][1]).to(outputs)
+                wanted = _perfect(objective, outputs, parts[places[next(numbers)]][1]).to(outputs)
+                if objective.kind == "quantities":  # a sum is still counted in spreads
+                    return outputs + (wanted - outputs.detach())
+                return 0 * outputs + wanted
             return outputs
 
         is_proven = sum((yield from gradients.score(_hooked(model, perfect)))) <= sum(losses)
