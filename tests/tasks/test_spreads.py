@@ -11,8 +11,9 @@ from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tasks.conversion import convert, in_spreads, measure_scales, scalers_of
 from skerry.tasks.loading import SiteInfo, load_task
-from skerry.tasks.model import layout_of, state_of
+from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
+from skerry.trainer.tree import flatten, unflatten
 
 LOSSES = {
     "squared": lambda model, batch: F.mse_loss(model(batch[0]), batch[1]),
@@ -37,6 +38,11 @@ def test_a_loss_has_one_value_in_any_units_and_keeps_its_gradient(name):
     loss, values = LOSSES[name], []
     for unit in (100, 10_000):
         model, batch = measured(unit, loss)
+        if unit > 100:  # as after a restart
+            seen, state = flatten(scalers_of(model)[-1].state_dict()), state_of(model)
+            model = convert(nn.Linear(2, 2), layout_of(model))
+            load_state(model, state)
+            scalers_of(model)[-1].load_state_dict(unflatten(seen))
         expected = torch.autograd.grad(loss(model, batch), model.weight)
         with in_spreads(model):
             torch.testing.assert_close(torch.autograd.grad(value := loss(model, batch), model.weight), expected)

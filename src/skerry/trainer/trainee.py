@@ -30,7 +30,7 @@ from skerry.trainer.soundness import Soundness
 from skerry.trainer.tree import flatten, unflatten
 from skerry.trainer.unplanned import check_buffers
 
-LEAST_PROGRESS = 1 / 256  # so that no contribution is coarsened by more than three bits for being early
+LEAST_PROGRESS = 1 / 256  # the codec limits how far any contribution is coarsened
 
 
 class Stateful(Protocol):
@@ -109,7 +109,7 @@ class Trainee:
     def capture(self, clock_progress: float, *, at_cutoff: bool = False) -> Checkpoint:
         """A copy. Call it between steps. Raises `BadInput` rather than copy what the merge could not afford.
 
-        Early weights have changed little, so they would be rounded on a fine grid, which every sum must then follow.
+        Early weights have changed little, so they would be rounded on a fine grid, which would enlarge the sums.
         They therefore count as light. Steps are no guide: a late site has few, and all of its peers' change.
         """
         self.check_buffers()

@@ -98,7 +98,7 @@ class InputScaler(Scaler):
         return (self._standardised(module, args[0]), *args[1:]), kwargs
 
     def _standardised(self, module: nn.Module, raw: Tensor) -> Tensor:
-        axis = _channel_axis(module)
+        axis = channel_axis(module)
         if not torch.compiler.is_compiling():
             self._note_autocast(module, raw.device.type)
             if self.measuring and _is_training(module) and torch.is_grad_enabled():
@@ -150,10 +150,12 @@ class OutputScaler(Scaler):
 
     def state_dict(self) -> dict[str, Any]:
         """What it has seen of the loss."""
-        return {"slopes": self.slopes, "batches": self.trained_batches, "has_target": self._has_target}
+        seen = {"slopes": self.slopes, "batches": self.trained_batches, "has_target": self._has_target}
+        return seen | {"by_hand": list(self._nesting.by_hand)}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.slopes, self.trained_batches, self._has_target = state["slopes"], state["batches"], state["has_target"]
+        self._nesting.by_hand.update(state["by_hand"])
 
     def standardised(self, units: Units, targets: Tensor) -> Tensor:
         """For a loss that is given the model inside a `Standardized`."""
@@ -173,7 +175,7 @@ class OutputScaler(Scaler):
         return outputs if after.equal(before) else (outputs - before[0]) / before[1] * after[1] + after[0]
 
     def _after(self, module: nn.Module, _: object, scaled: Tensor) -> Tensor:
-        shape = (-1, *[1] * (-1 - _channel_axis(module)))
+        shape = (-1, *[1] * (-1 - channel_axis(module)))
         if not (is_compiling := torch.compiler.is_compiling()):
             self.refresh(scaled.device)
             self._note_autocast(module, scaled.device.type)
@@ -207,7 +209,7 @@ def _is_training(module: nn.Module) -> bool:
     return module.training or isinstance(module, Units)
 
 
-def _channel_axis(module: nn.Module) -> int:
+def channel_axis(module: nn.Module) -> int:
     if isinstance(module, Units):
         return module.axis
     return -1 - len(module.kernel_size) if isinstance(module, nn.modules.conv._ConvNd) else -1

@@ -10,7 +10,7 @@ from functools import partial
 import torch
 from torch import Tensor, nn
 
-from skerry.tasks.scaling.scaler import OutputScaler, _channel_axis
+from skerry.tasks.scaling.scaler import OutputScaler, channel_axis
 from skerry.tasks.scaling.targets import Nesting, Output
 
 UNEVEN = 2.0  # the largest spread over the smallest, from which the units matter
@@ -42,5 +42,5 @@ class Spreads:
     def _watch(self, scaler: OutputScaler, module: nn.Module, _: object, raw: Tensor) -> Tensor:
         if torch.compiler.is_compiling() or isinstance(raw, Output):
             return raw
-        units = torch.arange(scaler.scaling.size, device=raw.device).view(-1, *[1] * (-1 - _channel_axis(module)))
+        units = torch.arange(scaler.scaling.size, device=raw.device).view(-1, *[1] * (-1 - channel_axis(module)))
         return Output.watched(raw, scaler, units.expand_as(raw).contiguous(), self._nesting)
