@@ -18,4 +18,4 @@ after the next bundle was copied in no longer writes that run's initial weights 
 
 **Test.** `tests/ops/test_succession.py`, which kills a move at each rename and sync, in both directions.
 
-**Cost.** `earlier/NAME~2/` keeps its files until it is thinned out like any earlier run.
+**Cost.** `earlier/NAME~2/` keeps its state until the next run, and its log and models for good.

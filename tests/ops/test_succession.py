@@ -139,3 +139,16 @@ def test_a_read_error_on_both_records_moves_nothing(run, monkeypatch):
         patch.setattr(Path, "read_bytes", fail)
         start(bundle)
     assert start(bundle) == february
+
+
+def test_restored_copies_do_not_count_as_runs_and_go_with_their_own(run, tmp_path):
+    folder = work(run("jan", -30), finishes=True).path
+    shutil.copytree(folder, tmp_path / "backup")
+    february = work(run("feb", -20), finishes=True)
+    for _ in range(3):
+        shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+        (folder / "events.jsonl").touch()
+        work(february, finishes=True)
+    work(run("mar", -1))
+    assert (folder / "earlier/jan/final.safetensors").exists()
+    assert [path.parent.name for path in folder.glob("earlier/*/state")] == ["feb"]

@@ -26,7 +26,7 @@ from skerry.fleet.state_owner import EARLIER_DIR, RUN_FILES, STATE_DIR, StateOwn
 from skerry.fleet.state_owner import EVENTS_FILE as EVENTS_FILE
 from skerry.fleet.state_owner import FINAL_FILE as FINAL_FILE
 from skerry.fleet.state_owner import STATUS_FILE as STATUS_FILE
-from skerry.fleet.succession import make_way
+from skerry.fleet.succession import is_restored_copy, make_way
 from skerry.fleet.task_folder import keep_only
 from skerry.formats.documents import Versioned, read_json
 from skerry.formats.migration import read_plan
@@ -216,6 +216,9 @@ class Bundle:
         """A run that never finished keeps its checkpoints for as long as another keeps its model, for a salvage."""
         parent, older = self.find_parent(), (self.path / EARLIER_DIR).glob(f"*/{EVENTS_FILE}")
         folders = [log.parent for log in sorted(older, key=lambda log: -log.stat().st_mtime)]
+        for copy in filter(is_restored_copy, (self.path / EARLIER_DIR).glob("*")):  # it is no run, and ages none
+            folders = [folder for folder in folders if folder != copy]
+            shutil.rmtree(copy / STATE_DIR, ignore_errors=True)
         for age, folder in enumerate((folder for folder in folders if folder.name not in kept_whole), 1):
             if age >= MODELS_KEPT or (folder / FINAL_FILE).exists():
                 shutil.rmtree(folder / STATE_DIR, ignore_errors=True)

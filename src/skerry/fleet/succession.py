@@ -59,6 +59,11 @@ def _room_for(folder: Path, run: str, names: list[str], newcomer: StateOwner) ->
     return next(place for title in titles if not clash(place := folder / EARLIER_DIR / title, folder, names))
 
 
+def is_restored_copy(kept: Path) -> bool:
+    run, _, number = kept.name.rpartition("~")
+    return number.isdecimal() and bool(run) and kept.with_name(run).is_dir()
+
+
 def _move(source: Path, target: Path, names: list[str]) -> None:
     make_folder(target)
     for name in names:
