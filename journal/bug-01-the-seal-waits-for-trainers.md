@@ -15,7 +15,7 @@ reason. Roll calls of the turns use the same fact. A cell without a majority has
 
 I kept half of the weight as the least that can show a gain. Sites that cannot score mostly gave no gradients either, so they are the ones that the passes unlearn.
 
-The turns had a like wait: three minutes for "many absent" members, also for those that had never come. It now leaves out sites that are not in the average and were never heard.
+The turns had a like wait: three minutes for "many absent" members, also for those that had never come. For a site that is not in the average it now counts from when that was found down, and is skipped if it was never heard. Counting from when it was last heard failed a story, since idle sites hear nothing.
 
 **Tests.** `test_troubled_fleet.py`, unchanged. `test_sealing.py::test_nobody_waits_for_trainers_that_are_known_to_be_lost` and
 `test_scores_count_although_their_cell_has_no_majority`; `test_trainer_server.py::test_a_trainer_is_lost_once_it_has_left_hung_or_stayed_away`;

@@ -25,6 +25,12 @@ def test_the_loss_is_adjusted_only_where_any_class_is_scored_at_any_site(sites):
     assert not adjusts(training, random.multinomial(600, mixes.mean(axis=0), sites))
 
 
+@pytest.mark.parametrize("heldout", [[1, 0, 0, 0], [0.97, 0.01, 0.01, 0.01], [0, 1 / 3, 1 / 3, 1 / 3]])
+def test_held_out_rows_of_a_quiet_spell_or_of_a_breakdown_do_not_adjust_the_loss(heldout):
+    random = np.random.default_rng(0)
+    assert not adjusts(random.multinomial(8000, [0.7, 0.1, 0.1, 0.1], 4), random.multinomial(500, heldout, 4))
+
+
 def test_sites_with_one_class_of_many_each_keep_the_plain_loss():
     random = np.random.default_rng(0)
     training = 500 * np.eye(30, dtype=np.int64)[random.integers(30, size=100)]

@@ -15,7 +15,7 @@ def windows(lengths, step=1, form=lambda x: x):
 
 
 def test_withheld_rows_are_few_and_apart_from_the_training_rows():
-    data = TensorDataset(torch.arange(1000))
+    data = TensorDataset(torch.randperm(1000, generator=torch.Generator().manual_seed(0)))
     training, steering, judging = ([int(row[0]) for row in part] for part in split_rows(data, site=3, sites=16, seed=1))
     assert len(steering) == len(judging) == 40
     assert sorted(training + steering + judging) == list(range(1000))
@@ -57,6 +57,34 @@ def test_short_series_are_withheld_whole_by_nearly_every_site():
         assert training.isdisjoint(withheld) and len(training | withheld) == 6
         counts.append(len(withheld))
     assert max(counts) == 1 and sum(counts) > 24
+
+
+@pytest.mark.parametrize("together", [1, 32])
+@pytest.mark.parametrize("lasts", [4, 8, 20])
+def test_no_state_of_a_slow_log_both_trains_and_is_withheld(lasts, together):
+    torch.manual_seed(0)
+    readings = torch.randn(12_000 // lasts, 32).repeat_interleave(lasts, 0) + 0.1 * torch.randn(12_000, 32)
+    steering, judging, untrained = withheld_rows(TensorDataset(readings), site=0, sites=4, seed=0, together=together)
+    trained = np.setdiff1d(np.arange(12_000), untrained)
+    assert len(judging) >= 32 and len(trained) > 10_000
+    assert set(trained // lasts).isdisjoint(row // lasts for row in steering + judging)
+
+
+def test_rows_that_are_only_sorted_by_class_are_withheld_one_by_one():
+    torch.manual_seed(0)
+    readings = 5 * torch.randn(4, 8).repeat_interleave(2000, 0) + torch.randn(8000, 8)
+    assert len(withheld_rows(TensorDataset(readings), site=0, sites=4, seed=0).judging) == 320
+
+
+def test_all_copies_of_a_repeated_row_train_or_none_does():
+    torch.manual_seed(0)
+    originals = torch.cat([torch.arange(1500), torch.arange(1500, 2000).repeat(9)])
+    steering, judging, untrained = withheld_rows(
+        TensorDataset(torch.randn(2000, 8)[originals]), site=0, sites=4, seed=0
+    )
+    trained = set(originals[np.setdiff1d(np.arange(6000), untrained)].tolist())
+    assert trained.isdisjoint(originals[steering + judging].tolist())
+    assert len(judging) == 80 and len(trained) == 1840
 
 
 def test_small_sites_withhold_their_share_by_chance():

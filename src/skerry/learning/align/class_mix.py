@@ -4,7 +4,8 @@ Plain cross-entropy gives the model that is best for the pooled rows. But a task
 then a model that recognises sites and guesses their usual faults does badly. Adding the site's mix to the outputs in
 the loss (Menon et al. 2021) prevents that, and does great harm where it is not wanted. The fleet adjusts when:
 
-- Most sites' own held-out rows have another mix than their training rows.
+- Most sites' own held-out rows have a more even mix than their training rows, and the classes of nearly all of those.
+  A quiet spell without faults is no wish to be rid of them.
 - Those differences do not cancel over the fleet, as they would if the held-out rows were drawn from the pool. And sites
   see enough of the classes, since the adjusted loss teaches nothing about two classes that never meet.
 """
@@ -19,6 +20,7 @@ from skerry.tensors.addends import Values
 BUCKETS = 32  # classes share these, so that the evidence has one size
 SIGNIFICANT = 4.0  # times the squared difference that sampling gives
 LEAST_EVIDENCE = 0.15
+LEAST_COVERED = 0.9
 BLEND = 0.02  # of the held-out mix into the site's, so that no class is ruled out
 
 NO_EVIDENCE = np.zeros(3 + BUCKETS, np.float32)
@@ -36,6 +38,8 @@ class ClassMix:
         difference, both = training / training.sum() - heldout / heldout.sum(), training + heldout
         by_chance = (1 - both @ both / both.sum() ** 2) * (1 / training.sum() + 1 / heldout.sum())
         differs, seen = difference @ difference > SIGNIFICANT * by_chance, heldout[training > 0].sum() / heldout.sum()
+        is_covering = training[heldout > 0].sum() >= LEAST_COVERED * training.sum()
+        differs = differs and is_covering and _entropy(heldout) > _entropy(training)
         folded = difference.reshape(-1, BUCKETS).sum(axis=0)
         return np.array([differs, seen, weight * (folded @ folded), *folded], np.float32)
 
@@ -50,6 +54,11 @@ class ClassMix:
         return [
             np.pad(counts.astype(np.float64), (0, max(0, classes - len(counts))))[:classes] for counts in self._counts
         ]
+
+
+def _entropy(counts: NDArray[np.float64]) -> float:
+    shares = counts[counts > 0] / counts.sum()
+    return -float(shares @ np.log(shares))
 
 
 def wants_adjustment(mean_evidence: Values, total_weight: float) -> bool:

@@ -5,24 +5,21 @@ Rows that are added at the end change nothing for the earlier ones: none that ha
 
 They must be as unseen as rows of another day or engine. Windows of a series share readings with their neighbours, and
 a model can know a short series, such as one engine's life, by heart. So a short series is withheld whole, and of a long
-one a stretch, with the windows around it left out of training too. Windows are known by their overlap.
+one a stretch, with the windows around it left out of training too. Slow readings count as windows, and
+all copies of a row go together.
 """
 
 import bisect
 import math
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from functools import partial
+from collections.abc import Sequence
 from typing import NamedTuple, cast
 
 import numpy as np
 import numpy.typing as npt
-import torch
-from torch import Tensor
 from torch.utils.data import IterableDataset, Subset
 
 from skerry.data.batches import Data, row_count, unguarded
-from skerry.data.nested import leaves
+from skerry.learning.align.likeness import Follows, first_copies, memory, windows
 
 BLOCK = 25  # of every so many rows, one steers and one judges
 MORE_JUDGING = 2  # of each block, while the fleet has fewer than `FEW_FLEET_ROWS` to judge by
@@ -31,9 +28,7 @@ SERIES_SHARE = 0.18  # that a site gives up for one whole series: a fleet judges
 FLEET_ROWS, FEW_FLEET_ROWS = 8192, 256  # about as many as a fleet needs to tell two passes apart, and to show a gain
 SITE_ROWS = 32  # the limit for each site is never below this
 LONGEST_SERIES, FEWEST_SERIES = 2048, 3  # in windows, and at a site, for one to be withheld whole
-PROBES = 4
 
-Follows = Callable[[int], bool]  # whether the row with this index is the next window after the one before it
 Indexes = npt.NDArray[np.int64]
 
 
@@ -57,10 +52,13 @@ def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, D
 def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int = 1) -> WithheldRows:
     """Rows that are no windows go `together` in runs. A small site withholds only by chance, and at most half."""
     rows, most = row_count(data), max(SITE_ROWS, FLEET_ROWS / sites)
-    window, follows = _windows(unguarded(data))
+    window, follows = windows(data := unguarded(data))
     if follows and (found := _whole_series(rows, most, follows, [seed, site])):
         return found
-    margin, run = window - 1, math.ceil(window / 4) if follows else together
+    window = window if follows else memory(data)
+    margin, run = window - 1, math.ceil(window / 4)
+    if together > 1 and not follows:
+        margin, run = together * math.ceil(margin / together), together
     stretch, most_runs = run + 2 * margin, math.ceil(most / run)
     steering, judging, *more = _drawn(rows // stretch, 2 + MORE_JUDGING, [seed, site])
     spare = np.concatenate(more)[: 0 if follows else max(0, math.ceil(FEW_FLEET_ROWS / sites / run) - len(judging))]
@@ -71,7 +69,15 @@ def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int
         return cast(list[int], (stretch * np.sort(stretches)[:, None] + first + np.arange(count)).ravel().tolist())
 
     untrained = indexes(np.concatenate([steering, judging]), 0, stretch)
-    return WithheldRows(indexes(steering, margin, run), indexes(judging, margin, run), untrained)
+    found = WithheldRows(indexes(steering, margin, run), indexes(judging, margin, run), untrained)
+    firsts = first_copies(data) if stretch == 1 else None
+    return found if firsts is None else _with_copies(found, firsts)
+
+
+def _with_copies(drawn: WithheldRows, firsts: Indexes) -> WithheldRows:
+    """A row goes by its first copy alone, or those that are repeated most would seldom train."""
+    steering, judging = ([row for row in rows if firsts[row] == row] for rows in drawn[:2])
+    return WithheldRows(steering, judging, np.flatnonzero(np.isin(firsts, steering + judging)).tolist())
 
 
 def _drawn(places: int, lists: int, seed: list[int]) -> list[Indexes]:
@@ -93,33 +99,6 @@ def _whole_series(rows: int, most: float, follows: Follows, seed: list[int]) -> 
     kept = untrained[:: math.ceil(len(untrained) / (2 * most)) or 1]
     first, second = kept[: len(kept) // 2], kept[len(kept) // 2 :]
     return WithheldRows(first, second, untrained) if side < 0.5 else WithheldRows(second, first, untrained)
-
-
-def _windows(data: Data) -> tuple[int, Follows | None]:
-    """How many rows in a row share a reading. Each axis of a row is tried for time, with steps of up to half of it."""
-
-    def row(index: int) -> Tensor:
-        return max((torch.as_tensor(leaf) for leaf in leaves(data[index]) if hasattr(leaf, "shape")), key=Tensor.numel)
-
-    def overlap(earlier: Tensor, later: Tensor, axis: int, step: int) -> bool:
-        shared = earlier.shape[axis] - step
-        return earlier.shape == later.shape and earlier.narrow(axis, step, shared).equal(later.narrow(axis, 0, shared))
-
-    def follows(axis: int, step: int, index: int) -> bool:
-        with suppress(Exception):
-            return overlap(row(index - 1), row(index), axis, step)
-        return False
-
-    found = []
-    for index in np.linspace(0, row_count(data), PROBES + 2, dtype=int)[1:-1].tolist():
-        with suppress(Exception):
-            earlier, later = row(index - 1), row(index)
-            ways = ((axis, step) for axis, size in enumerate(earlier.shape) for step in range(1, size // 2 + 1))
-            if not earlier.equal(later):
-                axis, step = next(way for way in ways if overlap(earlier, later, *way))
-                found.append((axis, step, math.ceil(earlier.shape[axis] / step)))
-    axis, step, window = max(found, key=found.count, default=(0, 0, 1))
-    return (window, partial(follows, axis, step)) if found.count((axis, step, window)) > 1 else (1, None)
 
 
 def _series_at(row: int, rows: int, follows: Follows) -> range:

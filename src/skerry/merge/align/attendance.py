@@ -47,6 +47,7 @@ class Part:
         owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
         self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
         self._least_room_bytes, self.began_at = 0, -math.inf
+        self._context = context
         self._excluded: Container[int] = ()
         self.has_average = self.is_leaving = False
         self.is_closing = False  # by the observer's order
@@ -57,9 +58,12 @@ class Part:
         self._least_room_bytes = min(0, self._ledger.align_room) - self._overdraft_bytes
         self.changed.fire()
 
-    def missed_since(self, site: int, heard_at: float) -> float:
-        """A restart forgets who was heard, but one that is not in the average either has probably never come."""
-        return heard_at if heard_at == -math.inf and site in self._excluded else max(heard_at, self.began_at)
+    def missed_since(self, site: int) -> float:
+        """A restart forgets who was heard. But a site that is not in the average was gone before aligning began."""
+        heard_at = self._context.peers.heard_at(site, -math.inf)
+        if site not in self._excluded:
+            return max(heard_at, self.began_at)
+        return heard_at if heard_at == -math.inf else max(heard_at, self._context.health.down_since.get(site, heard_at))
 
     def leave(self) -> None:
         """For lack of bytes."""
@@ -149,7 +153,8 @@ class Attendance:
             is_waiting = not part.has_average or self.is_fetching or (not port.current() and port.may_come())
             return (is_waiting or self._misses_many()) and self._left() > 0
 
-        await until(lambda: not is_coming(), port.changed, part.changed, timeout_s=self._roll_call_s())
+        timeout_s = min(self._roll_call_s(), self._wait_for_many_s() or math.inf)
+        await until(lambda: not is_coming(), port.changed, part.changed, timeout_s=timeout_s)
         offer, result = port.current(), port.result()
         if end.progress < 1:
             is_ready = bool(offer and offer.addends) and not self._misses_many()
@@ -170,11 +175,14 @@ class Attendance:
         )
 
     def _misses_many(self) -> bool:
+        return self._wait_for_many_s() > 0
+
+    def _wait_for_many_s(self) -> float:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
-        end, peers, part = self._log.end, self._context.peers, self._part
-        since = now() - min(REBOOT_S, 2 * self._schedule.duration_s)
-        heard_at = (part.missed_since(site, peers.heard_at(site, -math.inf)) for site in end.absent - end.spent)
-        return self._log.has_many_absent(end) and max(heard_at) > since
+        if not self._log.has_many_absent(end := self._log.end):
+            return 0
+        missed_at = max(map(self._part.missed_since, end.absent - end.spent))
+        return max(0, missed_at + min(REBOOT_S, 2 * self._schedule.duration_s) - now())
 
     def _roll_call_s(self) -> float:
         has_handover = self._turn.number > 0 and self._log.end.progress < 1
