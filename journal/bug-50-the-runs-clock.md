@@ -9,6 +9,8 @@
 **Fix.** A poll keeps one reading a member, and waits for all members, or a patience, if the first ones differ. A tranche no longer moves the clock: if its readings do not fit, `cell/timekeeping.py` takes a second, wide one.
 It does the same when the wall clock jumps against the monotonic one, which it looks for at least once a minute until the cutoff. A site whose clock moved tells its cell. Without that, those that were corrected first, while most were still wrong, would stay wrong.
 
+At first any misfit caused a second reading, and slow processors doubled the upkeep in `test_overload.py`. A reading now carries its own error, which is half of its call.
+
 **Tests.** `tests/simulator/test_clocks.py`. The three cases on real nodes now end rightly. The simulator cannot stop a monotonic clock, so a suspend is tested only as the step that it looks like.
 
 **Cost.** One poll of the cell for each step, and one more at each member if the run's clock moved. The pause between them grows, so a clock that keeps stepping costs little. With a wrong clock and a dead member, a start takes a patience longer.

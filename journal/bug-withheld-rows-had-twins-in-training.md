@@ -8,6 +8,7 @@
 
 **Fix.** `learning/align/likeness.py`. If neighbouring rows are under half as far apart as distant ones, it finds the lag at which that ends, and rows are withheld like windows of that length. "Distant" is a hundredth of the rows, and not a random pair, or data that is only
 sorted by class would count. For arrays in memory it also finds exact copies. A row goes by its first copy: withholding every row of which any copy was drawn would have taken half of the rare ones out of training.
+My first try counted a withheld row once, which undid the oversampling for the judge, and shipped 65.1 for an average of 65.8. Now it keeps its weight, and is one observation.
 
 **Tests.** `test_withheld.py::test_no_state_of_a_slow_log_both_trains_and_is_withheld` and `test_all_copies_of_a_repeated_row_train_or_none_does`. The built-in workloads withhold the same rows as before.
 

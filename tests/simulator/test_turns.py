@@ -288,3 +288,14 @@ def test_a_small_gain_does_not_ship_while_a_site_that_missed_the_passes_has_not_
         contributors(fleet)
         manifest = fleet.finals[0].manifest
         assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else UNCOVERED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the closing's cells are fixed when it begins")
+def test_a_cell_that_is_back_as_the_closing_begins_takes_part_in_it():
+    with in_turns() as (fleet, trouble):
+        run_to_turn(fleet, 0)
+        heal = trouble.isolate(dark := fleet.topology.cells[2])
+        assert fleet.run_until(lambda: any(len(each.fields["cells"]) > 1 for each in fleet.events("turn")), HOUR_S)
+        heal()
+        shapers = sealed(fleet).shaped_by
+    assert f"site-{dark[0]}" in shapers

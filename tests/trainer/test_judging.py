@@ -169,7 +169,6 @@ def test_a_fleet_of_700_rows_does_not_throw_away_a_gain_of_14_points(judge):
 
 def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
     def found(copies):
-        monkeypatch.setattr(TaskGradients, "repeats", copies)
         parts = [], copies * [0, 1, 2, 3], []
         monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: parts)
         (sums,) = judge([Rows(torch.eye(3)[[0, 0, 0, 1] * 25], torch.tensor([0, 0, 0, 1] * 25))], lazy, good)

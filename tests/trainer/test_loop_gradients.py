@@ -137,6 +137,18 @@ def test_withheld_rows_give_their_loss_without_dropout_and_no_gradient(body):
     assert all(parameter.grad is None for parameter in model.parameters())
 
 
+def test_a_withheld_batch_with_a_gap_is_left_out_as_it_is_in_training():
+    model, (features, targets) = new_model(), BATCHES[1]
+    optimizer, aligner = torch.optim.SGD(model.parameters()), Recorder(model, wanted_rows=16)
+    gradients, loop = gradients_of(
+        model, withheld=[BATCHES[0], (features, targets.index_fill(0, torch.tensor(3), math.nan))]
+    )
+    drive(loop, gradients.add_to(aligner, lambda: True), plain, optimizer)
+
+    wanted = loss_of(new_model(), BATCHES[0]).item()
+    assert aligner.withheld == pytest.approx({0: wanted, 8: wanted})
+
+
 def test_a_scaler_that_changes_its_factor_does_not_change_the_loss():
     model, scaler = new_model(), torch.amp.GradScaler("cpu", growth_interval=1, init_scale=4.0)
 

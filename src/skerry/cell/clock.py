@@ -50,13 +50,14 @@ class RunClock:
         self.moved.fire()
         return has_moved
 
-    def fits(self, offsets_s: Sequence[float]) -> bool:
-        """A small difference is only the network's delay."""
-        return self._offset_s is not None and abs(self._median_s(offsets_s) - self._offset_s) <= self._tolerance_s
+    def fits(self, offsets_s: Sequence[float], error_s: float = 0) -> bool:
+        """A small difference is only the network's delay. Slow answers may be off by more: up to `error_s`."""
+        tolerance_s = max(self._tolerance_s, error_s)
+        return self._offset_s is not None and abs(self._median_s(offsets_s) - self._offset_s) <= tolerance_s
 
-    def are_alike(self, offsets_s: Sequence[float]) -> bool:
+    def are_alike(self, offsets_s: Sequence[float], error_s: float) -> bool:
         """Whether these peers' clocks all agree with this machine's."""
-        return all(abs(now() + each - self.wall_clock()) <= self._tolerance_s for each in offsets_s)
+        return all(abs(now() + each - self.wall_clock()) <= max(self._tolerance_s, error_s) for each in offsets_s)
 
     def doubt(self) -> None:
         self.is_doubted = True

@@ -57,7 +57,7 @@ class Member:
             request = Witness(ceiling_bytes(), incarnation)
             poll = await self._poll(request, Purpose.UPKEEP, incarnation, narrow=True)
             if self._voter.incarnation == incarnation:
-                if (offsets_s := poll.clock_offsets_s()) and not self._clock.fits(offsets_s):
+                if (offsets_s := poll.clock_offsets_s()) and not self._clock.fits(offsets_s, poll.clock_error_s):
                     self._clock.doubt()
                 return request.ceiling_bytes
 

@@ -26,6 +26,7 @@ class Poll:
         self.tally = Tally(context.members)
         self.refusal: Vote | None = None
         self._clock_offsets_s: dict[int, float] = {}  # one for each other member, however often it answers
+        self.clock_error_s = 0.0  # the most by which one may be off
 
     def is_exhausted(self) -> bool:
         """Every member has voted, or has had its chance to."""
@@ -38,7 +39,7 @@ class Poll:
 
     def has_heard_enough_clocks(self, clock: RunClock) -> bool:
         """Where clocks differ, the wrong ones may only have been quicker to answer."""
-        return self.is_exhausted() or clock.are_alike(list(self._clock_offsets_s.values()))
+        return self.is_exhausted() or clock.are_alike(list(self._clock_offsets_s.values()), self.clock_error_s)
 
     async def run(self, enough: Callable[[], bool], *, narrow: bool = False) -> bool:
         """Returns False as soon as a member refuses. A narrow poll asks few more than a majority, at first."""
@@ -68,8 +69,9 @@ class Poll:
             self.tally.add(member, vote)
             self.voted_at = max(self.voted_at, asked_at)  # at the earliest
             if member != context.me and vote.clock_unix_s is not None and now() - asked_at < context.patience_s:
-                # From the call's middle, so that no delay makes a reading wrong by more than the clock's tolerance.
+                # From the call's middle, so that a reading is wrong by at most half of the call's time.
                 self._clock_offsets_s[member] = vote.clock_unix_s - (asked_at + now()) / 2
+                self.clock_error_s = max(self.clock_error_s, (now() - asked_at) / 2)
         elif vote and (vote.incarnation or vote.memory):
             self.refusal = vote
         if context.peers.is_up(member):  # otherwise its probes do the backing off

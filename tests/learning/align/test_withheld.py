@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import TensorDataset
+from torch.utils.data import ConcatDataset, TensorDataset
 
 from skerry.learning.align.withheld import split_rows, withheld_rows
 
@@ -84,7 +84,7 @@ def test_all_copies_of_a_repeated_row_train_or_none_does():
     )
     trained = set(originals[np.setdiff1d(np.arange(6000), untrained)].tolist())
     assert trained.isdisjoint(originals[steering + judging].tolist())
-    assert len(judging) == 80 and len(trained) == 1840
+    assert len(judging) == 240 and len(set(judging)) == 80 and len(trained) == 1840
 
 
 def test_small_sites_withhold_their_share_by_chance():
@@ -98,3 +98,11 @@ def test_small_sites_withhold_their_share_by_chance():
 def test_no_row_that_has_trained_is_withheld_once_others_are_put_before_it():
     before, after = (withheld_rows(range(1000 + more), site=1, sites=4, seed=0) for more in (0, 1))
     assert {row - 1 for row in after.judging if row} <= set(before.untrained)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only arrays are searched for copies")
+def test_all_copies_of_a_row_in_a_concatenated_dataset_train_or_none_does():
+    _, judging, untrained = withheld_rows(
+        ConcatDataset([TensorDataset(torch.randn(500, 8))] * 4), site=0, sites=4, seed=0
+    )
+    assert {(row + 500) % 2000 for row in judging} <= set(untrained)

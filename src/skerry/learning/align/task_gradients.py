@@ -15,7 +15,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.sample import BatchSample
-from skerry.learning.align.withheld import split_rows
+from skerry.learning.align.withheld import repeats_of, split_rows
 from skerry.tasks.conversion import in_spreads, screened
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
@@ -31,8 +31,6 @@ class TaskGradients:
     The loss is the task's own or the plain one, which is calibrated for the pooled rows, unless the fleet finds that
     the task wants it adjusted. No batch has more than `batch_rows`. One that fails goes to `on_error`.
     """
-
-    repeats = 1.0
 
     def __init__(self, task: Task, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> None:
         self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
@@ -97,6 +95,10 @@ class TaskGradients:
             parts = in_order(self._judging, max(2, math.ceil(row_count(self._judging) / PARTS)))
             return [self._loss(batch).item() for batch in (self.judging if self.is_sampled else parts)]
         return []
+
+    @property
+    def repeats(self) -> float:
+        return repeats_of(self._judging.indices)
 
     @property
     def is_sampled(self) -> bool:

@@ -11,8 +11,9 @@ all copies of a row go together.
 
 import bisect
 import math
-from collections.abc import Sequence
-from typing import NamedTuple, cast
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import numpy.typing as npt
@@ -33,14 +34,14 @@ Indexes = npt.NDArray[np.int64]
 
 
 class WithheldRows(NamedTuple):
-    """Indexes, in order."""
+    """Indexes, in order. One that the data repeats is listed as often."""
 
     steering: list[int]
     judging: list[int]
     untrained: list[int]  # those, and the windows around them
 
 
-def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, Data, Data]:
+def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, Subset[Any], Subset[Any]]:
     """The rows to train on, to steer by and to judge by. A stream has no indexes, so it withholds none."""
     if isinstance(data, IterableDataset):
         return data, Subset(data, []), Subset(data, [])
@@ -75,9 +76,15 @@ def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int
 
 
 def _with_copies(drawn: WithheldRows, firsts: Indexes) -> WithheldRows:
-    """A row goes by its first copy alone, or those that are repeated most would seldom train."""
-    steering, judging = ([row for row in rows if firsts[row] == row] for rows in drawn[:2])
-    return WithheldRows(steering, judging, np.flatnonzero(np.isin(firsts, steering + judging)).tolist())
+    """A row goes by its first copy alone, or those that are repeated most would seldom train. It keeps its weight."""
+    steering, judging = (np.sort(firsts[np.isin(firsts, rows)]).tolist() for rows in drawn[:2])
+    return WithheldRows(steering, judging, np.flatnonzero(np.isin(firsts, drawn.untrained)).tolist())
+
+
+def repeats_of(indexes: Iterable[int]) -> float:
+    """How many of these make one observation, on average."""
+    counts = Counter(indexes).values()
+    return sum(count * count for count in counts) / sum(counts) if counts else 1.0
 
 
 def _drawn(places: int, lists: int, seed: list[int]) -> list[Indexes]:

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor, nn
 
-from skerry.data.nested import rows_in
+from skerry.data.nested import leaves, rows_in
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
@@ -70,6 +70,7 @@ class LoopGradients:
         self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
         self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
         self._losses = LossWatch()
+        self._checked: list[list[Any]] = []
         self._first_breach: float | None = None
         self._is_unseen = not self._constraints.batches  # after a restart, nothing is known of the loop's habits
         loop.watch.forget_gradients()
@@ -114,6 +115,7 @@ class LoopGradients:
             for each in aligner.unscored_passes() if self._steering else ():
                 if self._constraints:
                     yield from self.settle()
+                yield from self.drop_gaps(self._steering)
                 losses = yield from self._withheld_losses(self._steering)
                 aligner.add_withheld_loss(each, sum(losses), len(losses))
 
@@ -130,6 +132,15 @@ class LoopGradients:
         self._first_breach = breach if self._first_breach is None else self._first_breach
         losses = yield from self._withheld_losses(self.judging, watching)
         return [math.inf] * len(losses) if breach > self._first_breach + LARGEST_BREACH else losses
+
+    def drop_gaps(self, withheld: list[Any]) -> Iterator[Any]:
+        """Takes out the batches that hold NaN, as training skips them, unless the loss masks it. Once for each list."""
+        if self.absence or any(withheld is each for each in self._checked):
+            return
+        self._checked.append(withheld)
+        whole = [batch for batch in withheld if _is_whole(batch)]
+        if len(whole) < len(withheld) and not math.isfinite(sum((yield from self._withheld_losses(withheld)))):
+            withheld[:] = whole
 
     def settle(self) -> Generator[Any, None, float]:
         """Let the loop constrain the model's weights. Returns the largest share by which that moved a tensor.
@@ -157,6 +168,8 @@ class LoopGradients:
         self, withheld: list[Any], watching: AbstractContextManager[Any] | None = None
     ) -> Generator[Any, None, list[float]]:
         """Every model meets the same batches and the same random numbers. The last step may take some batches twice."""
+        if not withheld:
+            return []
         set_modes(self._model, dropout=False)
         losses: list[float] = []
         with random_state_kept():
@@ -226,6 +239,10 @@ class LoopGradients:
                 self._on_error(batch)
             else:
                 yield batch
+
+
+def _is_whole(batch: Any) -> bool:
+    return all(leaf.isfinite().all() for leaf in leaves(batch) if isinstance(leaf, Tensor) and not leaf.is_sparse)
 
 
 def _stay_in_eval_mode(module: nn.Module, _: object) -> None:

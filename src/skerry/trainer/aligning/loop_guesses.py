@@ -25,6 +25,7 @@ SURE = 30.0  # as a logit
 
 
 def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objective) -> Generator[Any, None, Tried]:
+    yield from gradients.drop_gaps(gradients.judging)
     parts = [each for batch in gradients.judging if objective.kind and (each := split(for_model(batch, model)))]
     calls, places = list[Tensor](), dict[int, int]()  # the outputs of each call, and which batch it got
 

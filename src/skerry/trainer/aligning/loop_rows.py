@@ -7,7 +7,7 @@ from typing import Any
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
 
 from skerry.data.batches import row_count
-from skerry.learning.align.withheld import withheld_rows
+from skerry.learning.align.withheld import repeats_of, withheld_rows
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
 
@@ -30,8 +30,7 @@ class WithheldBatches:
     @property
     def repeats(self) -> float:
         """Rows come again to fill a batch, or because the sampler drew them again."""
-        indexes = [index for batch in self._judged for index in batch]
-        return len(indexes) / len(set(indexes)) if indexes else 1.0
+        return repeats_of(index for batch in self._judged for index in batch)
 
 
 def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], WithheldBatches | None]:
