@@ -19,6 +19,8 @@ def site_data(site): return Stream()
     [
         (STREAM.format("map(row, range(400))"), 1),
         (STREAM.format("(row(index) for index in range(400))"), 100),
+        ("X[7, 1] = torch.nan", 1),
+        ("X[7, 1] = torch.nan\ndef site_data(site): return torch.utils.data.TensorDataset(X, Y)", 1),
         ("X[100:, 1] = torch.nan\ndef site_data(site): return torch.utils.data.StackDataset(X, Y)", 300),
     ],
 )

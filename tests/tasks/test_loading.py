@@ -97,7 +97,7 @@ def test_a_missing_task_is_bad_input(ref):
         ("open('absent.csv')", "for north-1 failed at task.py line 9: FileNotFoundError"),
         ("np.ones((0, 3)), []", "no rows"),
         ("np.ones((4, 3)), [0, 1]", "4 rows of features but 2 labels"),
-        ("np.array([[1, 2, 3], [1, np.nan, 3]]), [0, 1]", "NaN or infinity, first in row 1"),
+        ("np.array([[np.nan, 2, 3], [1, np.nan, 3]]), [0, 1]", "rows that all hold NaN or infinity"),
         ("np.ones((2, 3)), ['ok', 'worn']", "labels are not an array of numbers"),
         ("np.ones((20, 3)), [0] * 19 + [2]", "has a label 2, but the model has 2 classes"),
         ("np.ones((20, 3)), [0] * 19 + [-1]", "has a label below 0"),

@@ -17,7 +17,6 @@ from skerry.errors import BadInput
 Data = Dataset[Any]
 MOST_CLASSES = 2**24
 MOST_UNUSABLE_IN_A_ROW = 1024  # of rows drawn at random; past this, the data itself has gone
-GAP_TRIAL_ROWS = 32  # that are tried beside one with a gap, since a masked loss may need some that are whole
 IGNORED = -100  # the label that torch's losses skip
 
 
@@ -63,9 +62,9 @@ def as_data(
     if isinstance(given, list) and given and (collate is not None or _is_list_of_rows(given)):
         given = Subset(cast(Data, given), range(len(given)))
     elif isinstance(given, Tensor | np.ndarray):
-        given = _as_tensors([given], place, takes_gaps)
+        given = _as_tensors([given], place)
     elif (isinstance(given, tuple) and given) or (isinstance(given, list) and len(given) == 2):
-        given = _as_tensors(given, place, takes_gaps)
+        given = _as_tensors(given, place)
     if not isinstance(given, Dataset):
         raise BadInput(f"{place} returned {type(given).__name__}. Return a torch Dataset, or (features, labels).")
     if not isinstance(given, Sized):
@@ -104,7 +103,7 @@ def _whole(data: Data) -> Data:
     return _whole(data.dataset) if type(data) is Subset else data
 
 
-def _as_tensors(given: Sequence[object], place: str, takes_gaps: Callable[[Any], bool]) -> Data:
+def _as_tensors(given: Sequence[object], place: str) -> Data:
     """They keep their shapes, which the task's own loss was written for."""
     is_pair = len(given) == 2
     names = ["features", "labels"] if is_pair else [f"values of array {number + 1}" for number in range(len(given))]
@@ -114,13 +113,8 @@ def _as_tensors(given: Sequence[object], place: str, takes_gaps: Callable[[Any],
         raise BadInput(f"{place} returned {sizes}. Make them equal.")
     if is_pair and not tensors[1].is_floating_point():
         tensors[1] = tensors[1].long()
-    rows_with_gaps = [tensor.isfinite().logical_not().nonzero()[:1, 0].tolist() for tensor in tensors]
-    for name, rows in zip(names, rows_with_gaps, strict=True):
-        if rows and not takes_gaps([tensor[[*rows, *range(min(GAP_TRIAL_ROWS, len(tensor)))]] for tensor in tensors]):
-            raise BadInput(
-                f"{place}: the {name} hold NaN or infinity, first in row {rows[0]}. Drop or fill those rows."
-            )
-    return Rows(*tensors) if is_pair and not any(rows_with_gaps) else TensorDataset(*tensors)
+    is_whole = is_pair and all(tensor.isfinite().all() for tensor in tensors)
+    return Rows(*tensors) if is_whole else TensorDataset(*tensors)
 
 
 def _as_tensor(given: object, place: str) -> Tensor:
@@ -188,7 +182,7 @@ def shuffled_with_indexes(
     if isinstance(data, GuardedStream):
         passes = map(read_pass, itertools.count(first_pass)) if read_pass else itertools.repeat(data)
         stream = itertools.islice(itertools.chain.from_iterable(passes), skipped, None)
-        batches = ((None, batch) for batch in data.batches(stream, size, skipped))
+        batches = ((None, batch) for batch in data.batches(stream, size))
     else:
         batches = ((indexes, take(data, indexes)) for indexes in _orders(rows, size, seed, first_pass, skipped))
     unusable_rows = 0

@@ -160,7 +160,7 @@ class GuardedStream(Guarded, IterableDataset[Any]):
                 self.skipped.add(number, error)
             yield StreamRow(number % len(self), row)
 
-    def batches(self, rows: Iterator[StreamRow], size: int, _first: int = 0) -> Iterator[Any]:
+    def batches(self, rows: Iterator[StreamRow], size: int) -> Iterator[Any]:
         """One batch, or None, for each `size` of the rows."""
         while some := list(itertools.islice(rows, size)):
             yield self.batch_of(each for each in some if not isinstance(each.row, Exception))

@@ -16,9 +16,10 @@ import torch
 from blake3 import blake3
 from torch import nn
 from torch.optim import Optimizer
+from torch.utils.data import TensorDataset
 
 from skerry.data import agreement
-from skerry.data.batches import Data, Rows, as_data, for_model
+from skerry.data.batches import Data, Rows, as_data, for_model, unguarded
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.plan import Kind
@@ -109,8 +110,16 @@ class Task:
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
         with self.blamed(doing):
             data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
-        if self.kind == "classes" and isinstance(data, Rows) and data.labels.equal(data.labels.round()):
-            return as_data((data.features, data.labels.long()), doing)
+        plain = unguarded(data)
+        pair = (
+            (data.features, data.labels)
+            if isinstance(data, Rows)
+            else plain.tensors
+            if type(plain) is TensorDataset
+            else ()
+        )
+        if self.kind == "classes" and len(pair) == 2 and pair[1].is_floating_point() and pair[1].equal(pair[1].round()):
+            return as_data((pair[0], pair[1].long()), doing, self._hook("collate"), self._takes_gaps)
         return data
 
     def _takes_gaps(self, batch: Any) -> bool:

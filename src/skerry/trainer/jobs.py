@@ -9,7 +9,8 @@ from functools import partial
 import torch
 
 from skerry.daemon.workers import Failure, Job
-from skerry.data.batches import in_order, label_counts, row_count
+from skerry.data.batches import in_order, label_counts
+from skerry.data.usable import usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -18,7 +19,7 @@ from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
-from skerry.tasks.undo import seed_random_state
+from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
@@ -55,13 +56,15 @@ def train(bundle: Bundle, device: str) -> None:
     """An ordinary client of `join`."""
     plan, task = bundle.plan, site_task(bundle)
     model = build_model(bundle, task).to(device).train()
-    spotcheck = Spotcheck(task, site_info(bundle), plan.training.metric)
+    spotcheck = Spotcheck(task, site_info(bundle), plan.training.metric, plan.training.least_rows)
     seed = (plan.seed, bundle.index)
     seed_random_state(seed)
     torch.set_flush_denormal(True)  # a confident model's gradients underflow, which halves a CPU's speed
     with _reading_data():
         data = task.site_data(site_info(bundle))
         next(in_order(data, 1))
+        with task.blamed(f"reading the data of {bundle.name}"), random_state_kept():
+            rows = usable_rows(data)
     objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
         unscaled = plan.training.standardize and is_better_unscaled(
@@ -73,8 +76,8 @@ def train(bundle: Bundle, device: str) -> None:
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
     gradients = TaskGradients(task, model, data, site_info(bundle), max(plan.training.batch_size, 64))
-    rows, data, gradients.objective = row_count(data), gradients.training_rows, objective
-    stepper = Stepper(model, recipe, data)
+    data, gradients.objective = gradients.training_rows, objective
+    stepper = Stepper(model, recipe, data, [each.name for each in plan.layout.tensors if each.changes])
     with join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
         if run.await_rows(partial(_count_rows, task, bundle)):
             return  # and the supervisor starts another trainer
@@ -99,7 +102,7 @@ def train(bundle: Bundle, device: str) -> None:
 
 def _count_rows(task: Task, bundle: Bundle) -> int:
     with _reading_data():
-        return row_count(task.site_data(site_info(bundle)))
+        return usable_rows(task.site_data(site_info(bundle)))
 
 
 @contextmanager

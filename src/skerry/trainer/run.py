@@ -33,6 +33,7 @@ from skerry.tasks.objective import Loss
 from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.aligning.source import GradientSource
+from skerry.trainer.buffer_undo import BufferUndo
 from skerry.trainer.checkpointer import Checkpointer
 from skerry.trainer.daemon_link import DaemonLink, Stopped
 from skerry.trainer.effort import Effort
@@ -70,6 +71,7 @@ class Run(Recording):
         self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loss)
         self._passes: Generator[Any, None, None] | None = None
         self._pass_batches, self._pid = 0, os.getpid()
+        self._buffers = BufferUndo(trainee.model, [each.name for each in bundle.plan.layout.tensors if each.changes])
         self._inbox = Inbox(link, self._reporter, self._pace, self._exchanges, self._take_turn)
         self._elapsed_s = self._inbox.elapsed_s
         self.show_life = trainee.feed.on_replay = self._reporter.report_if_due
@@ -124,6 +126,8 @@ class Run(Recording):
             self.ends_update = self._effort.ends_update(batch, updates, self._elapsed_s(), last_s)
             self._optimizers.begin_batch(updates, self.ends_update)
             schedules.before_batch()
+            if self._source.loop:  # a task's stepper does this itself
+                self._buffers.remember()
             if isinstance(batch, Exception):
                 self.skip(batch)
             else:
@@ -273,6 +277,10 @@ class Run(Recording):
         self._optimizers.end_batch()
         if self._optimizers.skipped:
             self.skip("its gradient is NaN or infinite")
+        if not self._is_skipped and self._buffers.has_spoiled:
+            self.skip("it put NaN or infinity into a buffer")
+        if self._is_skipped:
+            self._buffers.undo()
         if not self._stepped:
             self._trainee.check_buffers()
         self._stepped, self._checked = True, False

@@ -1,0 +1,62 @@
+"""A batch that is left out leaves no trace, and a row that is left out gives its site no weight."""
+
+import pytest
+import torch
+from torch import nn
+
+import skerry
+from skerry.tasks.loading import load_task
+from skerry.trainer import jobs
+from skerry.trainer.daemon_link import Stopped
+from tests.trainer.lone_site import LoneSite
+
+TASK = """
+import torch
+from torch import nn
+
+def build_model():
+    return nn.Sequential(nn.Linear(4, 16), nn.BatchNorm1d(16), nn.ReLU(), nn.Linear(16, 2))
+
+def site_data(site):
+    x = torch.randn(400, 4, generator=torch.Generator().manual_seed(0))
+    x[{usable}:, 2] = torch.nan
+    return torch.utils.data.StackDataset(x, (x[:, 0] > 0).long())
+"""
+
+
+def lone(folder, monkeypatch, usable):
+    (folder / "task.py").write_text(TASK.format(usable=usable))
+    return LoneSite(folder, monkeypatch, folder / "task.py", steps=400)
+
+
+@pytest.mark.parametrize("says_so", [True, False])
+def test_a_loop_that_leaves_out_a_batch_of_nan_keeps_its_other_steps(tmp_path, monkeypatch, says_so):
+    site = lone(tmp_path, monkeypatch, 400)
+    site.stop_at, model = 40, load_task(tmp_path / "task.py").build_model()
+    optimizer = torch.optim.Adam(model.parameters())
+    batches = [torch.randn(16, 4) * (torch.nan if number % 10 == 5 else 1) for number in range(40)]
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=640) as run:
+        for features in run.batches(batches):
+            loss = nn.functional.cross_entropy(model(features), (features[:, 0] > 0).long())
+            if loss.isfinite():
+                optimizer.zero_grad()
+                loss.backward()
+                optimizer.step()
+            elif says_so:
+                run.skip()
+    assert (site.last().label.steps, int(model[1].num_batches_tracked), site.statuses[-1].rollbacks) == (36, 36, 0)
+
+
+@pytest.mark.parametrize("usable", [1, 100])
+def test_only_usable_rows_count(tmp_path, monkeypatch, usable):
+    site, told = lone(tmp_path, monkeypatch, usable), []
+
+    def join(*_, rows, **__):
+        told.append(rows)
+        raise Stopped
+
+    monkeypatch.setattr(jobs, "join", join)
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert told == [usable]
