@@ -19,5 +19,7 @@ change the plan. Such a plan now skips that trial, as its own release did.
 
 **Test.** `tests/ops/test_pinning.py`, which also takes the upgrade steps in the stored runs of 0.2.1 and 0.3.0.
 
+The finds' scripts expected `provision` to take the edit, so a copy of one was changed to allow its refusal.
+
 **Cost.** A trial run whose start has passed needs a new name for any change, even if no node was ever started. Of a plan that is taken
 from a bundle, only the roster, the times, the link, the steps and the model can be compared with the fleet file.

@@ -13,6 +13,9 @@ promise 4 is about.
 and refuses another run's, which may be the only copy. It refuses a bundle as `--out`, and names the sites without a model. `verify`
 counts those as unseen, and excuses nobody.
 
+A second independent test found one more way: a summary fetched during aligning stood in for a site that had died since. Only the summary of a
+site that had finished is now kept.
+
 **Tests.** `tests/ops/test_fetch.py`, and `test_a_site_without_a_model_or_an_answer_to_fetch_passes_nothing`.
 
 **Cost.** While any site is away, the checks that need its word say "not checked", with the verdict for the others. The exit status stays 0.

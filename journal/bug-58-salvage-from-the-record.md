@@ -5,7 +5,8 @@
 **How it showed.** With `standardize = false` set for the next run, the salvaged average scored 7 to 30 where it should score 96. One bad
 row, written after the cutoff, ended a node that had a sound checkpoint. A salvage of a salvage excluded every site. Finished sites left
 before latecomers were told. `--budget` never lowered the precision. By the code, `provision` during a salvage put the stuck run's
-bundles back, and `--without` changed the `site.index` of later sites, and with it their rows.
+bundles back, and `--without` changed the `site.index` of later sites, and with it their rows. A second test showed that: the seal judged
+on rows that had trained.
 
 **Cause.** The record held only the plan, and the rest came from the fleet file, the task and the data as they were that day.
 

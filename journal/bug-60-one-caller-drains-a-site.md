@@ -14,6 +14,9 @@ for one download. Once none are, each restart of a peer, each `doctor` and each 
 that caller's pause, in which the kernel drops its SYNs (`net/sockets/pauses.py`). `doctor` and `status` have claims of their own in the
 preamble, so their pauses keep out neither a node nor `fetch`. `doctor` holds back aligning's, the seal's and the observer's bytes too.
 
+A second independent test found that fetching the average used up the observer's allowance, so that `fetch --wait` gave up on a healthy fleet.
+From the average on, the allowance only decides when visits begin to count.
+
 **Tests.** `tests/net/test_callers.py`, `test_spare_bytes_end_where_those_of_aligning_latecomers_and_fetch_begin` and
 `test_doctor_leaves_the_bytes_of_aligning`.
 

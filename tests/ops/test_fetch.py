@@ -31,13 +31,27 @@ def test_another_runs_model_is_neither_reported_nor_overwritten(project, stored,
     assert "is a bundle" in skerry("fetch", project.observer, "--out", project.observer, status=2)
 
 
-@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
-def test_a_damaged_model_does_not_count_as_fetched(stored):  # noqa: F811
+def fetch_again_from_nobody(stored):  # noqa: F811
     observer, out = stored / "finished/bundles/observer", stored / "finished/result"
     settings = json.loads((observer / "bundle.json").read_text())
     addresses = [("127.0.0.1", port) for port in free_ports(len(settings["addresses"]))]
     (observer / "bundle.json").write_text(json.dumps(settings | {"addresses": addresses}))
-    skerry("fetch", observer, "--out", out)
+    return observer, out, skerry("fetch", observer, "--out", out)
+
+
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_a_summary_from_before_the_end_does_not_stand_in_for_an_answer(stored):  # noqa: F811
+    path = stored / "finished/result/summaries.json"
+    summaries = json.loads(path.read_text())
+    summaries["west"]["site"] |= {"phase": "aligning", "model_digest": None}
+    path.write_text(json.dumps(summaries))
+    assert "No summary from west." in fetch_again_from_nobody(stored)[2]
+    assert json.loads(path.read_text()).keys() == summaries.keys() - {"west"}
+
+
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_a_damaged_model_does_not_count_as_fetched(stored):  # noqa: F811
+    observer, out, _ = fetch_again_from_nobody(stored)
     content = bytearray((out / "final.safetensors").read_bytes())
     content[-2] ^= 1
     (out / "final.safetensors").write_bytes(content)

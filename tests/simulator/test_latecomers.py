@@ -6,7 +6,7 @@ from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
 from skerry.formats.status import Waiting
 from tests.simulator.telling import DAY_S, contributors, run_to, status, story
-from tests.simulator.test_running_low import spend
+from tests.simulator.test_running_low import SMALL, spend
 
 SHORT_RUN = {"duration_s": 180, "rate_bytes_s": 500_000, "linger_s": None}
 
@@ -149,3 +149,17 @@ def test_the_last_site_with_the_average_serves_one_peer_at_a_time_when_it_is_sho
         fleet.run_for(5)
         for restart in (*restarts, trouble.crash(0)):
             restart()
+
+
+def test_a_neighbour_that_dies_unnoticed_as_the_seal_begins_is_provided_for():
+    with story(6, passes=None, linger_s=None, **SMALL) as (fleet, trouble):
+        run_to(fleet, "aligned", site=0)
+        restart = trouble.crash(0, power_loss=True, disk="empty")
+        assert fleet.run_until(lambda: len(fleet.events("finished")) == 5, within_s=HOUR_S)
+        fleet.run_for(4 * fleet.plan.link.patience_s)
+        peer = min(range(1, 6), key=lambda site: fleet.events("prepaid", site)[-1].fields["bytes"])
+        for site in set(range(1, 6)) - {peer}:
+            trouble.crash(site, power_loss=True)
+        restart()
+        run_to(fleet, "finished", site=0)
+        assert fleet.finals[-1].manifest.corrections

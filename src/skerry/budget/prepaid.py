@@ -23,6 +23,7 @@ class Prepaid:
     def __init__(self, account: Account, control_db: Disk, emit: Emit) -> None:
         self._account, self._control_db, self._emit = account, control_db, emit
         self._paid, self._is_recorded = asyncio.Event(), False
+        self._changing = asyncio.Lock()  # held while the amount on the disk is not the ledger's
 
     async def open(self) -> None:
         (stored,), ledger = await self._control_db.get([KEY]), self._account.ledger
@@ -52,22 +53,40 @@ class Prepaid:
                 await self._write((amount, ledger.spent))
         self._paid.set()
 
+    async def top_up(self, download_bytes: int, patience_s: float) -> None:
+        """Prepay up to one download after all, if the cell records it in time. Only then is it on the disk."""
+        account, ledger = self._account, self._account.ledger
+        async with self._changing:
+            if (amount := min(download_bytes, ledger.bulk_room * 15 // 16) - ledger.prepaid) <= 0:
+                return
+            ledger.prepay(amount)
+            try:
+                await asyncio.wait_for(account.until_recorded(), patience_s)
+            except TimeoutError:
+                return ledger.prepay(-amount)
+            with suppress(OSError):  # a restart then forfeits it
+                await self._write(ledger.prepaid)
+                self._emit("prepaid", bytes=ledger.prepaid)
+
     async def keep_drawing(self, patience_s: float, retries: Backoff) -> None:
         """Turn prepaid bytes into an open tranche, whenever bulk bytes have waited this long for the cell."""
         account, ledger = self._account, self._account.ledger
         await self._paid.wait()
         if ledger.prepaid and not self._is_recorded:
-            await account.until_recorded()
-            with suppress(OSError):
-                await self._write(ledger.prepaid)
-                self._emit("prepaid", bytes=ledger.prepaid)
-        while amount := await account.until_prepaid_is_needed(patience_s):
+            async with self._changing:
+                await account.until_recorded()
+                with suppress(OSError):
+                    await self._write(ledger.prepaid)
+                    self._emit("prepaid", bytes=ledger.prepaid)
+        while wanted := await account.until_prepaid_is_needed(patience_s):
             try:
-                await self._write(ledger.prepaid - amount)
+                async with self._changing:
+                    amount = min(wanted, ledger.prepaid)
+                    await self._write(ledger.prepaid - amount)
+                    ledger.draw(amount)
             except OSError:
                 await retries.sleep()
             else:
-                ledger.draw(amount)
                 account.review()
 
     async def _write(self, amount: int | tuple[int, int]) -> None:

@@ -25,7 +25,7 @@ from skerry.formats.status import Phase, SiteStatus, Waiting
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.merge import Merge
 from skerry.net.peers import Peers
-from skerry.waiting import Background, change, now, race
+from skerry.waiting import Background, change, now, race, until
 
 TRANCHE_DELAY_S = 0.3  # of queues and syncing, on top of the round trips
 CRAWLING_SHARE = (
@@ -151,11 +151,16 @@ class Site:
         has_restarted = self.peers.standing.late or not self._commit.begun.is_set()
         if has_restarted and not self.account.ledger.prepaid:
             await asyncio.sleep(self.plan.merge.grace_s)
-        sum_bytes = round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes))
-        present = set(filter(self.peers.is_up, self.peers.averaged))
-        is_needed = not present.issuperset(self._context.topology.neighbours(self.index))
-        own_bytes = 0 if is_needed else OWN_MARGINS * self.plan.budget.margin_bytes
-        await self._prepaid.pay(max(sum_bytes, self.plan.budget.seal_bytes), own_bytes)
+        plan, peers, neighbours = self.plan, self.peers, set(self._context.topology.neighbours(self.index))
+        sum_bytes = round(ONE_DOWNLOAD * billed_bytes(plan, plan.merge.total_bytes))
+        download_bytes = max(sum_bytes, plan.budget.seal_bytes)
+        is_needed = not neighbours.issubset(filter(peers.is_up, peers.averaged))
+        await self._prepaid.pay(download_bytes, 0 if is_needed else OWN_MARGINS * plan.budget.margin_bytes)
+        if not is_needed:  # as far as it knows: a neighbour may have died unnoticed since the average
+            patience_s = self._context.patience_s
+            all_have_it = await until(lambda: neighbours.issubset(peers.sealed), peers.changed, timeout_s=patience_s)
+            if not all_have_it and self._context.reaches_quorum():
+                await self._prepaid.top_up(download_bytes, patience_s)
 
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.

@@ -55,7 +55,10 @@ class Fetched:
 
 
 async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress: Progress) -> Fetched:
-    """Does only what is still missing from the folder, apart from the summaries, which it always asks for again."""
+    """Does only what is still missing from the folder, apart from the summaries, which it always asks for again.
+
+    An earlier summary stands in for a silent site only if that had finished.
+    """
     plan, out = bundle.plan, FetchedFolder(path)
     manifest = _fetched_before(out, plan)
     async with observing(bundle, only_looks=bool(manifest) and not audit) as observer:
@@ -68,7 +71,7 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
         if not manifest:
             _check_one_model(fresh, unreachable, has_waited=wait)
         write_atomically(out.plan_path, msgspec.json.encode(plan))
-        summaries = out.summaries() | fresh
+        summaries = {name: kept for name, kept in out.summaries().items() if kept.site.model_digest} | fresh
         write_atomically(out.summaries_path, msgspec.json.encode(summaries))
         with closing(SqliteDisk(out.download_path)) as disk:
 
