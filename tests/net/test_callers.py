@@ -13,6 +13,11 @@ from tests.net.harness import Site, fleet_of, on_loop, until
 from tests.net.test_refusals import STRANGERS_CAP
 
 
+def plain_dial(sock, address, _):
+    sock.connect_ex(address)
+    return 0
+
+
 async def visit(fleet, index, **options):
     """Whether a new process gets an answer. A dropped SYN shows only as silence."""
     identity = fleet.identity(OBSERVER if index == ORDERER else index)
@@ -75,10 +80,6 @@ def test_no_pause_lasts_longer_than_the_budget_needs():
 @pytest.mark.parametrize("has_fast_open", [True, False])
 @on_loop
 async def test_peers_get_in_on_a_budget_that_pays_for_no_stranger(tmp_path, monkeypatch, has_fast_open):
-    def plain_dial(sock, address, _):
-        sock.connect_ex(address)
-        return 0
-
     if not has_fast_open:
         monkeypatch.setattr("skerry.net.sockets.metered_socket.dial", plain_dial)
     async with fleet_of(tmp_path) as fleet:
@@ -107,3 +108,15 @@ async def test_port_checks_that_queue_up_while_the_node_stands_still_stay_within
         await until(lambda: a.meter.spent[Purpose.STRANGERS] and not a.transport._connector._unproven)
         assert await b.ask(0) == b"ping"
         assert a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SYN without its payload does not show who is calling")
+@on_loop
+async def test_an_order_gets_in_while_looks_must_pause_on_a_path_without_fast_open(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.net.sockets.metered_socket.dial", plain_dial)
+    async with fleet_of(tmp_path) as fleet:
+        a = await fleet.start(0)
+        a.meter.caps[Purpose.OBSERVER] = 0
+        await visit(fleet, OBSERVER, only_looks=True)
+        await until(lambda: not a.transport._connector._unproven)
+        assert await visit(fleet, ORDERER)

@@ -3,10 +3,16 @@
 import os
 import shutil
 
+import pytest
+
 from skerry.daemon.doctor_usage import DoctorUsage
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_doctor import probe
 from tests.trainer.sites import wait_until
+
+
+def doctor(project):
+    return " ".join(skerry("doctor", project.site("north"), "--wait", "0 s", status=None).split())
 
 
 def owe(project, amount):
@@ -26,14 +32,14 @@ def test_a_new_disk_learns_from_its_cell_what_the_site_has_spent(project):
     shutil.rmtree(project.site("north"))
     project.provision("--replace", "north")
     probe(project.bundle("north"))
-    assert "bytes that the merge needs" in skerry("doctor", project.site("north"), status=None)
+    assert "bytes that the merge needs" in doctor(project)
 
 
 def test_a_doctor_that_hears_nobody_in_mid_run_stays_within_the_margin(project):
     project.set(start="in 0 s", duration="1 h")
     project.provision()
     owe(project, project.bundle("north").plan.budget.margin_bytes)
-    assert "start the node" in skerry("doctor", project.site("north"), "--wait", "0 s", status=None)
+    assert "start the node" in doctor(project)
 
 
 def test_doctor_leaves_the_bytes_of_aligning(project):
@@ -41,7 +47,7 @@ def test_doctor_leaves_the_bytes_of_aligning(project):
     plan = project.bundle("north").plan
     held = plan.budget
     owe(project, plan.sites[0].budget_bytes - held.merge_bytes - held.last_reserve_bytes - held.align_bytes)
-    assert "bytes that the merge needs" in skerry("doctor", project.site("north"), "--wait", "0 s")
+    assert "bytes that the merge needs" in doctor(project)
 
 
 def test_root_does_not_run_another_users_task(project, monkeypatch):
@@ -50,4 +56,15 @@ def test_root_does_not_run_another_users_task(project, monkeypatch):
         os.chown(project.site("north"), 12345, -1)
     monkeypatch.setattr("os.geteuid", lambda: 0)
     project.plant_task("north", "raise RuntimeError")
-    assert "not as root" in " ".join(skerry("doctor", project.site("north"), "--wait", "0 s").split())
+    assert "not as root" in doctor(project)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the site's disk counts them until its node runs")
+def test_what_doctor_has_sent_outlives_the_disk(project):
+    project.provision()
+    probe(*map(project.bundle, SITES))
+    sent_bytes = DoctorUsage(project.site("north")).owed_bytes()
+    shutil.rmtree(project.site("north"))
+    project.provision()
+    probe(*map(project.bundle, SITES))
+    assert DoctorUsage(project.site("north")).owed_bytes() > 1.5 * sent_bytes

@@ -154,7 +154,7 @@ class Site:
         plan, peers, neighbours = self.plan, self.peers, set(self._context.topology.neighbours(self.index))
         sum_bytes = round(ONE_DOWNLOAD * billed_bytes(plan, plan.merge.total_bytes))
         download_bytes = max(sum_bytes, plan.budget.seal_bytes)
-        is_needed = not neighbours.issubset(filter(peers.is_up, peers.averaged))
+        is_needed = not all(peer in peers.averaged and peers.is_up(peer) for peer in neighbours)
         await self._prepaid.pay(download_bytes, 0 if is_needed else OWN_MARGINS * plan.budget.margin_bytes)
         if not is_needed:  # as far as it knows: a neighbour may have died unnoticed since the average
             patience_s = self._context.patience_s
