@@ -40,6 +40,12 @@ def test_three_cells_that_take_turns_on_five_models_keep_their_gap():
     assert found["accuracy"] > 87.43 - 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends 3.2 to 3.4 points below the baseline")
+def test_a_loop_with_adamw_on_five_models_ends_within_two_points():
+    found = run(Trial("tiny", sites=12, cell_size=4, seed=2, steps=512, budget=5, own_loop=True, optimizer="adamw"))
+    assert found["accuracy"] > 87.43 - 2
+
+
 def test_small_digits_which_miss_the_two_points_get_no_worse():
     """One class a site, with BatchNorm. Runs score 94.0 to 95.3, and the baseline 96.71: see journal/rules.md."""
     pytest.importorskip("mlxtend")

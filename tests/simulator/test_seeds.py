@@ -22,6 +22,13 @@ def test_every_promise_holds(group):
     assert not [f"seed {outcome.seed}: {outcome.broken}" for outcome in outcomes if outcome.broken]
 
 
+@pytest.mark.parametrize("group", range(GROUPS // 4))
+def test_every_promise_holds_where_upkeep_takes_much_of_the_budget(group):
+    seeds = [seed for seed in range(300, 360) if draw_setting(Random(seed), small=True).sites <= 40]
+    outcomes = [run_seed(seed, small=True)[0] for seed in seeds[group :: GROUPS // 4]]
+    assert not [f"seed {outcome.seed}: {outcome.broken}" for outcome in outcomes if outcome.broken]
+
+
 def test_a_seed_replays_exactly_in_another_process_with_other_hashes():
     seeds = [seed for seed in range(100, 200) if draw_setting(Random(seed)).sites <= 8][:6]
     script = f"from simulator.scenario import run_seed; print([run_seed(seed)[0].fingerprint for seed in {seeds}])"
