@@ -278,3 +278,22 @@ def rows(x, y):
     monkeypatch.setenv("NOT_MOUNTED", "yet")
     jobs.train(site.bundle, "cpu")
     assert (site.statuses[-1].state, site.statuses[-1].problem) == ("stopped", site.bundle.plan.training.too_few_rows)
+
+
+@pytest.mark.parametrize("optimized", [0, 10])
+def test_a_loop_that_moves_the_weights_by_itself_keeps_its_steps(lone, optimized):
+    site, model = lone(steps=400), task.build_model()
+    site.stop_at, optimizer = 200, torch.optim.SGD(model.parameters())
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300) as run:
+        for number, _ in enumerate(run.batches(loader())):
+            optimizer.step() if number < optimized else model[0].bias.data.add_(1e-3)
+    assert site.last().label.steps == 200
+
+
+def test_a_loop_that_never_updates_again_says_so(lone):
+    site, model = lone(steps=2000), task.build_model()
+    site.stop_at, optimizer = 1100, torch.optim.SGD(model.parameters())
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300) as run:
+        for _ in run.batches(loader()):
+            optimizer.step() if not run.steps else None
+    assert site.statuses[-1].steps == 1 and "without a checkpoint" in site.statuses[-1].problem

@@ -203,11 +203,12 @@ def test_a_model_that_breaks_the_constraints_scores_an_infinite_loss():
 
 
 @pytest.mark.parametrize("is_running", [False, True])
-def test_with_a_loss_the_loop_gets_no_batch(is_running):
+def test_with_a_loss_the_loop_gets_no_batch_for_gradients(is_running):
     model = new_model()
     watch, aligner = trained(model, torch.optim.SGD(model.parameters()), plain), Recorder(model, wanted_rows=32)
     gradients, _ = gradients_of(model, watch, BATCHES, loss=loss_of, is_running=is_running)
-    assert not [*gradients.add_to(aligner, lambda: True), *gradients.settle(), *gradients.score()]
+    assert not [*gradients.add_to(aligner, lambda: True)]
+    assert is_running or not [*gradients.settle(), *gradients.score()]
     torch.testing.assert_close(mean_gradient(aligner), true_gradient(new_model()))
     assert aligner.withheld.keys() == {0, 8}
 
@@ -282,7 +283,7 @@ def test_the_tasks_loss_stands_in_only_for_the_same_loss_and_leaves_no_trace(own
     model = new_model().append(nn.Dropout()).train()
     stand_in = StandIn(lambda: MagicMock(loss=None, objective=lambda *each: Objective.of(None, *each)), model)
     torch.testing.assert_close(train(stand_in.comparing), wanted, rtol=0, atol=0)
-    assert bool(stand_in.loss) == (own is nn.functional.mse_loss)
+    assert bool(stand_in.loss(())) == (own is nn.functional.mse_loss)
 
 
 def test_a_loop_may_multiply_by_keyword():

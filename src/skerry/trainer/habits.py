@@ -1,5 +1,6 @@
 """Two things that a user's loop may do besides descending a loss. See journal/own-loops.md."""
 
+import math
 from collections.abc import Iterable
 
 from torch import Tensor, nn
@@ -8,6 +9,7 @@ from torch.utils.hooks import RemovableHandle
 
 WATCHED_STEPS = 256  # after each new optimizer
 ROUNDING = 1e-6  # of a tensor's largest value: what moving it away and back may leave
+USUAL_PERIOD, LONGEST_PERIOD = 4, 16  # in batches: of a constraint that has not been seen twice, and of any
 MEASURED_BATCHES = 64  # the first so many, and then one in so many
 
 
@@ -42,6 +44,9 @@ class Rivalry:
             if trained is not None:
                 self._hooks[optimizer] = trained.register_post_accumulate_grad_hook(self._note_backward)  # type: ignore[no-untyped-call]
 
+    def note_found(self) -> None:
+        self._is_found = True
+
     def stop(self) -> None:
         while self._hooks:
             self._hooks.popitem()[1].remove()
@@ -58,12 +63,22 @@ class Constraints:
         self.batches = 0  # since this program started
         self._is_found = self._is_measured = False
         self._before: list[Tensor] = []
+        self._changed_at, self._gap = -math.inf, math.inf
 
     def __bool__(self) -> bool:
         return self._is_found
 
+    @property
+    def period(self) -> int:
+        """In how many batches the loop acts once."""
+        return int(self._gap) if self._gap <= LONGEST_PERIOD else USUAL_PERIOD
+
+    def note_found(self) -> None:
+        self._is_found = True
+
     def begin_batch(self) -> None:
-        self._is_measured = not self and (self.batches < MEASURED_BATCHES or not self.batches % MEASURED_BATCHES)
+        is_first = self.batches < MEASURED_BATCHES
+        self._is_measured = self._gap > 1 if is_first else not (self or self.batches % MEASURED_BATCHES)
         self.batches += 1
         self.measure()
 
@@ -73,5 +88,10 @@ class Constraints:
     def compare(self) -> None:
         """With the weights as they were last measured, which it then lets go."""
         before, self._before = self._before, []
-        for now, then in zip(self.weights, before, strict=False):
-            self._is_found |= bool(then.numel() and (now.detach() - then).abs().max() > ROUNDING * then.abs().max())
+        if self._changed_at < self.batches and any(map(_has_changed, self.weights, before)):
+            self._is_found, self._gap = True, min(self._gap, self.batches - self._changed_at)
+            self._changed_at = self.batches
+
+
+def _has_changed(now: Tensor, then: Tensor) -> bool:
+    return bool(then.numel() and (now.detach() - then).abs().max() > ROUNDING * then.abs().max())

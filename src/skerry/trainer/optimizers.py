@@ -50,13 +50,20 @@ class OptimizerWatch:
         return list(self._watched)
 
     @property
+    def all_optimizers(self) -> list[Optimizer]:
+        """Also those that were named, and have not stepped since this program started."""
+        return [*self._watched, *self._named - self._watched.keys()]
+
+    @property
     def is_accumulating(self) -> bool:
         return 0 < self.unstepped < MOST_ACCUMULATED
 
     @property
     def has_updated(self) -> bool:
-        """Whether the last batch moved the weights. A loop that steps no optimizer at all does that by itself."""
-        return self._has_moved if self._watched else bool(self.constraints) or not self.is_accumulating
+        """Whether the last batch moved the weights. A loop that steps no optimizer any more does so itself."""
+        if self.unstepped >= MOST_ACCUMULATED:
+            return bool(self.constraints) or not self._watched
+        return self._has_moved if self._watched else bool(self.constraints)
 
     def begin_batch(self, updates_before: int | None = None, ends_update: bool = False) -> None:
         """By default it is a batch of the passes, whose gradients are left for `release_gradients`."""

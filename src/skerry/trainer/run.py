@@ -51,6 +51,7 @@ from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
 
 _END = object()
+LONG_UPDATE = 1024  # batches
 FIRST_RECOUNT_S, LONGEST_RECOUNT_SHARE = 1.0, 1 / 32  # of the training time
 CHECK_SHARE = 0.005  # the most of the training time that routine checks of the weights may take
 
@@ -295,6 +296,8 @@ class Run(Recording):
             self._pace.note_step(self._elapsed_s())
         if self._optimizers.has_updated if self._source.loop else self.ends_update:
             self._end_update()
+        elif self._source.loop and self._optimizers.unstepped == LONG_UPDATE:
+            self.record_problem(f"its loop took {LONG_UPDATE:,} batches without an update, and so without a checkpoint")
         if not self._is_mid_step:
             self._settle()
 

@@ -69,6 +69,7 @@ class Trainee:
         self._extra = dict(extra)
         self._devices = _devices(model)
         self._before_update: Position | None = None
+        self.habits: Stateful | None = None  # what has been seen of the user's loop
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
         self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
@@ -127,6 +128,7 @@ class Trainee:
             "mixer": None if at_cutoff else mixer.state_dict(),
             "soundness": self.soundness.scale,
             "feed": feed,
+            "habits": self.habits and self.habits.state_dict(),
             "readings": [each.state_dict() for each in self._readings()],
             "loop": {"random": random or random_state(), "extra": self._extra_state()},
         }
@@ -146,6 +148,8 @@ class Trainee:
             self.feed.load_state_dict(rest["feed"])
             for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
                 each.load_state_dict(state)
+            if self.habits and rest.get("habits"):
+                self.habits.load_state_dict(rest["habits"])
             self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
 
     def enter_loop(self) -> None:

@@ -25,8 +25,12 @@ class BatchSample:
         self._batches: list[Any] = []  # in a random order
         self._random = random.Random(rows)
 
+    @property
+    def is_complete(self) -> bool:
+        return self._rows_left <= 0
+
     def see(self, batch: Any, rows: int) -> None:
-        if self._rows_left <= 0:
+        if self.is_complete:
             return
         if not self._seen:
             size_bytes = nested.size_bytes(batch)

@@ -28,9 +28,10 @@ from skerry.learning.align.sample import BatchSample
 from skerry.learning.masks import blanked, masks_of
 from skerry.tasks.conversion import in_spreads, screened
 from skerry.tasks.objective import Loss
-from skerry.tasks.undo import random_state_kept, seed_random_state
+from skerry.tasks.undo import modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.aligning.loop_rows import WithheldBatches
+from skerry.trainer.aligning.projections import project
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.schedules import Schedules
 
@@ -71,6 +72,7 @@ class LoopGradients:
         self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
         self._losses = LossWatch()
         self._checked: list[list[Any]] = []
+        self._projects = False  # an optimizer has been seen to constrain inside its step
         self._first_breach: float | None = None
         self._is_unseen = not self._constraints.batches  # after a restart, nothing is known of the loop's habits
         loop.watch.forget_gradients()
@@ -103,7 +105,7 @@ class LoopGradients:
             return
         wanted_rows = aligner.wanted_rows
         self.shift.tell(aligner)
-        if self._constraints or self._is_unseen:
+        if self._constraints or self._projects or self._is_unseen:
             yield from self.settle()
         while (step := (yield from self._step(self.batches))).batches and not self.absence:
             if not aligner.add_gradient(step.rows, math.nan if self.is_sampled else step.loss / step.batches):
@@ -113,7 +115,7 @@ class LoopGradients:
                 break
         if math.isfinite(step.loss):
             for each in aligner.unscored_passes() if self._steering else ():
-                if self._constraints:
+                if self._constraints or self._projects:
                     yield from self.settle()
                 yield from self.drop_gaps(self._steering)
                 losses = yield from self._withheld_losses(self._steering)
@@ -146,23 +148,27 @@ class LoopGradients:
         """Let the loop constrain the model's weights. Returns the largest share by which that moved a tensor.
 
         A constraint does the same to the same weights every time. Any other change is undone, such as Lookahead's.
+        Every loop is tried, since the passes may reach a bound that training never did.
         """
-        is_plain = self._loop.loss and not (self._constraints or self._is_unseen)
-        if is_plain or self.absence or not self._loop.is_running:
+        if self.absence:
             return 0.0
-        weights, breach = self._constraints.weights, 0.0
-        with self._weights_kept() as before:
-            yield from self._loop_step(self.batches)
-            first = [weight.detach().clone() for weight in weights]
-        yield from self._loop_step(self.batches)
-        for weight, old, new in zip(weights, before, first, strict=True):
-            if not torch.allclose(weight, new):
-                weight.data.copy_(old)
-            masks = masks_of(old)
-            moved, size = blanked(weight.data - old, masks).norm(), blanked(old, masks).norm()
-            breach = max(breach, float(moved / (size + 1e-12)))
+        weights = self._constraints.weights
+        before, results = [weight.detach().clone() for weight in weights], list[list[Tensor]]()
+        for _ in range(2 * self._constraints.period if self._loop.is_running else 0):
+            with self._weights_kept():
+                yield from self._loop_step(self.batches)
+                if not all(map(torch.equal, weights, before)):
+                    results.append([weight.detach().clone() for weight in weights])
+            if len(results) == 2:
+                break
+        for weight, old, first, second in zip(weights, before, *results, strict=True) if len(results) == 2 else ():
+            if torch.allclose(first, second) and not torch.allclose(second, old):
+                weight.data.copy_(second)
+                self._constraints.note_found()
+        self._projects |= any([*map(project, self._loop.watch.all_optimizers)])
+        self._model.zero_grad()
         self._is_unseen = False
-        return breach
+        return max(map(_breach, weights, before), default=0.0)
 
     def _withheld_losses(
         self, withheld: list[Any], watching: AbstractContextManager[Any] | None = None
@@ -218,6 +224,7 @@ class LoopGradients:
     @contextmanager
     def _diverted(self) -> Iterator[None]:
         with self.shift.applied(), in_spreads(self._model), self._schedules.still(), ExitStack() as undo:
+            undo.enter_context(modes_kept(self._model))
             for module in self._model.modules():
                 if not module.training:
                     undo.enter_context(module.register_forward_pre_hook(_stay_in_eval_mode, prepend=True))
@@ -243,6 +250,11 @@ class LoopGradients:
 
 def _is_whole(batch: Any) -> bool:
     return all(leaf.isfinite().all() for leaf in leaves(batch) if isinstance(leaf, Tensor) and not leaf.is_sparse)
+
+
+def _breach(weight: Tensor, old: Tensor) -> float:
+    masks = masks_of(old)
+    return float(torch.dist(blanked(weight.data, masks), blanked(old, masks)) / (blanked(old, masks).norm() + 1e-12))
 
 
 def _stay_in_eval_mode(module: nn.Module, _: object) -> None:

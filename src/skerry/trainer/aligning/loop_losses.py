@@ -1,8 +1,9 @@
 """Reads the loss of a loop that gave `join` none, where every loop must show it: as its backward pass starts."""
 
 import copy
+import itertools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -57,8 +58,15 @@ class StandIn:
     """
 
     def __init__(self, task: Callable[[], Task], model: nn.Module) -> None:
-        self.loss: Loss | None = None
+        self.has_matched = False
+        self._loss: Loss | None = None
         self._task, self._model, self._batches, self._due = task, model, 0, FIRST_COMPARED
+
+    def loss(self, batches: Iterable[Any]) -> Loss | None:
+        """After a restart it takes one of the batches, to see what the labels are."""
+        for batch in itertools.islice(batches, self.has_matched and not self._loss):
+            self._loss = self._try(batch)[0]
+        return self._loss if self.has_matched else None
 
     @contextmanager
     def comparing(self, batch: Any) -> Iterator[None]:
@@ -68,10 +76,10 @@ class StandIn:
             yield
             return
         self._due *= 3
-        loss, expected = self._try(batch)
+        self._loss, expected = self._try(batch)
         with (watch := LossWatch()):
             yield
-        self.loss = loss if math.isclose(watch.take(), expected, rel_tol=SAME) else None
+        self.has_matched = math.isclose(watch.take(), expected, rel_tol=SAME)
 
     def _try(self, batch: Any) -> tuple[Loss | None, float]:
         """Leaves no trace on the model, and meets the dropout that the loop is about to."""

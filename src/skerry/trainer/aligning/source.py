@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
+from itertools import islice
 from typing import Any
 
 from skerry.data.nested import rows_in
@@ -10,12 +11,13 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.conversion import screened
 from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
 from skerry.trainer.aligning.loop_losses import StandIn
 from skerry.trainer.aligning.loop_rows import WithheldBatches, split_loader
-from skerry.trainer.feed import Batch, Loader
+from skerry.trainer.feed import Batch, Feed, Loader
 from skerry.trainer.initial import site_task
 from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
@@ -36,10 +38,14 @@ class GradientSource:
         loss: Loss | None,
     ) -> None:
         self._bundle, self._trainee, self._intake, self._reporter = bundle, trainee, intake, reporter
+        self._watch, trainee.habits = watch, self
         self.loop: Loop | None = Loop(trainee.model, watch, loss, is_running=False)  # None where a task trains
         self._task_gradients: TaskGradients | None = None
         self._stand_in, self._sample = StandIn(partial(site_task, bundle), trainee.model), BatchSample(trainee.rows)
         self._batches: Iterator[Any] = iter(())
+        self._loader: Loader[Any] = ()
+        self._sampled: dict[str, Any] | None = None  # the feed's state after the sample's first batch
+        self._is_sampling = False
         self._withheld: WithheldBatches | BatchSample = BatchSample(0)
 
     def take_task(self, gradients: TaskGradients | None) -> None:
@@ -53,15 +59,29 @@ class GradientSource:
         if plan.align and self.loop:
             loader, withheld = split_loader(loader, sites=len(plan.sites), seed=plan.seed)
             self._withheld = self._sample if withheld is None else withheld
+        self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader))
         return self._batches
 
     def watching(self, batch: Any) -> AbstractContextManager[None]:
         """Around the loop's work on each batch that trains."""
         if self._withheld is self._sample:
+            if not self._is_sampling:
+                self._is_sampling, self._sampled = True, self._trainee.feed.state_dict()
             self._sample.see(batch, rows_in(batch))
         lacks_loss = self._bundle.plan.align and self.loop and not self.loop.loss
         return self._stand_in.comparing(batch) if lacks_loss else nullcontext()
+
+    def state_dict(self) -> dict[str, Any]:
+        """What only training shows of a loop, and a program that is run again after the cutoff must still know."""
+        found = [bool(self._watch.rivalry), bool(self._watch.constraints)]
+        return {"found": found, "has_matched": self._stand_in.has_matched, "sampled": self._sampled}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._stand_in.has_matched, self._sampled = state["has_matched"], state["sampled"]
+        for habit, is_found in zip((self._watch.rivalry, self._watch.constraints), state["found"], strict=True):
+            if is_found:
+                habit.note_found()
 
     def gradients(self, *, loop_is_running: bool) -> Gradients | None:
         bundle, trainee, reporter = self._bundle, self._trainee, self._reporter
@@ -73,10 +93,26 @@ class GradientSource:
             return self._task_gradients
         loop.is_running = loop_is_running
         if not (loop_is_running or loop.loss or loop.watch.rivalry):
-            loop.loss = self._stand_in.loss
+            loop.loss = self._stand_in.loss(self._batches)
+        if self._withheld is self._sample and not self._is_sampling:
+            self._sample_again()
         schedules = Schedules(trainee.schedulers(loop.watch.optimizers))
         shift = ClassShift(partial(site_task, bundle), trainee.model, site_info(bundle))
         gradients = LoopGradients(loop, self._batches, self._withheld, schedules, shift, reporter.note_pass_error)
         if gradients.absence:
             reporter.problem = reporter.problem or f"it takes no part in aligning: {gradients.absence}"
         return gradients
+
+    def _sample_again(self) -> None:
+        """From the same batches as before the restart, since earlier passes have trained on the others."""
+        self._is_sampling, feed, trained = True, Feed(exact=self._trainee.feed.exact), self._trainee.feed.drawn
+        if (first := self._sampled) is None:
+            return
+        feed.load_state_dict(first | {"drawn": first["drawn"] - 1, "drawn_in_pass": first["drawn_in_pass"] - 1})
+        feed.on_replay = self._reporter.report_if_due
+        for batch in islice(feed.batches(self._loader), max(0, trained - feed.drawn)):
+            if self._sample.is_complete:
+                break
+            self._reporter.report_if_due()
+            if not isinstance(batch, Exception):
+                self._sample.see(screened(self._trainee.model, batch), rows_in(batch))

@@ -1,0 +1,18 @@
+# Three kinds of clamp were lost in the final model
+
+**Found by** an independent test of own loops, at 7f465b1.
+
+| The clamp | The final model | Cause | Fix |
+| --- | --- | --- | --- |
+| Was never reached in training, in a loop that gives `loss` | 54 weights past 0.5, up to 0.92 | Only a constraint that had moved a weight was applied | Every running loop is tried at each hand-over and before each score |
+| Ran after every second step | 23% of two layers negative | A change had to show in two steps in a row | It must show twice in two of the loop's own periods, which are measured |
+| Was inside the optimizer's `step` | 33% negative | Hidden gradients made it skip its projection too | `aligning/projections.py` steps it at a rate of 0 with gradients of 0 |
+
+An optimizer that averages its iterates also moves at a rate of 0. So a change counts only if it repeats and leaves its own result alone.
+
+**Still unseen:** a period of over 16 batches, or of over 4 if training never reached the bound; a loop that left early before any
+weight reached it; a projection in an optimizer that needs a closure; and one in a task's `build_optimizer`.
+
+**Test.** `tests/trainer/test_loop_habits.py`.
+
+**Cost.** Every running loop, also one that gives `loss`, gets up to eight batches at each hand-over and each score.
