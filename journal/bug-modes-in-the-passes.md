@@ -2,7 +2,7 @@
 
 **Found by** an independent test of own loops, at 7f465b1.
 
-**How it showed.** A loop that called `model.train()` after a validation lost all of aligning's gain, 75.3 against 80.7. And a model
+**How it showed.** A loop that called `model.train()` after a validation lost all of aligning's gain, 75.3 against 80.7, in one run of two. And a model
 with an auxiliary output and one constant buffer crashed at every first pass, until the fleet sealed no correction.
 
 **Cause.** Modes were set once a pass, so BatchNorm stayed in training mode for the following batches. And any module that owned

@@ -368,7 +368,7 @@ class Run(Recording):
     def _ensure_sound(self) -> bool:
         """Roll back unless the weights are sound. Returns whether they were."""
         began_cpu_s = time.thread_time()
-        sound = self._checked = self._trainee.soundness.holds(self.steps)
+        sound = self._checked = self._trainee.soundness.holds(self._trainee.updated_steps)
         self._check_at_s = time.monotonic() + (time.thread_time() - began_cpu_s) / CHECK_SHARE
         if not sound:
             self._roll_back()

@@ -96,6 +96,10 @@ class Trainee:
         """Whether batches have been counted whose gradients are not in the weights yet. No checkpoint counts those."""
         return self._before_update is not None
 
+    @property
+    def updated_steps(self) -> int:
+        return self._before_update.steps if self._before_update else self.steps
+
     def begin_batch(self) -> None:
         self._before_update = self._before_update or self._position()
 
@@ -105,7 +109,7 @@ class Trainee:
             self._before_update = None
 
     def drop_open_update(self) -> None:
-        self.steps = self._before_update.steps if self._before_update else self.steps
+        self.steps = self.updated_steps
 
     def capture(self, clock_progress: float, *, at_cutoff: bool = False) -> Checkpoint:
         """A copy. Call it between steps. Raises `BadInput` rather than copy what the merge could not afford.

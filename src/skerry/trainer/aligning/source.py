@@ -79,9 +79,11 @@ class GradientSource:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._stand_in.has_matched, self._sampled = state["has_matched"], state["sampled"]
-        for habit, is_found in zip((self._watch.rivalry, self._watch.constraints), state["found"], strict=True):
-            if is_found:
-                habit.note_found()
+        has_rivals, has_constraints = state["found"]
+        if has_rivals:
+            self._watch.rivalry.note_found()
+        if has_constraints:
+            self._watch.constraints.note_found()
 
     def gradients(self, *, loop_is_running: bool) -> Gradients | None:
         bundle, trainee, reporter = self._bundle, self._trainee, self._reporter
