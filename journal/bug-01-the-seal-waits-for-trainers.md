@@ -9,9 +9,11 @@ running sites had 68% of the weight, and nothing was sealed in four.
 abstained and the one that hung had exactly half of the weight. Also, the canvass dropped a cell's whole answer if the cell had no majority,
 and its members' scores with it.
 
-**Fix.** `TrainerServer.is_lost` says whether a trainer has left, hangs or has been failing for two minutes. Such a site answers as soon as it holds
+**Fix.** `TrainerServer.is_lost` says whether a trainer hangs, or has been gone or failing for three minutes. Such a site answers as soon as it holds
 the bytes, and `Assessment.declined` carries its weight. Once half of the weight has declined, the proposer puts "none" to the vote, with the
 reason. Roll calls of the turns use the same fact. A cell without a majority has no vote, but its scores count. A site that waits for its own trainer names itself.
+
+At first a trainer that stopped cleanly was lost at once. An independent test of the fix restarted all loops with SIGTERM, and the fleet sealed none two seconds later.
 
 I kept half of the weight as the least that can show a gain. Sites that cannot score mostly gave no gradients either, so they are the ones that the passes unlearn.
 
@@ -21,4 +23,4 @@ The turns had a like wait: three minutes for "many absent" members, also for tho
 `test_scores_count_although_their_cell_has_no_majority`; `test_trainer_server.py::test_a_trainer_is_lost_once_it_has_left_hung_or_stayed_away`;
 `test_aligning.py::test_the_passes_do_not_wait_for_sites_that_never_came`.
 
-**Cost.** A few bytes in each assessment. If the trainers of half of the weight fail for over two minutes at the seal, the fleet keeps its average, where it used to wait ten.
+**Cost.** A few bytes in each assessment. If the trainers of half of the weight fail for over three minutes at the seal, the fleet keeps its average, where it used to wait ten.

@@ -23,6 +23,8 @@ A cell has the percentage of draws that ship a loss of over 0.6 point, the mean 
 
 I chose the bar and the share on the first 44 of these runs. Counting the loss's standard errors in full did about as well, and was left out for the reasons in the older entry.
 
+An independent test of the fix found that a site with few stretches of windows often drew none to judge by, and a fleet of loops ended at 49.7 in place of 99.8. From 13 stretches on it now has one of each.
+
 Two more faults of the kind turned up:
 
 - A user's loop gets full batches, so four withheld rows came eight times each, and one changed guess was 2.8 standard errors. Repeats now count once.

@@ -8,8 +8,11 @@
 
 **Fix.** The median is over the sites that are not excluded. A site is at fault only once that wait is over and it has had the time to store, or if its disk fails.
 
+At first both deadlines waited for that median. An independent test of the fix then filled two disks beside two excluded sites, and the merge waited for ever. So the first deadline
+again counts exclusions, but slowness is a fault only by the median of those that stored.
+
 Cutting the wait short instead would have dropped the last steps of every site on a crowded machine.
 
-**Tests.** The last two of `tests/simulator/test_storing.py`. Both cases on real nodes now end rightly.
+**Tests.** The last three of `tests/simulator/test_storing.py`. Both cases on real nodes now end rightly.
 
-**Cost.** A stalled trainer can delay a short run by half of the storing deadline. A cell waits without a deadline while fewer of its sites have stored than are still trying.
+**Cost.** A stalled trainer can delay a short run by half of the storing deadline. Slow sites have no deadline while fewer have stored than are still trying.

@@ -40,7 +40,8 @@ def test_a_trainer_that_vanishes_has_failed_only_if_the_site_still_needs_it(has_
         ("aligning", True, 300, True),
         ("aligning", False, 30, False),
         ("aligning", False, 300, True),
-        ("stopped", False, 0, True),
+        ("stopped", False, 30, False),
+        ("stopped", False, 300, True),
         ("done", False, 0, True),
     ],
 )

@@ -174,3 +174,16 @@ def test_a_site_that_waits_for_its_trainer_as_long_as_it_may_still_contributes()
         fleet.machines[0].incarnation.learner._freeze_s = (merge.grace_s + merge.store_deadline_s) / 2
         fleet.record(fleet.machines[0], "FAULT stalled trainer")
         assert 0 in contributors(fleet)
+
+
+def test_full_disks_beside_sites_with_nothing_to_store_hold_nobody_up():
+    with story(5, **SHORT_RUN) as (fleet, trouble):
+        for site in (3, 4):
+            trouble.break_trainer(site)
+            trouble.crash(site)()
+        run_to(fleet, "cutoff")
+        heals = [trouble.fill_disk(site) for site in (0, 1)]
+        assert fleet.run_until(lambda: fleet.events("manifest", 2), within_s=HOUR_S)
+        for heal in heals:
+            heal()
+        assert contributors(fleet) == {2}

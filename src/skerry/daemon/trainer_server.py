@@ -28,7 +28,7 @@ UNSAVED: tuple[TrainerState, ...] = ("fetching_model", "training", *WRITING)
 LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
 DISMISSAL_S = 100.0  # for ending a step and writing a checkpoint, within what the unit allows
-COMEBACK_S = 120.0  # how long a trainer in trouble is expected back
+COMEBACK_S = 180.0  # how long a trainer in trouble is expected back
 
 _decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
 
@@ -71,7 +71,9 @@ class TrainerServer:
             return now_s - self._heard_at_s > COMEBACK_S + self.patience_s
         if state == "failed":
             return now_s - self._first_failed_at_s > COMEBACK_S
-        return state == "stalled" or (state in ("stopped", "done") and self.visits > 0 and not self.attached)
+        if self.visits and not self.attached:  # SIGTERM also comes before a restart
+            return state == "done" or now_s - self._heard_at_s > COMEBACK_S
+        return state == "stalled"
 
     @property
     def patience_s(self) -> float:

@@ -39,7 +39,7 @@ class Decide:
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._began_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
-        self._deadline_s = self._own_fault_deadline_s = float("inf")
+        self._deadline_s = self._own_fault_deadline_s = self._slow_deadline_s = float("inf")
         self._is_learning = False
         self._ticked = Signal()
 
@@ -70,7 +70,10 @@ class Decide:
             stored = sum(isinstance(self._voter.decided(site), Record) for site in context.members)
             if len(undecided) <= stored:  # an exclusion says nothing about how long storing takes
                 self._deadline_s = min(self._deadline_s, max(merge.store_deadline_s, LATE_FACTOR * self._waited_s))
-                first_s = max(merge.own_fault_deadline_s or self._deadline_s, OWN_FAULT_FACTOR * self._waited_s)
+            first_s = max(merge.own_fault_deadline_s or self._deadline_s, OWN_FAULT_FACTOR * self._waited_s)
+            if len(undecided) <= stored:
+                self._slow_deadline_s = min(self._slow_deadline_s, first_s)
+            if len(undecided) <= len(context.members) / 2:
                 self._own_fault_deadline_s = min(self._own_fault_deadline_s, first_s)
             tick_s = max(context.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
             await asyncio.sleep(tick_s := tick_s * context.random.uniform(0.7, 1.3))  # or pairs would ask each other
@@ -185,10 +188,15 @@ class Decide:
         return self._waited_s >= max(deadline_s, planned_s * self._context.slowness)
 
     def _is_at_fault(self) -> bool:
-        """Whether this site has a reason of its own for not having stored, as against keepers that failed."""
+        """Whether this site has a reason of its own for not having stored, as against keepers that failed.
+
+        Slowness is one only beside the sites that have stored, however early the others were excluded.
+        """
         context = self._context
         is_late = context.health.pace(context.me) is Pace.LATE
-        return is_late or self._is_stuck() or not context.reaches_quorum() or context.peers.is_own_link_slow()
+        is_due = self._slow_deadline_s == self._own_fault_deadline_s or self._waited_s >= self._slow_deadline_s
+        is_slow = is_due and (is_late or context.peers.is_own_link_slow())
+        return is_slow or self._is_stuck() or not context.reaches_quorum()
 
 
 def _can_be_saved(opinions: list[Opinion]) -> bool:

@@ -49,6 +49,14 @@ def test_withheld_windows_of_a_long_series_share_no_reading_with_those_that_are_
     assert np.abs(trained[:, None] - withheld).min() == 30 // step
 
 
+@pytest.mark.parametrize("length", [1000, 1500, 2300])
+def test_a_site_with_room_for_few_stretches_has_one_to_steer_by_and_one_to_judge_by(length):
+    data = windows([length])
+    for seed in range(25):
+        steering, judging, untrained = withheld_rows(data, site=0, sites=4, seed=seed)
+        assert steering and judging and len(untrained) <= 4 * 66
+
+
 def test_short_series_are_withheld_whole_by_nearly_every_site():
     data, counts = windows([130, 160, 190, 200, 220, 250]), []
     for site in range(32):

@@ -62,8 +62,13 @@ def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int
         margin, run = together * math.ceil(margin / together), together
     stretch, most_runs = run + 2 * margin, math.ceil(most / run)
     steering, judging, *more = _drawn(rows // stretch, 2 + MORE_JUDGING, [seed, site])
-    spare = np.concatenate(more)[: 0 if follows else max(0, math.ceil(FEW_FLEET_ROWS / sites / run) - len(judging))]
-    judging = np.concatenate([judging, spare])[: min(most_runs, rows // stretch // 2)]
+    spare, least_runs = np.concatenate(more), 1 if follows else math.ceil(FEW_FLEET_ROWS / sites / run)
+    if margin and not len(steering) and len(judging) + len(spare) > 1:  # a site may have room for only a few stretches
+        steering, spare = spare[-1:], spare[:-1]
+    if margin and not (len(judging) or len(spare)):
+        steering, judging = judging, steering
+    judging = np.concatenate([judging, spare[: max(0, least_runs - len(judging))]])
+    judging = judging[: min(most_runs, rows // stretch // 2)]
     steering = steering[: min(most_runs, rows // stretch // 2 - len(judging))]
 
     def indexes(stretches: Indexes, first: int, count: int) -> list[int]:

@@ -108,7 +108,7 @@ class Relayer:
         return Relayed(poll.tally.has_majority(), newest(slots))
 
     async def _gather(self, request: Survey | Assess, hold_s: float) -> Relayed:
-        """A member that has nothing more to add on a candidate is not asked again. A survey needs only a majority."""
+        """A member that has scored a candidate is not asked again. A survey needs only a majority."""
         context, peers, deadline = self._context, self._context.peers, now() + hold_s
         topic = request.candidate if isinstance(request, Assess) else Survey
         known = self._assessments[topic]
@@ -130,7 +130,8 @@ class Relayer:
             return not any((topic, member) in self._asking for member in filter(peers.is_up, context.members))
 
         for member in filter(peers.is_up, context.members):
-            if (member not in known or known[member].pending) and (topic, member) not in self._asking:
+            may_add = member not in known or known[member].pending or known[member].declined
+            if may_add and (topic, member) not in self._asking:
                 self._asking.add((topic, member))
                 context.tasks.spawn(ask(member))
         await until(is_done, self._answered, peers.changed, timeout_s=deadline - now())
