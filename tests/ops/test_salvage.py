@@ -13,6 +13,7 @@ from skerry.trainer.initial import initial_weights
 from skerry.trainer.scoring import site_info
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_pinning import edit, pass_time  # noqa: F401
+from tests.trainer.sites import wait_until
 
 
 def salvage(project, *options, start="in 1 h", status=0):
@@ -102,7 +103,11 @@ def test_sites_whose_data_has_gone_bad_contribute_their_checkpoints(project):
             Checkpoints(StateFolder(bundle.state_dir).checkpoints).write(Checkpoint(label, weights, {}))
     marker.touch()
     salvage(project, start="in 1 s")
-    for name in SITES:
+    project.start("north")
+    north = project.processes["north"]
+    wait_until(lambda: project.events("north", "trainer_failed") or north.poll() is not None, "north to read its data")
+    assert north.poll() is None
+    for name in SITES[1:]:
         project.start(name)
     project.await_event("north", "finished")
     contributors = read_manifest(project.bundle("north").final_path).contributors
