@@ -16,6 +16,9 @@ Its daemon takes the initial weights from the stuck run's state, and no fault of
 where its salvage lies, and mends the salvage under that one's name. A record of an earlier release has only the plan, so the fleet file
 must then still match it.
 
+That place first went into the site's scores too, so that they named another site, or crashed the daemon. Running the second test's
+case again showed it. Scores now go by the salvage's own plan.
+
 **Test.** `tests/ops/test_salvage.py`.
 
 **Cost.** `authority/` holds a copy of each run's task, up to 20 MB.

@@ -4,12 +4,15 @@ import shutil
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.scales import fold
-from skerry.trainer.initial import initial_weights
+from skerry.trainer.aligning.judging import judge
+from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.scoring import site_info
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_pinning import edit, pass_time  # noqa: F401
@@ -127,3 +130,15 @@ def test_a_site_finds_the_stuck_runs_average_to_start_the_next_from(project):
             bundle.events_path.touch()
     Path(ashore).unlink()
     assert bundle.init_from == bundle.path / "earlier/first-run/average.safetensors"
+
+
+def test_a_sites_scores_go_by_its_place_in_the_salvage(project):
+    add_sites(project, "hill")
+    project.provision()
+    salvage(project, "--without", "hill")
+    with (west := project.bundle("west")).occupy():
+        task, site = site_task(west), site_info(west)
+        model, data, state = build_model(west, task), task.site_data(site), initial_weights(west)
+        with pytest.raises(StopIteration) as judged:
+            next(judge(west, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
+    assert [each.site for each in judged.value.value.worst] == [west.index] != [site.index]

@@ -54,7 +54,7 @@ def profile_of(site: int, data: Data) -> tuple[Screen, Profile]:
 def _others(bundle: Bundle, task: Task) -> Iterator[tuple[int, Data]]:
     """The roster's paths are known only where the other bundles lie beside this one, as they were provisioned."""
     sites, own = bundle.plan.sites, site_info(bundle)
-    for index in set(range(0, len(sites), -(-len(sites) // MOST_OTHERS))) - {own.index}:
+    for index in set(range(0, len(sites), -(-len(sites) // MOST_OTHERS))) - {bundle.index}:
         with suppress(BadInput):
             path = Bundle.open(bundle.path.parent / sites[index].name).data if own.data else ""
             if not path or path != own.data:

@@ -85,7 +85,7 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
     with task.blamed("reading training rows"):
         for batch in islice(gradients.batches, SCREENED_BATCHES):
             screened(model, batch)
-    return Judging(site, row_count(data), plan.training, model, states).by_task(gradients)
+    return Judging(site, row_count(data), plan.training, model, states, index=bundle.index).by_task(gradients)
 
 
 class Spotcheck:

@@ -66,6 +66,7 @@ class Judging:
     model: nn.Module
     states: Mapping[str, State]
     adjusts: bool = False  # the passes took each site's mix of classes out of the loss, and so does this
+    index: int | None = None  # in this run's plan. In a salvage, `site` has the stuck run's
 
     def by_task(self, gradients: TaskGradients) -> Withheld:
         """Where the site withheld no rows, a batch of the others stands in."""
@@ -149,7 +150,7 @@ class Judging:
             squared_weights=rows**2 / count,
             worst=(
                 SiteError(
-                    self.site.index,
+                    self.site.index if self.index is None else self.index,
                     count,
                     *(float(errors[name].mean().nan_to_num(math.inf)) for name in ("final", "average")),
                 ),

@@ -36,7 +36,7 @@ def judge(
         return Withheld(rows, 1)
     states = {"average": average} | ({} if candidate is average else {"final": candidate})
     states |= {"parent": initial_weights(bundle)} if bundle.plan.parent is not None else {}
-    judging = Judging(site_info(bundle), rows, bundle.plan.training, model, states, adjusts)
+    judging = Judging(site_info(bundle), rows, bundle.plan.training, model, states, adjusts, bundle.index)
     if isinstance(gradients, TaskGradients):
         return judging.by_task(gradients)
     objective = Objective(None)
