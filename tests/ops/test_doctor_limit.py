@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
 from skerry.daemon.doctor_usage import DoctorUsage
+from skerry.fleet.units import format_time
 from tests.ops.projects import SITES, skerry
 from tests.ops.test_doctor import probe
 from tests.trainer.sites import wait_until
@@ -36,7 +38,7 @@ def test_a_new_disk_learns_from_its_cell_what_the_site_has_spent(project):
 
 
 def test_a_doctor_that_hears_nobody_in_mid_run_stays_within_the_margin(project):
-    project.set(start="in 0 s", duration="1 h")
+    project.set(start=format_time(time.time() - 60), duration="1 h")
     project.provision()
     owe(project, project.bundle("north").plan.budget.margin_bytes)
     assert "start the node" in doctor(project)
