@@ -18,3 +18,7 @@ pass is counted as skipped and the next pass begins.
 **Cost.** An own loop copies and sums its changing buffers at each batch, which waits for a GPU if the model has any.
 
 **Not chosen.** Filling a dead generator's pass with empty batches. That keeps positions exact, but could use up all steps.
+
+**What a second independent test found.** A cached mask of `-inf` counted as damage, so a loop skipped every
+batch, and a buffer set to None crashed it. Only new NaN is damage now, and caches are left alone
+(`test_a_cache_that_is_built_or_dropped_is_no_damage`).

@@ -18,3 +18,7 @@ task's file assigned is checked for near misses even if its value is torch's. Ba
 
 **Cost.** A flat output for a shaped target now needs an `unflatten`, and a square output with its classes last needs a
 `loss`. Both were right by luck. A square output that is transposed cannot be seen by its shape.
+
+**What a second independent test found.** With the advised `nn.BCELoss()`, a site without faults still took
+chances for logits and reported 0%. The task's loss now settles it at every site
+(`test_the_tasks_loss_settles_chances_or_logits_at_every_site`).

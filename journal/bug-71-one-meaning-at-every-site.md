@@ -23,3 +23,7 @@ refused if it contradicts `names=` and lacks a column.
 
 **Not chosen.** Refusing every task that `provision` cannot run as far as `read_rows`: that refuses all who list a
 folder first. Sorting the words: their order is what the user's final model is fed by.
+
+**What a second independent test found.** Numeric fault codes taken from each site's file passed as
+written. Classes and categories must now be a whole list of the program's, or count from 0
+(`test_no_part_of_the_fleets_codes_passes_for_a_constant`).

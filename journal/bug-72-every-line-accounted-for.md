@@ -20,3 +20,6 @@ add up to the lines written. It found that an empty repeat of a reading was coun
 
 **A try that failed.** The first rule for totals also dropped a second header with its columns in another order, and the
 first for comments cut into quoted cells. Both now have tests.
+
+**What a second independent test found.** Rows that began with a ticket such as `#4001` were left out as
+comments, and rows whose unread times began with a month as totals. Both are rows now, with tests in `test_lines.py`.

@@ -17,3 +17,6 @@ one is a copy if another file holds as many, or if its file holds all of that ti
 
 **Not chosen.** Keeping one of all equal readings of a time. With dates for times and a few categories for features,
 that would flatten the classes' shares (`test_equal_readings_of_one_date_are_no_copies`).
+
+**What a second independent test found.** Three turbines that all read 0 in a stop were taken for copies. A
+time now keeps as many readings as times usually have (`test_turbines_that_all_stand_still_are_no_copies`).

@@ -86,3 +86,11 @@ def test_a_loop_that_joins_before_it_reads_is_checked_too(tmp_path):
     agreement.check_reads("north", ["heat", "load"])
     with pytest.raises(BadInput, match="north has other feature columns"):
         read_rows(tmp_path)
+
+
+@pytest.mark.parametrize("labels", [("1", "2", "3"), ("0", "2", "3"), ("run", "worn")])
+def test_no_part_of_the_fleets_codes_passes_for_a_constant(tmp_path, labels):
+    text = "heat,fault\n" + "".join(f"1,{label}\n" for label in labels)
+    start(tmp_path, 'features=["heat"], classes=["0", "1", "2", "3", "run", "worn"]', text, [])
+    with pytest.raises(BadInput, match="Make it a constant at the top of the task"):
+        start(tmp_path, 'features=["heat"], classes=sorted(found(folder, "fault"))', text, [])

@@ -120,3 +120,13 @@ def test_a_line_within_a_quoted_cell_is_no_comment(tmp_path):
 def test_a_total_is_known_by_times_in_any_column(tmp_path):
     text = "farm," + HEADER + lines(range(3)).replace("2026", "North,2026") + "Total,,99,99\n"
     assert winds(read(tmp_path, text)) == [0, 1, 2]
+
+
+def test_a_few_rows_may_begin_with_a_hash(tmp_path):
+    text = "".join(f"{f'#{number}' * (number % 5 == 1)},{number},1\n" for number in range(50))
+    assert winds(read(tmp_path, "ticket,wind,power\n" + text)) == list(range(50))
+
+
+def test_rows_whose_unread_times_change_their_form_are_no_totals(tmp_path):
+    later = lines(range(200, 230)).replace("2026-03-01", "Mar 1 2026")
+    assert winds(read(tmp_path, HEADER + lines(range(200)) + later)) == list(range(230))

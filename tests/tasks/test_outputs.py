@@ -75,3 +75,14 @@ def test_each_row_counts_alike_in_a_score_by_the_tasks_loss(tmp_path):
     task = task_with(tmp_path, own)
     with torch.no_grad():
         assert score(task, task.build_model(), task.site_data(SITE)) == {"rows": 257, "loss": pytest.approx(1)}
+
+
+@pytest.mark.parametrize("labels", ["", "Y = 0 * Y\n"])
+@pytest.mark.parametrize(
+    ("outputs", "loss"),
+    [("1 - torch.cat([a, b], 1).sigmoid()", "BCELoss"), ("torch.cat([a, b], 1) * a.sigmoid()", "BCEWithLogitsLoss")],
+)
+def test_the_tasks_loss_settles_chances_or_logits_at_every_site(tmp_path, outputs, loss, labels):
+    task = task_with(tmp_path, f"{HEADS.format(outputs)}{labels}loss = nn.{loss}()")
+    objective = task.objective(task.build_model(), task.site_data(SITE))
+    assert (objective.kind, objective.gives_chances) == ("flags", loss == "BCELoss")

@@ -7,7 +7,9 @@ from torch import nn
 import skerry
 from skerry.tasks.loading import load_task
 from skerry.trainer import jobs
+from skerry.trainer.buffer_undo import BufferUndo
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.run import Run
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -33,6 +35,7 @@ def lone(folder, monkeypatch, usable):
 def test_a_loop_that_leaves_out_a_batch_of_nan_keeps_its_other_steps(tmp_path, monkeypatch, says_so):
     site = lone(tmp_path, monkeypatch, 400)
     site.stop_at, model = 40, load_task(tmp_path / "task.py").build_model()
+    monkeypatch.setattr(Run, "_roll_back", lambda _: pytest.fail("it rolled back, and would now rest"))
     optimizer = torch.optim.Adam(model.parameters())
     batches = [torch.randn(16, 4) * (torch.nan if number % 10 == 5 else 1) for number in range(40)]
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=640) as run:
@@ -60,3 +63,15 @@ def test_only_usable_rows_count(tmp_path, monkeypatch, usable):
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
     assert told == [usable]
+
+
+@pytest.mark.parametrize("cache", [torch.full((3, 3), -torch.inf), None])
+def test_a_cache_that_is_built_or_dropped_is_no_damage(cache):
+    model = nn.Linear(2, 2)
+    model.register_buffer("mask", torch.zeros(0), persistent=False)
+    buffers = BufferUndo(model)
+    buffers.remember()
+    model.mask = cache
+    assert not buffers.has_spoiled
+    buffers.undo()
+    assert model.mask is None or model.mask.shape == (3, 3)

@@ -124,11 +124,13 @@ def reading_for(site: str, source: str | None = None) -> Iterator[None]:
 
 def record(key: str, source: str, meaning: Meaning, is_stated: bool, notes: Sequence[str]) -> None:
     written = CallersWords()
-    unwritten = [
-        what
-        for what, names in meaning.lists.items()
-        if not _are_numbered(names) and not (written.hold(names) and (is_stated or what != _FEATURE))
-    ]
+
+    def is_shared(what: str, names: Sequence[str]) -> bool:
+        if what in (_FEATURE, _LABEL):
+            return _are_numbered(names) or (written.hold(names) and (is_stated or what == _LABEL))
+        return list(names) == list(map(str, range(len(names)))) or written.hold_whole(names)
+
+    unwritten = [what for what, names in meaning.lists.items() if not is_shared(what, names)]
     late = [site for site in _checked if not _own_reads(site)]  # an own loop may join before it reads
     reads[_site.get(), key] = Read(source, _site.get(), meaning, is_stated, unwritten, notes)
     for site in late:

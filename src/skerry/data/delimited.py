@@ -19,7 +19,7 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from skerry.data.fields import BOOLEANS, Chunk
-from skerry.data.header import Header, find_header, moves_a_name, split_rows
+from skerry.data.header import STAMP, Header, find_header, moves_a_name, split_rows
 from skerry.data.options import Notes, Options, column_key
 from skerry.data.summaries import MOST_FOOT_LINES, Summaries
 from skerry.errors import BadInput
@@ -198,8 +198,12 @@ class _Body:
             if found["quoted"]:
                 return found[0]
             cells = next(split_rows([found[0].lstrip("\n# ")], delimiter), (0, []))[1]
-            if lines is _COMMENT and len(cells) == len(names) and moves_a_name(cells, names):
-                raise self._fault(block[1:], found.start(), "the columns change their order. Split the file here")
+            if lines is _COMMENT and len(cells) == len(names):
+                if moves_a_name(cells, names):
+                    raise self._fault(block[1:], found.start(), "the columns change their order. Split the file here")
+                is_struck_out = column_key(names[0]) in self._read or re.match(rf"\n#([\s#]|{STAMP})", found[0])
+                if not is_struck_out:
+                    return found[0]  # a row whose first cell is a name such as #4001
             self._notes.add(what, file=self._shown)
             return "\n" + _LEFT_OUT + delimiter * (len(names) - 1)
 

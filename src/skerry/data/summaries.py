@@ -13,6 +13,7 @@ from skerry.data.header import STAMP
 from skerry.data.options import Options, column_key
 
 MOST_FOOT_LINES = 10
+MOST_SUBTOTALS = 0.15  # of the rows, as for weeks among days
 
 
 class Summaries:
@@ -31,7 +32,7 @@ class Summaries:
         self._can_tell = keys[self._key] not in read - {time}
         self._tells_anywhere = self._key == 0 and keys[0] not in read
         self._values = [place for place, key in enumerate(keys) if key in read - words]
-        self._rows = self._rows_with_digits = self._rows_with_stamps = 0
+        self._rows = self._rows_with_digits = self._rows_with_stamps = self._rows_with_words = 0
 
     def among(self, table: Any, is_last: bool) -> NDArray[np.bool_]:
         found = np.zeros(table.num_rows, bool)
@@ -43,7 +44,11 @@ class Summaries:
         self._rows_with_digits += int(has_digit.sum())
         self._rows_with_stamps += int(_match(cells, rf"^\s*(?:{STAMP})").sum())
         if self._tells_anywhere and 2 * self._rows_with_stamps > self._rows:
-            found = _are_words(cells) & ~_match(cells, STAMP)
+            words = _are_words(cells) & ~_match(cells, STAMP)
+            self._rows_with_words += int(words.sum())
+            if self._rows_with_words <= MOST_FOOT_LINES + self._rows * MOST_SUBTOTALS:
+                is_foot = is_last and self._rows_with_words <= MOST_FOOT_LINES
+                found = words if is_foot else words & ~has_digit  # Jan 14 2026 is a time too
         foot = self._rows - self._rows_with_digits
         if is_last and 0 < foot <= min(MOST_FOOT_LINES, self._rows_with_digits) and not has_digit[-foot:].any():
             found[-foot:] |= len(table.column(0)[-foot:].unique()) == foot

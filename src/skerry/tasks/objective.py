@@ -67,7 +67,8 @@ class Objective:
         if not line_up(outputs, parts[1]):
             return cls(None, own_loss)
         vote, chances = _flags_vote(data), are_chances(outputs)
-        if chances is None and kind != "quantities" and (vote > 0 or kind == "flags"):
+        may_be_flags = kind == "flags" or (kind != "quantities" and vote >= (0 if own_loss else 1))
+        if chances is None and may_be_flags and (chances := _takes_chances(own_loss, model, data, outputs)) is None:
             return cls(None, own_loss, doubt=_UNCLEAR_CHANCES)
         kind = kind if kind in ("flags", "quantities") else "quantities" if vote < 0 else "flags"
         return cls(kind, own_loss, bool(chances), vote)
@@ -131,8 +132,7 @@ def _proven_axes(own_loss: Loss | None, model: nn.Module, data: Data) -> list[in
     def loss_along(axis: int) -> float:
         assert own_loss is not None
         right = functional.one_hot(labels.clamp(0), outputs.shape[axis]).movedim(-1, axis).to(outputs.dtype)
-        with modes_kept(model), random_state_kept(), model.eval().register_forward_hook(lambda *_: right):
-            return float(own_loss(model, batch))
+        return _loss_if(right, own_loss, model, batch)
 
     with suppress(Exception):
         for rows in islice(shuffled(data, 2, [0]), SHAPED_BATCHES):
@@ -142,6 +142,24 @@ def _proven_axes(own_loss: Loss | None, model: nn.Module, data: Data) -> list[in
             if own_loss is not None and (losses := list(map(loss_along, axes)))[0] != losses[1]:
                 return [axes[losses[1] < losses[0]]]
     return []
+
+
+def _takes_chances(own_loss: Loss | None, model: nn.Module, data: Data, outputs: Tensor) -> bool | None:
+    """Outputs that equal the flags are perfect as chances, and hardly better than the opposite as logits."""
+    if own_loss is not None:
+        with suppress(Exception):
+            batch = for_model(next(shuffled(data, 2, [0])), model)
+            flags = batch[-1].reshape(outputs.shape).to(outputs.dtype)
+            right, unsure, wrong = (
+                _loss_if(each, own_loss, model, batch) for each in (flags, 0 * flags + 0.5, 1 - flags)
+            )
+            return True if 0 <= right < unsure / 10 else False if right < unsure < wrong < 4 * unsure else None
+    return None
+
+
+def _loss_if(outputs: Tensor, own_loss: Loss, model: nn.Module, batch: Any) -> float:
+    with modes_kept(model), random_state_kept(), model.eval().register_forward_hook(lambda *_: outputs):
+        return float(own_loss(model, batch).detach())
 
 
 def _flags_vote(data: Data) -> int:

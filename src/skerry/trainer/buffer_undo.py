@@ -1,6 +1,6 @@
 """A batch that is left out must leave no trace in the model, though its forward pass may have changed buffers."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 import torch
 from torch import Tensor, nn
@@ -25,13 +25,25 @@ class BufferUndo:
         ]
 
     def undo(self) -> None:
-        for owner, name, values in self._before:
-            owner.get_buffer(name).data = values
+        """A cache, which is not saved or has grown, stays unless it holds NaN: the model may know its size."""
+        for owner, name, values, now in self._pairs():
+            is_state = name not in owner._non_persistent_buffers_set and now.shape == values.shape
+            if is_state or _gained_nan(values, now):
+                now.data = values
 
     @property
     def has_spoiled(self) -> bool:
-        """Whether a buffer that was finite is no longer so."""
-        floats = [each for each in self._before if each[2].is_floating_point() and not each[2].is_sparse]
-        sums = [torch.stack([values.sum(), owner.get_buffer(name).detach().sum()]) for owner, name, values in floats]
-        finite = torch.stack([each.to(sums[0].device, torch.float64) for each in sums]).isfinite() if sums else None
-        return finite is not None and bool((finite[:, 0] & ~finite[:, 1]).any())
+        """Infinity is no damage, since masks hold it."""
+        gains = [_gained_nan(values, now) for _, _, values, now in self._pairs()]
+        return bool(gains) and bool(torch.stack([each.to(gains[0].device) for each in gains]).any())
+
+    def _pairs(self) -> Iterator[tuple[nn.Module, str, Tensor, Tensor]]:
+        for owner, name, values in self._before:
+            if (now := getattr(owner, name, None)) is not None:
+                yield owner, name, values, now
+
+
+def _gained_nan(before: Tensor, now: Tensor) -> Tensor:
+    if now.is_sparse or not now.is_floating_point():
+        return torch.zeros((), dtype=torch.bool, device=now.device)
+    return now.isnan().any() & ~before.isnan().any().to(now.device)
