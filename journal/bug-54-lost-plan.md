@@ -17,6 +17,9 @@ the run takes the plan from the observer's bundle, and each site keeps a copy in
 A translated plan also forgot `standardize = false`, so that an upgraded site could refuse its model in mid-run, with remedies that both
 change the plan. Such a plan now skips that trial, as its own release did.
 
+A later test found that a model which was mended before the start, so that it could be traced, kept its untraced plan, as it did at edf8ae2.
+Before the start, an edited task is now traced anew.
+
 **Test.** `tests/ops/test_pinning.py`, which also takes the upgrade steps in the stored runs of 0.2.1 and 0.3.0.
 
 The finds' scripts expected `provision` to take the edit, so a copy of one was changed to allow its refusal.

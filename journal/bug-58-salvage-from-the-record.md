@@ -19,6 +19,10 @@ must then still match it.
 That place first went into the site's scores too, so that they named another site, or crashed the daemon. Running the second test's
 case again showed it. Scores now go by the salvage's own plan.
 
+A third test found that the default budget, the stuck run's less its gossip, lost aligning in silence (87.2 for 90.1) or was refused, for about a tenth of
+random fleets each. The salvage now takes the whole budget where the smaller one does not do, and says if it cannot align. That test also found that
+the fix had left no way to mend a salvage that 0.3.0 began, whose record does not say what it salvages. The observer's bundle does.
+
 **Test.** `tests/ops/test_salvage.py`.
 
 **Cost.** `authority/` holds a copy of each run's task, up to 20 MB.

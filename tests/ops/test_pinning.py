@@ -7,10 +7,14 @@ import pytest
 
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.ops.fetch import planned_weights
 from skerry.ops.task_checks import check_data
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold
+from skerry.trainer.aligning.judging import judge
+from skerry.trainer.initial import build_model, initial_weights, site_task
+from skerry.trainer.scoring import site_info
 from tests.ops.projects import skerry
 from tests.stored.test_releases import stored  # noqa: F401
 
@@ -149,3 +153,32 @@ def test_a_run_of_an_earlier_release_is_not_refused_for_its_raw_readings(stored,
 
     monkeypatch.setattr("skerry.ops.task_checks.is_better_unscaled", refuse)
     assert "training rows" in check_data(Bundle.open(stored / "training/bundles/sites/north"))
+
+
+def test_a_model_that_is_mended_before_the_start_is_traced_anew(project):
+    sample, task = project.folder / "sample", project.folder / "task.py"
+    sample.write_text("1")
+    mended = TRACED_ON_ROWS.format(sample=str(sample))
+    plans = []
+    for text in (
+        broken := mended.replace("        return self.out(", "        assert False\n        return self.out("),
+        mended,
+        broken,
+    ):
+        task.write_text(text)
+        project.provision()
+        plans.append(project.bundle("north").plan)
+    assert plans[0].layout.untraced and plans[1].layout.scalings and plans[2] == plans[0]
+
+
+def test_a_parent_of_an_earlier_release_is_not_scored_on_rows_that_it_trained_on(stored):  # noqa: F811
+    project = stored / "finished"
+    edit(project / "fleet.toml", '"stored"', '"next"')
+    edit(project / "fleet.toml", "[training]", '[training]\ninit_from = "result/final.safetensors"')
+    skerry("provision", project / "fleet.toml", "--out", project / "bundles")
+    with (north := Bundle.open(project / "bundles/sites/north")).occupy():
+        task, site = site_task(north), site_info(north)
+        model, data, state = build_model(north, task), task.site_data(site), initial_weights(north)
+        with pytest.raises(StopIteration) as judged:
+            next(judge(north, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
+    assert judged.value.value.final and judged.value.value.parent is None

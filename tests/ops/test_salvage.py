@@ -1,5 +1,6 @@
 """A salvage follows from the stuck run's record, whatever has become of the fleet file, the task and the data."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -142,3 +143,30 @@ def test_a_sites_scores_go_by_its_place_in_the_salvage(project):
         with pytest.raises(StopIteration) as judged:
             next(judge(west, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
     assert [each.site for each in judged.value.value.worst] == [west.index] != [site.index]
+
+
+@pytest.mark.parametrize(("budget", "aligns"), [("3 models", True), ("3 models", False), ("5 models", False)])
+def test_the_default_budget_pays_for_what_the_stuck_run_did(project, budget, aligns):
+    project.set(budget=budget, duration="1 h")
+    project.add("merge", f"align = {str(aligns).lower()}")
+    project.provision()
+    stuck = project.bundle("north").plan
+    salvage(project)
+    plan = project.bundle("north").plan
+    assert (bool(stuck.align), bool(plan.align), plan.merge.bits) == (aligns, aligns, stuck.merge.bits)
+
+
+def test_a_salvage_that_an_earlier_release_began_can_be_mended(project):
+    project.provision()
+    salvage(project)
+    north = project.bundle("north")
+    for path in project.folder.glob("authority/runs/*.json"):
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"inputs": None}))
+    project.set(name="first-run-salvage")
+    project.provision("--replace", "west")
+    again = project.bundle("north")
+    assert (again.plan, again.settings.salvages, again.settings.stuck) == (
+        north.plan,
+        "first-run",
+        north.settings.stuck,
+    )

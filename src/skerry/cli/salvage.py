@@ -25,7 +25,7 @@ from skerry.ops.salvage import plan_salvage
 )
 @click.option("--without", metavar="SITE", multiple=True, help="Leave out a site that is gone for good.")
 @click.option(
-    "--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: the stuck run's, less gossip]"
+    "--budget", type=parse_budget, metavar="SIZE", help="The new run's budget. [default: at most the stuck run's]"
 )
 @click.option("--name", type=parse_name, metavar="NAME", help="The new run's name. [default: the old one + -salvage]")
 @json_option

@@ -59,6 +59,7 @@ class ParentFile(Struct, frozen=True):
 
     path: str  # where it was provisioned
     digest: str
+    is_comparable: bool = True  # a run of an earlier release has trained on the rows that sites now withhold
 
 
 class StuckPlace(Struct, frozen=True):

@@ -6,7 +6,7 @@ the same if a site would take it for the planned one.
 
 import dataclasses
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -54,7 +54,7 @@ _PLANNERS_OWN = {"split", "most_passes"}
 _SITE_KEYS = {"region": "region", "budget_bytes": "budget", "up_bytes_s": "link.up", "down_bytes_s": "link.down"}
 
 
-def pinned(fleet: Fleet, observer: Path) -> Record:
+def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None = None) -> Record:
     """Refuses a new plan for a run that may have begun. `observer` is where the observer's bundle is kept."""
     from skerry.tasks.model import describe_run  # imports torch
 
@@ -67,6 +67,10 @@ def pinned(fleet: Fleet, observer: Path) -> Record:
     differences = []
     for record in known:
         differences.append(list(_settings_differences(fleet, record)) or list(_model_differences(fleet, record.plan)))
+        is_edited = record.inputs and record.inputs.task_files != task_files
+        if not differences[-1] and is_edited and not record.may_have_begun:  # the edit may let a trace see more
+            traced = describe_run(fleet)[0].structure
+            differences[-1] = ["the model's structure"] * (traced not in (None, record.plan.layout.structure))
         if not differences[-1]:
             if record is found:
                 log.warning("The authority had no record of this run, so it keeps the plan in %s.", observer)

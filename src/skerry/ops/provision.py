@@ -31,6 +31,7 @@ from skerry.fleet.roster import Address
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import StateOwner, check_owner
 from skerry.fleet.task_folder import content_digest, unlisted
+from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
@@ -48,6 +49,7 @@ from skerry.ops.run_records import (
 )
 from skerry.ops.task_files import collect_task_files
 from skerry.storage.files import remove, write_atomically
+from skerry.tensors.files import read_manifest
 
 log = logging.getLogger(__name__)
 
@@ -73,9 +75,12 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     last = last_record(fleet)
     if last and last.inputs and last.inputs.salvages:
         return last
-    record = pinned(fleet, observer_folder(out))
-    task, files = collect_task_files(fleet)
-    inputs = _inputs(fleet, task, {str(path): content for path, content in files.items()})
+    task, paths = collect_task_files(fleet)
+    files = {str(path): content for path, content in paths.items()}
+    if last and (name := salvaged_in(out, last.plan)) and (stuck := last_record(fleet, name)):  # by an earlier release
+        return dataclasses.replace(last, inputs=as_salvage(_inputs(fleet, task, files), fleet, stuck.plan))
+    record = pinned(fleet, observer_folder(out), files)
+    inputs = _inputs(fleet, task, files)
     if record.plan.version > 1:
         from skerry.ops.feature_columns import columns_for_bundles  # imports torch
 
@@ -85,6 +90,12 @@ def present_run(fleet: Fleet, out: Path) -> Record:
             columns = record.inputs.columns
         inputs = msgspec.structs.replace(inputs, columns=columns)
     return dataclasses.replace(record, inputs=inputs)
+
+
+def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan) -> Inputs:
+    places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
+    places |= {site.name: (index, len(stuck.sites)) for index, site in enumerate(stuck.sites)}
+    return msgspec.structs.replace(inputs, salvages=(stuck.name, stuck.digest), places=places)
 
 
 def salvaged_in(out: Path, plan: Plan | None = None) -> str | None:
@@ -141,7 +152,9 @@ def _was_provisioned(fleet: Fleet, plan: Plan, out: Path) -> bool:
 
 def _inputs(fleet: Fleet, task: str, task_files: dict[str, bytes]) -> Inputs:
     init_from = fleet.training.init_from
-    parent = ParentFile(str(init_from), file_digest(init_from)) if init_from else None
+    manifest = read_manifest(init_from) if init_from else None
+    is_comparable = manifest is None or manifest.version >= MANIFEST_VERSION
+    parent = ParentFile(str(init_from), file_digest(init_from), is_comparable) if init_from else None
     return Inputs(task, task_files, {site.name: site.data for site in fleet.sites}, parent)
 
 

@@ -13,6 +13,7 @@ import dataclasses
 import logging
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,7 +24,7 @@ from skerry.fleet.config import Fleet, Start
 from skerry.fleet.schema import site_index
 from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
-from skerry.ops.provision import present_run, salvaged_in
+from skerry.ops.provision import as_salvage, present_run, salvaged_in
 from skerry.ops.run_records import Record, authority_folder, last_record
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.options import LEAST_TRAINING_SHARE
@@ -32,7 +33,7 @@ from skerry.planning.request import PlanRequest, request_of
 
 log = logging.getLogger(__name__)
 
-LOWER_BITS = (4.0, 3.0, 2.0)  # what a small `--budget` may bring the precision down to
+LOWER_BITS = (4.0, 3.0, 2.0)  # what a small budget may bring the precision down to
 
 
 def plan_salvage(
@@ -43,26 +44,23 @@ def plan_salvage(
     assert stuck.inputs
     if name in (stuck.plan.name, fleet.run.name):
         raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
-    sites = _sites(fleet, stuck, budget, without)
-    places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
-    places |= {site.name: (index, len(stuck.plan.sites)) for index, site in enumerate(stuck.plan.sites)}
-    inputs = replace(
-        stuck.inputs,
-        data={site.name: site.data for site in fleet.sites} | stuck.inputs.data,
-        salvages=(stuck.plan.name, stuck.plan.digest),
-        places=places,
-    )
+    sites = _sites(fleet, stuck, without)
+    rosters = _with_budgets(stuck.plan, sites, budget)
+    data = {site.name: site.data for site in fleet.sites} | stuck.inputs.data
+    inputs = as_salvage(replace(stuck.inputs, data=data), fleet, stuck.plan)
     if last := last_record(fleet, name):
         is_of_this_run = last.inputs is None or last.inputs.salvages == inputs.salvages
-        if is_of_this_run and last.request.sites == sites and last.starts_at(start):
+        if is_of_this_run and last.request.sites in rosters and last.starts_at(start):
             return dataclasses.replace(last, inputs=inputs)
         if last.may_have_begun:
             raise BadInput(
                 f'--name: a run "{name}" began at {format_time(last.plan.start_unix_s)}. Repeat its options to write '
                 "its bundles again, or give this salvage a name of its own"
             )
-    request = _request(stuck, name, start, sites)
-    return Record(_plan(request, is_capped=budget is not None), start.delay_s, request, inputs)
+    request, plan = _best([_request(stuck, name, start, roster) for roster in rosters])
+    if stuck.plan.align and not plan.align:
+        log.warning("The budget does not pay for aligning, so the salvage ends with the average. See --budget.")
+    return Record(plan, start.delay_s, request, inputs)
 
 
 def _stuck_record(fleet: Fleet, out: Path) -> Record:
@@ -79,7 +77,7 @@ def _stuck_record(fleet: Fleet, out: Path) -> Record:
     return present
 
 
-def _sites(fleet: Fleet, stuck: Record, budget: Budget | None, without: Sequence[str]) -> tuple[SitePlan, ...]:
+def _sites(fleet: Fleet, stuck: Record, without: Sequence[str]) -> tuple[SitePlan, ...]:
     """The stuck run's. New sites of the roster only make up the number, since they have nothing to contribute."""
     plan, planned = stuck.plan, {site.name: site for site in stuck.request.sites}
     listed = {site.name: site for site in request_of(fleet, plan.layout, plan.initial_digest, plan.parent).sites}
@@ -95,9 +93,15 @@ def _sites(fleet: Fleet, stuck: Record, budget: Budget | None, without: Sequence
     sites += spares[: max(0, FEWEST_SITES - len(sites))]
     if len(sites) < FEWEST_SITES:
         raise BadInput(f"--without: that leaves {len(sites)} sites, and a run needs {FEWEST_SITES}; add a spare site")
-    gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)  # or aligning would take these too
-    capped_bytes = budget and budget.to_bytes(plan.layout.model_bytes)
-    return tuple(replace(site, budget_bytes=capped_bytes or site.budget_bytes - gossiped_bytes) for site in sites)
+    return tuple(sites)
+
+
+def _with_budgets(stuck: Plan, sites: tuple[SitePlan, ...], budget: Budget | None) -> list[tuple[SitePlan, ...]]:
+    """The cheaper first. With the stuck run's whole budget, aligning would also take what that one gave to gossip."""
+    if budget:
+        return [tuple(replace(site, budget_bytes=budget.to_bytes(stuck.layout.model_bytes)) for site in sites)]
+    gossiped_bytes = gossip_bytes(stuck.gossip, stuck.link.packet_overhead_bytes)
+    return [tuple(replace(site, budget_bytes=site.budget_bytes - gossiped_bytes) for site in sites), sites]
 
 
 def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:
@@ -119,9 +123,18 @@ def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]
     )
 
 
-def _plan(request: PlanRequest, *, is_capped: bool) -> Plan:
+def _best(requests: list[PlanRequest]) -> tuple[PlanRequest, Plan]:
+    """The first that gets all that it asks for, or else the last."""
+    for request in requests[:-1]:
+        with suppress(BadInput):
+            if (plan := _shortest(request)).align or not request.align:
+                return request, plan
+    return requests[-1], _plan(requests[-1])
+
+
+def _plan(request: PlanRequest) -> Plan:
     refusal = None
-    for precision in (request.precision, *(LOWER_BITS if is_capped and request.precision is None else ())):
+    for precision in (request.precision, *(LOWER_BITS if request.precision is None else ())):
         try:
             plan = _shortest(dataclasses.replace(request, precision=precision))
         except BadInput as error:

@@ -43,6 +43,10 @@ def site_info(bundle: Bundle) -> SiteInfo:
     return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
 
 
+def scores_parent(bundle: Bundle) -> bool:
+    return bundle.plan.parent is not None and (bundle.settings.parent is None or bundle.settings.parent.is_comparable)
+
+
 def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
     """Does nothing if it was done before. There is no score without held-out rows enough to hide each.
 
@@ -79,7 +83,7 @@ def _shareable(scores: Scores, task: Task, least_rows: int) -> Scores | None:
 def _judged(bundle: Bundle, task: Task) -> Withheld:
     plan, site, model = bundle.plan, site_info(bundle), convert(task.build_model(), bundle.plan.layout.plain)
     states = {"average": read_state(bundle.final_path)}
-    states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if plan.parent is not None else {}
+    states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
     gradients = TaskGradients(task, model, data := task.site_data(site), site)
     screen_of(model).has_own_loss = task.loss is not None
     with task.blamed("reading training rows"):

@@ -16,7 +16,7 @@ from skerry.tensors.state import State
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
 from skerry.trainer.initial import initial_weights, site_task
-from skerry.trainer.scoring import site_info
+from skerry.trainer.scoring import scores_parent, site_info
 
 Gradients = TaskGradients | LoopGradients
 
@@ -35,7 +35,7 @@ def judge(
     if not gradients:
         return Withheld(rows, 1)
     states = {"average": average} | ({} if candidate is average else {"final": candidate})
-    states |= {"parent": initial_weights(bundle)} if bundle.plan.parent is not None else {}
+    states |= {"parent": initial_weights(bundle)} if scores_parent(bundle) else {}
     judging = Judging(site_info(bundle), rows, bundle.plan.training, model, states, adjusts, bundle.index)
     if isinstance(gradients, TaskGradients):
         return judging.by_task(gradients)
