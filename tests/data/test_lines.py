@@ -130,3 +130,13 @@ def test_a_few_rows_may_begin_with_a_hash(tmp_path):
 def test_rows_whose_unread_times_change_their_form_are_no_totals(tmp_path):
     later = lines(range(200, 230)).replace("2026-03-01", "Mar 1 2026")
     assert winds(read(tmp_path, HEADER + lines(range(200)) + later)) == list(range(230))
+
+
+def test_a_title_that_a_spreadsheet_has_padded_is_no_row(tmp_path):
+    assert winds(read(tmp_path, "Rated power,3600,\nturbine,wind,power\nA,7,1\n")) == [7]
+
+
+@pytest.mark.xfail(strict=True, reason="a header that shares no name with names= looks like a row of units")
+def test_a_header_in_other_words_does_not_swap_the_columns_of_names(tmp_path):
+    with pytest.raises(BadInput):
+        read(tmp_path, "Leistung,Windgeschwindigkeit\n1012,7\n", names=["wind", "power"])

@@ -86,3 +86,9 @@ def test_the_tasks_loss_settles_chances_or_logits_at_every_site(tmp_path, output
     task = task_with(tmp_path, f"{HEADS.format(outputs)}{labels}loss = nn.{loss}()")
     objective = task.objective(task.build_model(), task.site_data(SITE))
     assert (objective.kind, objective.gives_chances) == ("flags", loss == "BCELoss")
+
+
+@pytest.mark.xfail(strict=True, reason="a square output that is transposed has its targets' shape")
+def test_a_square_output_that_is_transposed_is_refused(tmp_path):
+    with pytest.raises(BadInput):
+        trained(task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3")), steps=1)

@@ -115,7 +115,7 @@ def _could_be_row(cells: list[str], names: list[str], first: list[str] | None, o
     if cells[0].startswith("#") or len(cells) < min(width, len(names)) or any(cells[max(width, len(names)) :]):
         return False
     stamps = [re.match(STAMP, own) for own, usual in zip(cells, first or (), strict=False) if re.match(STAMP, usual)]
-    gaps = _gaps(options)
+    gaps = _gaps(options) - (set() if stamps else {""})  # a spreadsheet pads its titles with empty cells
     fits = [
         cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
         for cell, words in _read_cells(cells, names, options)
