@@ -17,6 +17,13 @@ in together, so no checkpoint holds a patchwork. `model_parts.py` adds buffers, 
 Without gossip there is nothing to fetch. A site that starts after the first quarter then contributes only if it has made up a
 quarter of the training.
 
+**Tried first:** a site that had gone ahead lost its right to contribute whenever it met an older model, and peers gave parts only
+out of their unspent rounds. A test of a ragged start then lost contributors. Such a site now keeps its model once that has a
+quarter of the other's age, and only the meter limits giving.
+
+The script of the case with few rounds expects a checkpoint at every site. Wiped at 89%, the site is now excluded, and has none.
+Wiped at 62%, it fetches the model and scores 92.
+
 **Test.** `tests/learning/test_catch_up.py`.
 
 **Cost.** A fleet that is late as a whole needs three passes over a quorum before it trains. A part is larger by the changed buffers.

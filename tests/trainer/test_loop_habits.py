@@ -68,6 +68,15 @@ def test_what_is_handed_on_keeps_to_the_constraints(kind, body, loss, least):
     assert repr(optimizer.state_dict()) == repr(before)
 
 
+@pytest.mark.xfail(strict=True, reason="a loop is tried for two periods of at most 16 batches")
+def test_a_clamp_that_runs_rarely_holds_too():
+    model, body = new_model(), clamps(0, every=100)
+    optimizer = torch.optim.SGD(model.parameters())
+    gradients, loop = gradients_of(model, trained(model, optimizer, body))
+    drive(loop, gradients.settle(), body, optimizer)
+    assert model[2].weight.min() >= 0
+
+
 def test_a_validation_leaves_batchnorm_in_eval_mode():
     def body(model, optimizer, batch, number):
         plain(model, optimizer, batch, number)
