@@ -128,7 +128,7 @@ def test_a_few_rows_may_begin_with_a_hash(tmp_path):
 
 
 def test_rows_whose_unread_times_change_their_form_are_no_totals(tmp_path):
-    later = lines(range(200, 230)).replace("2026-03-01", "Mar 1 2026")
+    later = "".join(f"Mar 1 2026,{number},1\n" for number in range(200, 230))
     assert winds(read(tmp_path, HEADER + lines(range(200)) + later)) == list(range(230))
 
 
