@@ -7,7 +7,7 @@ stopped, which costs only probes at ever longer intervals. Who has been told is 
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import msgspec
@@ -33,14 +33,19 @@ class Linger:
         untold = self._context.names(self._untold())
         return (Waiting(self._stays_for, untold),) if self._stays_for and untold else ()
 
-    async def with_model(self, last_served_at: Callable[[], float]) -> None:
+    async def with_model(self, last_served_at: Callable[[], float], provide: Callable[[], Awaitable[bool]]) -> None:
+        """`provide` comes before leaving, and says whether it needed the cell. The others then need this site too."""
         context, merge = self._context, self._context.plan.merge
 
         async def stay() -> None:
             await asyncio.sleep(merge.linger_s)
+            has_provided = False
             while True:
                 if merge.stays_until_told:
                     await self._until_all_told("latecomers, to tell them the result", timeout_s=None)
+                if not has_provided and await provide():
+                    self._news_at = now()
+                has_provided = True
                 if now() - max(last_served_at(), self._news_at) >= QUIET_PATIENCES * context.patience_s:
                     return
                 await asyncio.sleep(context.patience_s)

@@ -144,7 +144,7 @@ class Site:
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
         self.account.report()
-        await self._linger.with_model(self._merge.last_served_at)
+        await self._linger.with_model(self._merge.last_served_at, self._provide_for_a_return)
 
     async def _provide_for_latecomers(self) -> None:
         """A lost disk forfeits what is prepaid, so a site that has just restarted first waits to see that it lasts."""
@@ -152,8 +152,7 @@ class Site:
         if has_restarted and not self.account.ledger.prepaid:
             await asyncio.sleep(self.plan.merge.grace_s)
         plan, peers, neighbours = self.plan, self.peers, set(self._context.topology.neighbours(self.index))
-        sum_bytes = round(ONE_DOWNLOAD * billed_bytes(plan, plan.merge.total_bytes))
-        download_bytes = max(sum_bytes, plan.budget.seal_bytes)
+        download_bytes = self._download_bytes
         is_needed = not all(peer in peers.averaged and peers.is_up(peer) for peer in neighbours)
         await self._prepaid.pay(download_bytes, 0 if is_needed else OWN_MARGINS * plan.budget.margin_bytes)
         if not is_needed:  # as far as it knows: a neighbour may have died unnoticed since the average
@@ -161,6 +160,19 @@ class Site:
             all_have_it = await until(lambda: neighbours.issubset(peers.sealed), peers.changed, timeout_s=patience_s)
             if not all_have_it and self._context.reaches_quorum():
                 await self._prepaid.top_up(download_bytes, patience_s)
+
+    async def _provide_for_a_return(self) -> bool:
+        """Once the fleet has left, one site that is started again must serve the result alone."""
+        if not 0 < self.account.ledger.prepaid < self._download_bytes or not self._context.reaches_quorum():
+            return False
+        await self._prepaid.top_up(self._download_bytes, self._context.patience_s)
+        return True
+
+    @property
+    def _download_bytes(self) -> int:
+        sum_bytes = round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes))
+        excess_bytes = max(0, self._merge.total_bytes - self.plan.merge.total_bytes)  # uneven weights add some
+        return max(sum_bytes, self.plan.budget.seal_bytes) + round(billed_bytes(self.plan, excess_bytes))
 
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.
