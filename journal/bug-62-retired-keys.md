@@ -11,6 +11,10 @@ and the whole fleet ended its training 13 minutes early.
 out on every open connection. So the whole fleet learns it, closes the old key's connections, and tells a site that has lost its disk before its
 first call. A site takes no order until it has reached another since its start. An order that was taken stands.
 
+**A bug of that fix,** found by an independent test of `finish`: a site that was rebooting when the order came, and then heard that the key had been
+replaced, refused the order from every neighbour, trained on, and was excluded. It now obeys once half of its cell, or neighbours in most cells, have passed
+the order on. A few sites that were cut off cannot reach that. The same order by the new key also spreads again.
+
 **Not done:** sending the certificates as proof. Each takes hundreds of bytes in every greeting, and a site's key can already tell a peer that it is retired.
 
 **What remains.** A site with an old bundle and an empty disk cannot know of a retirement until it reaches one peer that does.

@@ -44,3 +44,17 @@ def test_a_stored_order_stands_if_it_was_for_this_run(daemon, is_for_this_run):
     asyncio.run(site._host.control_db.put({"order": msgspec.msgpack.encode(order)}))
     asyncio.run(site._order.open(site._host.is_for_this_run))
     assert (site.clock.cutoff_s == 1.0) == is_for_this_run
+
+
+def test_an_order_that_half_the_cell_took_before_its_key_was_retired_reaches_the_rest(daemon):
+    site, order = daemon.site, order_for(daemon, daemon.bundle.plan.digest)
+
+    async def story():
+        await site._order.open(site._host.is_for_this_run)
+        site._host.transport.generations.hear({OBSERVER: 2})
+        for caller in (ORDERER, 1, 1, ORDERER):
+            with pytest.raises(Refusal):
+                await site._router.answer(caller, Finish(order))
+        return [(await site._router.answer(peer, Finish(order))).cutoff_s for peer in (2, 3)]
+
+    assert asyncio.run(story()) == [1.0, 1.0]

@@ -6,6 +6,9 @@ late for the merge, but it votes as ever.
 
 A site tells each neighbour until that neighbour has answered. One that loses the order with its disk greets its
 neighbours without `Standing.has_order`, and is told again.
+
+A site obeys no key that it knows to be retired. But the fleet may have taken the order before that, and would merge
+without this site. So it does obey once half of its cell, or neighbours in most cells, have passed that order on.
 """
 
 import asyncio
@@ -17,7 +20,8 @@ import msgspec
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
-from skerry.formats.messages import Finish, FinishReply, Order
+from skerry.fleet.cells import majority
+from skerry.formats.messages import OBSERVERS, Finish, FinishReply, Order
 from skerry.net.transport import Refusal
 from skerry.storage.disk import Disk
 from skerry.waiting import until
@@ -32,10 +36,13 @@ class FinishOrder:
         self._context, self._clock, self._control_db, self._is_genuine = context, clock, control_db, is_genuine
         self._order: Order | None = None
         self._untold: set[int] = set()
+        self._tellers: dict[Order, set[int]] = {}  # of orders by a retired key
+        self._is_for_this_run: Callable[[Order], bool] = lambda _: False
         self.quick = asyncio.Event()
 
     async def open(self, is_for_this_run: Callable[[Order], bool]) -> None:
         """An order that was taken stands, even if its key has been retired since."""
+        self._is_for_this_run = is_for_this_run
         (stored,) = await self._control_db.get([KEY])
         if stored and is_for_this_run(order := msgspec.msgpack.decode(stored, type=Order)):
             self._obey(order)
@@ -49,17 +56,35 @@ class FinishOrder:
             self._untold.add(peer)
             self._context.tasks.spawn(self._keep_telling(peer))
 
-    async def answer(self, request: Finish) -> FinishReply:
+    async def answer(self, peer: int, request: Finish) -> FinishReply:
         if request.order:
-            if not self._is_genuine(request.order):
+            if not (self._is_genuine(request.order) or self._is_fleets(peer, request.order)):
                 raise Refusal("the order was not signed for this run with the observer's present key")
             await self._take(request.order)
         clock, standing = self._clock, self._context.peers.standing
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
         return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set())
 
+    def _is_fleets(self, peer: int, order: Order) -> bool:
+        """Counts the peer among those who have taken the order."""
+        if peer in OBSERVERS or not self._is_for_this_run(order):
+            return False
+        topology, members = self._context.topology, self._context.members
+        tellers = self._tellers.setdefault(order, set())
+        tellers.add(peer)
+        cells = {topology.cell_of(teller) for teller in tellers.difference(members)}
+        is_cells = len(tellers.intersection(members)) + 1 >= majority(len(members))
+        return order == self._order or is_cells or len(cells) >= majority(len(topology.cells))
+
+    def _prevails(self, order: Order) -> bool:
+        """The same order by a new key does too, since every site takes that one."""
+        if (held := self._order) is None:
+            return True
+        new, old = (not order.quick, order.cutoff_s), (not held.quick, held.cutoff_s)
+        return new < old or (new == old and self._is_genuine(order) and not self._is_genuine(held))
+
     async def _take(self, order: Order) -> None:
-        if self._order is None or (not order.quick, order.cutoff_s) < (not self._order.quick, self._order.cutoff_s):
+        if self._prevails(order):
             self._obey(order)
             self._context.emit("finish_ordered", cutoff_s=self._clock.cutoff_s, quick=order.quick)
             self.spread()

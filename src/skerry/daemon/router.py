@@ -101,7 +101,7 @@ class Router:
             case m.ClockMoved():
                 self._member.doubt_clock()
             case m.Finish():
-                return await self._order.answer(request)
+                return await self._order.answer(peer, request)
             case m.Learn():
                 self._voter.learn(request.value)
             case m.Announce():
