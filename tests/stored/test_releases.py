@@ -14,10 +14,12 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.supervisor import run_site
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Record, average_manifest, is_sealed
 from skerry.ops.fetch import planned_weights
+from skerry.storage.files import write_atomically
 from skerry.tensors.files import read_manifest
 from skerry.tensors.scales import fold
 from skerry.trainer.jobs import run_job
@@ -179,3 +181,14 @@ def test_an_old_run_aligns_again_only_if_its_own_release_cannot_have_finished_it
     assert is_sealed(plan, [own, own]) and is_sealed(plan, [aligned, own])
     assert not is_sealed(plan, [never_aligned, never_aligned]) and not is_sealed(plan, [aligned, never_aligned])
     assert average_manifest(plan, [aligned, own], "") == average_manifest(plan, [aligned, never_aligned], "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files of formats 1 and 2 do not name their run")
+@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+def test_an_old_run_takes_no_checkpoint_from_another_old_run(stored):
+    bundle = Bundle.open(stored / "training/bundles/sites/north")
+    shutil.rmtree(bundle.state_dir / "checkpoints")
+    with tarfile.open(Path(__file__).with_name("0.2.1.tar.xz")) as archive:
+        name = next(name for name in archive.getnames() if "/north/state/checkpoints/" in name)
+        write_atomically(bundle.state_dir / "checkpoints" / Path(name).name, archive.extractfile(name).read())
+    assert Checkpoints.of(bundle).last() is None
