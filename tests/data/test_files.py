@@ -161,3 +161,9 @@ def test_turbines_that_all_stand_still_are_no_copies(tmp_path):
     text = "".join(f"{time},{(3 * time + n) * bool(time % 5)},0\n" for time in range(1, 20) for n in range(3))
     (tmp_path / "a.csv").write_text("time,n,y\n" + text)
     assert len(read(tmp_path, time="time")) == 57
+
+
+def test_a_repeated_export_counts_once_however_many_readings_a_date_has(tmp_path):
+    text = "".join(f"{day},{100 * day + n},0\n" for day in range(20) for n in range(2 + day))
+    (tmp_path / "a.csv").write_text("time,n,y\n" + 2 * text)
+    assert len(read(tmp_path, time="time")) == text.count("\n")

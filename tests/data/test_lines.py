@@ -140,3 +140,8 @@ def test_a_title_that_a_spreadsheet_has_padded_is_no_row(tmp_path):
 def test_a_header_in_other_words_does_not_swap_the_columns_of_names(tmp_path):
     with pytest.raises(BadInput):
         read(tmp_path, "Leistung,Windgeschwindigkeit\n1012,7\n", names=["wind", "power"])
+
+
+def test_numbered_subtotals_are_no_readings(tmp_path):
+    text = "".join(f"{lines(range(20 * day, 20 * day + 20))}Total day {day},999,999\n" for day in range(30))
+    assert winds(read(tmp_path, HEADER + text)) == list(range(600))

@@ -13,7 +13,6 @@ from skerry.data.header import STAMP
 from skerry.data.options import Options, column_key
 
 MOST_FOOT_LINES = 10
-MOST_SUBTOTALS = 0.15  # of the rows, as for weeks among days
 
 
 class Summaries:
@@ -32,7 +31,7 @@ class Summaries:
         self._can_tell = keys[self._key] not in read - {time}
         self._tells_anywhere = self._key == 0 and keys[0] not in read
         self._values = [place for place, key in enumerate(keys) if key in read - words]
-        self._rows = self._rows_with_digits = self._rows_with_stamps = self._rows_with_words = 0
+        self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = 0
 
     def among(self, table: Any, is_last: bool) -> NDArray[np.bool_]:
         found = np.zeros(table.num_rows, bool)
@@ -44,11 +43,7 @@ class Summaries:
         self._rows_with_digits += int(has_digit.sum())
         self._rows_with_stamps += int(_match(cells, rf"^\s*(?:{STAMP})").sum())
         if self._tells_anywhere and 2 * self._rows_with_stamps > self._rows:
-            words = _are_words(cells) & ~_match(cells, STAMP)
-            self._rows_with_words += int(words.sum())
-            if self._rows_with_words <= MOST_FOOT_LINES + self._rows * MOST_SUBTOTALS:
-                is_foot = is_last and self._rows_with_words <= MOST_FOOT_LINES
-                found = words if is_foot else words & ~has_digit  # Jan 14 2026 is a time too
+            found = self._in_short_runs(_are_words(cells) & ~_match(cells, STAMP))
         foot = self._rows - self._rows_with_digits
         if is_last and 0 < foot <= min(MOST_FOOT_LINES, self._rows_with_digits) and not has_digit[-foot:].any():
             found[-foot:] |= len(table.column(0)[-foot:].unique()) == foot
@@ -56,6 +51,14 @@ class Summaries:
             for values in table.select(self._values).columns:
                 found[found] = ~_are_words(values.filter(found))
         return found
+
+    def _in_short_runs(self, words: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """A long run of them is rows, whose times may be written as Jan 14 2026."""
+        runs = np.cumsum(~words)
+        lengths = np.bincount(runs, words, minlength=1)
+        lengths[0] += self._last_run
+        self._last_run = int(lengths[-1])
+        return np.array(words & (lengths[runs] <= MOST_FOOT_LINES))
 
 
 def _match(cells: Any, pattern: str) -> NDArray[np.bool_]:

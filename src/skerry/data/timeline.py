@@ -115,7 +115,7 @@ def without_repeats(parts: Iterable[Records], notes: Notes) -> Iterator[Records]
     """Of sorted readings, where several may share a time, as they do a date.
 
     Equal readings of one time then need not be copies. They are if another file holds as many, or if their file holds
-    every reading of that time as many times over, and more than a time usually has.
+    every reading of that time as many times over. Where all are equal, as many stay as a time usually has.
     """
     waiting: Records | None = None  # the readings of the last time, which may go on in the next part
     for part in parts:
@@ -145,9 +145,9 @@ def _without_repeats(records: Records, notes: Notes) -> Records:
 
     in_file = np.unique(kinds[:, ::2], axis=0, return_inverse=True)[1].ravel()
     np.gcd.at(times_over := np.zeros(len(kinds), np.int64), in_file, counts)
-    usual = int(np.quantile(np.bincount(in_file), 0.9, method="higher"))  # turbines, say, which all read 0 in a stop
-    sets, rest = np.divmod(np.bincount(in_file, counts).astype(np.int64), usual)
-    wanted = counts // np.where(rest, 1, np.gcd(times_over[: len(sets)], sets))[in_file]
+    distinct = np.bincount(in_file)
+    usual = int(np.quantile(distinct, 0.9, method="higher"))  # turbines, say, which all read 0 in a stop
+    wanted = np.where(distinct[in_file] == 1, np.minimum(counts, usual), counts // times_over[in_file])
     best_first = np.lexsort((-wanted, kinds[:, 1], kinds[:, 0]))
     wanted[best_first[1:][(np.diff(kinds[best_first, :2], axis=0) == 0).all(1)]] = 0
 
