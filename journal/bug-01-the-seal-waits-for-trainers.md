@@ -14,6 +14,7 @@ the bytes, and `Assessment.declined` carries its weight. Once half of the weight
 reason. Roll calls of the turns use the same fact. A cell without a majority has no vote, but its scores count. A site that waits for its own trainer names itself.
 
 At first a trainer that stopped cleanly was lost at once. An independent test of the fix restarted all loops with SIGTERM, and the fleet sealed none two seconds later.
+So was one that was silent for ten seconds, as while it waits for a mount. Now only a hang in a step from before the cutoff counts sooner than three minutes: after one.
 
 I kept half of the weight as the least that can show a gain. Sites that cannot score mostly gave no gradients either, so they are the ones that the passes unlearn.
 

@@ -10,8 +10,10 @@
 sorted by class would count. For arrays in memory it also finds exact copies. A row goes by its first copy: withholding every row of which any copy was drawn would have taken half of the rare ones out of training.
 My first try counted a withheld row once, which undid the oversampling for the judge, and shipped 65.1 for an average of 65.8. Now it keeps its weight, and is one observation.
 
+An independent test of the fix then gave it a log with six turbines in order of time, and 61.2 fell to 56.8. Tables are now also tried for periods of up to 64 lines.
+
 **Tests.** `test_withheld.py::test_no_state_of_a_slow_log_both_trains_and_is_withheld` and `test_all_copies_of_a_repeated_row_train_or_none_does`. The built-in workloads withhold the same rows as before.
 
 **Cost.** Up to 640 more rows are read at each start, and arrays are compared once. A slow log gives a ninth as many rows to judge by.
 
-**Still open.** Copies in a Dataset that is not an array, such as a `ConcatDataset`, and a slow log that was shuffled beforehand. Finding those takes reading every row in Python at each start.
+**Still open.** Copies in a Dataset that is not an array, such as a `ConcatDataset`, and a slow log that was shuffled beforehand, whose turbines do not take regular turns, or most of whose sensors are fast. Finding those takes reading every row in Python at each start.

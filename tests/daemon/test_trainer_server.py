@@ -35,7 +35,9 @@ def test_a_trainer_that_vanishes_has_failed_only_if_the_site_still_needs_it(has_
 @pytest.mark.parametrize(
     ("last_state", "is_there", "silent_s", "is_lost"),
     [
-        ("training", True, 30, True),
+        ("training", True, 30, False),
+        ("training", True, 90, True),
+        ("waiting", True, 90, False),
         ("aligning", True, 30, False),
         ("aligning", True, 300, True),
         ("aligning", False, 30, False),

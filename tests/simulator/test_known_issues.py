@@ -40,10 +40,10 @@ def test_one_death_does_not_stop_a_cell_that_is_short_of_bytes():
 def test_a_fleet_that_keeps_restarting_in_the_merge_finishes():
     with story(6, **SMALL) as (fleet, trouble):
         run_to(fleet, "frozen")
-        for _ in range(30):
+        for _ in range(150):
             for start in [trouble.crash(site) for site in range(6)]:
                 start()
-            fleet.run_for(8)
+            fleet.run_for(5)
         assert contributors(fleet)
 
 

@@ -3,10 +3,12 @@
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from simulator.orders import give_order
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
+from skerry.formats.align import Candidate
 from skerry.formats.withheld import Withheld
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S, OUT_OF_REACH, UNSCORED
 from skerry.tensors.correction import correction_bytes
@@ -206,6 +208,21 @@ def test_sites_without_rows_to_judge_by_do_not_count_as_having_judged():
             machine.incarnation.learner.score = mock.AsyncMock(return_value=Withheld(100, 1))
             fleet.record(machine, "FAULT unreadable rows")
         assert (sealed_passes(fleet), final(fleet).cut_short, final(fleet).judged_weight) == ([], UNSCORED, 0)
+
+
+@pytest.mark.parametrize(("standing_in", "sealed"), [(11, []), (12, [1000])])
+def test_sites_that_score_on_training_rows_have_judged_only_if_all_do(standing_in, sealed):
+    def on_training_rows(score):
+        async def scored(*arguments, **options):
+            return replace(await score(*arguments, **options), stands_in=True)
+
+        return scored
+
+    with mock.patch.object(Candidate, "finishers", range(12)), sealing() as (fleet, _):
+        for machine in fleet.machines[:standing_in]:
+            machine.incarnation.learner.score = on_training_rows(machine.incarnation.learner.score)
+            fleet.record(machine, "FAULT no withheld rows")
+        assert sealed_passes(fleet) == sealed
 
 
 def test_a_slow_trainer_is_asked_about_one_candidate_after_the_other():

@@ -186,6 +186,11 @@ def test_a_gain_of_four_points_does_not_make_up_for_one_unseen_site_of_four(site
     assert Withheld(sites=sites, final=final, average=average).covers(unseen) is covers
 
 
+def test_healthy_judges_cannot_vouch_for_an_unseen_site_that_may_have_all_the_faults():
+    final, average = (Scored(1.0, Tally("classes", [[950, *[right] * 5], [950, *[10] * 5]])) for right in (7, 0))
+    assert not Withheld(sites=3, final=final, average=average).covers(0.25)
+
+
 def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
     def exploding(model, batch):
         model.weight.data *= 1e6

@@ -29,6 +29,7 @@ LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
 DISMISSAL_S = 100.0  # for ending a step and writing a checkpoint, within what the unit allows
 COMEBACK_S = 180.0  # how long a trainer in trouble is expected back
+HUNG_STEP_S = 60.0  # or one that is still in a step from before the cutoff
 
 _decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
 
@@ -44,7 +45,7 @@ class TrainerServer:
         self._clock = messages.Clock(math.inf, plan.cutoff_s)
         self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
         self._trainer: asyncio.StreamWriter | None = None
-        self._heard_at_s = 0.0
+        self._heard_at_s = time.monotonic()
         self._first_failed_at_s = math.inf  # since the last step, gradient or score that a trainer gave
         self._standing: dict[type, messages.FromDaemon] = {}
         self._turns: dict[int, asyncio.Future[bytes | None]] = {}
@@ -65,15 +66,14 @@ class TrainerServer:
 
     @property
     def is_lost(self) -> bool:
-        """A trainer that is starting is not, however long it takes. One long answer in aligning is no hang either."""
-        state, now_s = self.status.state, time.monotonic()
-        if state == "stalled" and self._status.state == "aligning":
-            return now_s - self._heard_at_s > COMEBACK_S + self.patience_s
+        """A trainer that is busy starting is not, however long it takes. Any other trouble must have lasted a while."""
+        state, silent_s = self.status.state, time.monotonic() - self._heard_at_s
+        if state == "stalled":
+            return silent_s > self.patience_s + (HUNG_STEP_S if self._status.state == "training" else COMEBACK_S)
         if state == "failed":
-            return now_s - self._first_failed_at_s > COMEBACK_S
-        if self.visits and not self.attached:  # SIGTERM also comes before a restart
-            return state == "done" or now_s - self._heard_at_s > COMEBACK_S
-        return state == "stalled"
+            return time.monotonic() - self._first_failed_at_s > COMEBACK_S
+        has_left = self.visits > 0 and not self.attached
+        return has_left and (state == "done" or silent_s > COMEBACK_S)  # SIGTERM also comes before a restart
 
     @property
     def patience_s(self) -> float:

@@ -254,6 +254,7 @@ class Assessment(Message, frozen=True):
     withheld: Withheld | None = None
     declined: int = 0  # the weight of those that hold the correction and cannot score it
     outside: int = 0  # the weight of those that have scored it, and were not in its last passes
+    stand_ins: int = 0  # the weight of those that had only training rows to score it on
 
 
 class Relay(Message, frozen=True, tag=14):

@@ -146,15 +146,17 @@ class Withheld(Struct, frozen=True, array_like=True):
     def covers(self, unseen: float) -> bool:
         """Whether the gain outweighs what may be lost at sites with this share of the weight, which nobody has seen.
 
-        They could fall to the best constant's score. The more sites have judged, the less likely they differ from all.
+        They could fall to chance. The more sites have judged, the less likely they differ from all.
         """
         risk = unseen * min(1.0, LONE_SITES / max(1, self.sites))
         gain, stake, slight = self.gain, FORGOTTEN_LOSS, SLIGHT_SHARE
         if self.final and self.final.tally and self.average and self.average.tally and not self.wanted:
-            tallies = self.final.tally, self.average.tally, self.average.tally.constant()
-            final, average, constant = ((each := tally.scores()).get("accuracy", each.get("r2")) for tally in tallies)
-            if final is not None and average is not None and constant is not None:
-                gain, stake, slight = final - average, average - constant, SLIGHT_POINTS
+            tallies = self.final.tally, self.average.tally
+            final, average = ((each := tally.scores()).get("accuracy", each.get("r2")) for tally in tallies)
+            if final is not None and average is not None:
+                tally = self.average.tally
+                chance = {"classes": 100 / max(2, len(tally.sums[0])), "flags": 50.0, "quantities": 0.0}[tally.kind]
+                gain, stake, slight = final - average, average - chance, SLIGHT_POINTS
         return risk * stake <= (1 - unseen) * max(0.0, gain) + slight
 
     @property

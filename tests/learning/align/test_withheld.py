@@ -78,6 +78,15 @@ def test_no_state_of_a_slow_log_both_trains_and_is_withheld(lasts, together):
     assert set(trained // lasts).isdisjoint(row // lasts for row in steering + judging)
 
 
+def test_nor_does_one_of_a_log_that_has_a_line_for_each_turbine_at_each_time():
+    torch.manual_seed(0)
+    states = torch.arange(1500).view(250, 6).repeat_interleave(8, 0).flatten()
+    readings = torch.randn(1500, 32)[states] + 0.1 * torch.randn(12_000, 32)
+    steering, judging, untrained = withheld_rows(TensorDataset(readings), site=0, sites=4, seed=0)
+    trained = states[np.setdiff1d(np.arange(12_000), untrained)]
+    assert len(judging) >= 32 and set(trained.tolist()).isdisjoint(states[steering + judging].tolist())
+
+
 def test_rows_that_are_only_sorted_by_class_are_withheld_one_by_one():
     torch.manual_seed(0)
     readings = 5 * torch.randn(4, 8).repeat_interleave(2000, 0) + torch.randn(8000, 8)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from typing import cast
 
 import numpy as np
 import numpy.typing as npt
@@ -11,12 +12,13 @@ import torch
 from torch import Tensor
 from torch.utils.data import TensorDataset
 
-from skerry.data.batches import Data, Rows, row_count
+from skerry.data.batches import Data, Rows, Table, row_count, take
 from skerry.data.nested import leaves
 
 PROBES = 4
 MEMORY_PROBES, PROBED_ROWS = 64, 4096  # among the first rows, so that later ones change nothing
 LONGEST_MEMORY, MEMORIES_A_SITE = 256, 100
+MOST_TURBINES, WIDEST_TABLE = 64, 1024
 ALIKE, UNLIKE = 0.5, 0.85  # of the squared distance between rows that lie far apart
 MOST_COPIES = 64  # a row that comes more often is a state that recurs, as idling does
 MOST_COMPARED_ROWS, COMPARED_BYTES = 2_000_000, 255
@@ -49,24 +51,35 @@ def windows(data: Data) -> tuple[int, Follows | None]:
 
 
 def memory(data: Data) -> int:
-    """After how many rows readings are unlike what they were, as in a log of slow signals. 1 for independent rows."""
+    """After how many rows readings are unlike what they were, as in a log of slow signals. 1 for independent rows.
+
+    A log of several turbines may have a line for each at each time. That is looked for where rows are cheap to read.
+    """
     rows = row_count(data)
-    lags = [1 << power for power in range(min(LONGEST_MEMORY, rows // MEMORIES_A_SITE).bit_length())]
-    if len(lags) < 3:
+    longest, probed = min(LONGEST_MEMORY, rows // MEMORIES_A_SITE), min(rows, PROBED_ROWS)
+    if longest < 4:
         return 1
-    places = np.random.default_rng(0).integers(min(rows, PROBED_ROWS) - lags[-1], size=MEMORY_PROBES).tolist()
-
-    def readings(lag: int) -> Tensor:
-        return torch.stack([_row(data, place + lag).flatten()[:PROBED_ROWS].double() for place in places]).nan_to_num()
-
+    places = torch.from_numpy(np.random.default_rng(0).integers(probed - longest, size=MEMORY_PROBES))
     with suppress(Exception):
+        table = None
+        if isinstance(data, Table | TensorDataset) and _row(data, 0).numel() <= WIDEST_TABLE:
+            table = max(leaves(take(data, torch.arange(probed))), key=Tensor.numel).reshape(probed, -1)
+
+        def readings(lag: int) -> Tensor:
+            if table is not None:
+                return cast(Tensor, table[places + lag].double().nan_to_num())
+            found = [_row(data, place + lag).flatten()[:PROBED_ROWS] for place in places.tolist()]
+            return torch.stack(found).double().nan_to_num()
+
         spread = (first := readings(0)).std(0)
 
         def distance(lag: int) -> float:
             return float(((readings(lag) - first) / spread)[:, spread > 0].square().clamp_max(9).mean())
 
-        if distance(1) < ALIKE * (far := distance(lags[-1])):
-            return next(lag for lag in lags if distance(lag) >= UNLIKE * far)
+        for period in range(1, min(longest // 4, 1 if table is None else MOST_TURBINES) + 1):
+            lags = [period << power for power in range((longest // period).bit_length())]
+            if distance(period) < (ALIKE if period == 1 else ALIKE**2) * (far := distance(lags[-1])):
+                return next(lag for lag in lags if distance(lag) >= UNLIKE * far)
     return 1
 
 

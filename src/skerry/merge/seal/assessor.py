@@ -11,7 +11,9 @@ from skerry.formats.withheld import Withheld
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.waiting import Signal, until
+from skerry.waiting import Signal, change, now, until
+
+LOOK_EVERY_S = 5.0
 
 
 class Assessor:
@@ -74,16 +76,20 @@ class Assessor:
             return Assessment(int(self.has_ended), int(not self.has_ended), outcome=self.outcome)
         candidate = request.candidate
         self.take_up(candidate)
-        await until(lambda: self._is_through(candidate), self.changed, timeout_s=request.hold_s)
+        deadline = now() + request.hold_s
+        while not self._is_through(candidate) and now() < deadline:  # no signal says that a trainer has become lost
+            await change(self.changed, deadline=min(deadline, now() + LOOK_EVERY_S))
         withheld, is_through, weight = self._scores.get(candidate), self._is_through(candidate), self.weight or 0
-        has_scored = bool(withheld and withheld.final)  # or it had no rows to judge by
+        has_sums = bool(withheld and withheld.final)  # or it had no rows to judge by
+        has_scored = bool(withheld and has_sums and not withheld.stands_in)
         return Assessment(
             ready=int(self.holds(candidate)),
             pending=int(not is_through),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
             weight=weight * has_scored,
             withheld=withheld,
-            declined=weight * (is_through and not has_scored),
+            declined=weight * (is_through and not has_sums),
+            stand_ins=weight * (has_sums and not has_scored),
             outside=weight * bool(has_scored and candidate and self._context.me not in candidate.finishers),
         )
 

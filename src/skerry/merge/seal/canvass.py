@@ -77,6 +77,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         weight=sum(part.weight for part in parts),
         declined=sum(part.declined for part in parts),
         outside=sum(part.outside for part in parts),
+        stand_ins=sum(part.stand_ins for part in parts),
         withheld=pool(part.withheld for part in parts),
         outcome=max(outcomes, key=rank, default=None),
     )

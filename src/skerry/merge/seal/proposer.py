@@ -121,7 +121,7 @@ class Proposer:
         while True:
             began = now()
             by_cell = await self._assess(Assess(candidate, hold_s), spare_s=hold_s + context.patience_s / 2)
-            found, is_held = added(by_cell.values()), self._is_quorum(by_cell)
+            found, is_held = _counted(added(by_cell.values())), self._is_quorum(by_cell)
             has_moved = found.chunks > before.chunks or found.weight > before.weight
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
                 return found
@@ -185,6 +185,13 @@ class Proposer:
 
 def _passes(outcome: Outcome) -> int:
     return outcome.candidates[0].passes if outcome.candidates else 0
+
+
+def _counted(found: Assessment) -> Assessment:
+    """Scores on training rows are dropped if any site has better ones, and their sites have then not judged."""
+    if _withheld(found).stands_in:
+        return replace(found, weight=found.weight + found.stand_ins)
+    return replace(found, declined=found.declined + found.stand_ins)
 
 
 def _withheld(found: Assessment) -> Withheld:
