@@ -20,6 +20,9 @@ change the plan. Such a plan now skips that trial, as its own release did.
 A later test found that a model which was mended before the start, so that it could be traced, kept its untraced plan, as it did at edf8ae2.
 Before the start, an edited task is now traced anew.
 
+It also found that `salvage` could not be undone, which it now can, and that a fleet file which is set back to an earlier draft after the start is
+not refused. That stays: it cannot be told from the undo of an edit that the sites never got. Both plans are kept, and `provision` says how to check.
+
 **Test.** `tests/ops/test_pinning.py`, which also takes the upgrade steps in the stored runs of 0.2.1 and 0.3.0.
 
 The finds' scripts expected `provision` to take the edit, so a copy of one was changed to allow its refusal.

@@ -85,7 +85,7 @@ def test_undoing_an_early_edit_gives_the_plan_back_after_the_deadline(project, p
     project.provision()
     pass_time(10 * 3600)
     project.set(start="in 1 h")
-    project.provision()
+    assert "earlier plan of a run that has begun" in project.provision()
     assert project.bundle("north").plan == plan
 
 

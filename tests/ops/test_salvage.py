@@ -170,3 +170,14 @@ def test_a_salvage_that_an_earlier_release_began_can_be_mended(project):
         "first-run",
         north.settings.stuck,
     )
+
+
+def test_a_change_to_a_salvage_is_named_and_can_be_undone(project, pass_time):  # noqa: F811
+    add_sites(project, "hill")
+    project.provision()
+    salvage(project)
+    plan = project.bundle("north").plan
+    assert "The plan has changed" in salvage(project, "--without", "hill")
+    pass_time(10 * 3600)
+    salvage(project)
+    assert project.bundle("north").plan == plan

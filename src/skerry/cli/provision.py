@@ -14,7 +14,7 @@ from skerry.fleet.units import format_duration, format_time
 from skerry.formats.plan import Plan
 from skerry.ops.overlay import CONFIG_FILE
 from skerry.ops.provision import observer_folder, present_run, provision, relay_folder, site_folder
-from skerry.ops.run_records import authority_folder, last_record
+from skerry.ops.run_records import Record, authority_folder, last_record
 
 
 @click.command("provision")
@@ -33,12 +33,7 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     provision(fleet, record, out, replace)
     plan = record.plan
     print_provisioned(fleet, plan, out, as_json)
-    if earlier and earlier.plan != plan:
-        click.echo(
-            "The plan has changed, so every site needs its new bundle. "
-            "A site that has begun under the old plan takes it only if the run has a new name.",
-            err=True,
-        )
+    warn_of_change(earlier, plan)
     if plan.start_unix_s + plan.cutoff_s < time.time():
         click.echo("This run is past its cutoff. To train afresh, give it a new name in the fleet file.", err=True)
     if replace:
@@ -47,6 +42,20 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
             "or has restarted with its new bundle.",
             err=True,
         )
+
+
+def warn_of_change(earlier: Record | None, plan: Plan) -> None:
+    """Only the sites know which of a run's plans they were given, so going back to one cannot be refused."""
+    if earlier is None or earlier.plan == plan:
+        return
+    click.echo(
+        "The plan has changed back to an earlier plan of a run that has begun. If `skerry status` now says that the "
+        "sites have another plan, undo this edit before you copy a bundle or salvage the run."
+        if earlier.may_have_begun
+        else "The plan has changed, so every site needs its new bundle. "
+        "A site that has begun under the old plan takes it only if the run has a new name.",
+        err=True,
+    )
 
 
 def print_provisioned(fleet: Fleet, plan: Plan, out: Path, as_json: bool) -> None:

@@ -5,11 +5,12 @@ from pathlib import Path
 import click
 
 from skerry.cli.options import fleet_argument, json_option, out_option
-from skerry.cli.provision import print_provisioned
+from skerry.cli.provision import print_provisioned, warn_of_change
 from skerry.fleet.config import Start, load_fleet, parse_start
 from skerry.fleet.schema import parse_name
 from skerry.fleet.units import Budget, parse_budget
 from skerry.ops.provision import provision
+from skerry.ops.run_records import last_record
 from skerry.ops.salvage import plan_salvage
 
 
@@ -46,5 +47,7 @@ def command(
     """
     fleet = load_fleet(fleet_path)
     record = plan_salvage(fleet, out, name or f"{fleet.run.name}-salvage", start, budget, without)
+    earlier = last_record(fleet, record.plan.name)
     provision(fleet, record, out)
     print_provisioned(fleet, record.plan, out, as_json)
+    warn_of_change(earlier, record.plan)

@@ -59,7 +59,7 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
     from skerry.tasks.model import describe_run  # imports torch
 
     last, found = last_record(fleet), _found_in(observer, fleet)
-    known = [*filter(None, [last]), *earlier_records(fleet)]
+    known = [*filter(None, [last]), *earlier_records(fleet, fleet.run.name)]
     if found and not last:  # the authority is from a backup, made before this run
         known.insert(0, found)
     elif found and found.may_have_begun and found.plan.digest not in {each.plan.digest for each in known}:

@@ -144,7 +144,7 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
 
 
 def _was_provisioned(fleet: Fleet, plan: Plan, out: Path) -> bool:
-    records = *filter(None, [last_record(fleet, plan.name)]), *earlier_records(fleet)
+    records = *filter(None, [last_record(fleet, plan.name)]), *earlier_records(fleet, plan.name)
     with suppress(BadInput):
         return any(each.plan == plan for each in records) or read_plan(observer_folder(out) / PLAN_FILE) == plan
     return False

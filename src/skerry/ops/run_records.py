@@ -100,9 +100,9 @@ def last_record(fleet: Fleet, name: str | None = None) -> Record | None:
     return read_file(path, _decode) if path.exists() else None
 
 
-def earlier_records(fleet: Fleet) -> list[Record]:
-    """Of the other plans that the fleet file's run has had, the latest first."""
-    paths = sorted(_plans_folder(fleet, fleet.run.name).glob("*.json"), key=lambda path: -path.stat().st_mtime_ns)
+def earlier_records(fleet: Fleet, name: str) -> list[Record]:
+    """Of the other plans that this run has had, the latest first."""
+    paths = sorted(_plans_folder(fleet, name).glob("*.json"), key=lambda path: -path.stat().st_mtime_ns)
     return [read_file(path, _decode) for path in paths]
 
 

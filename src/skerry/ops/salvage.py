@@ -25,7 +25,7 @@ from skerry.fleet.schema import site_index
 from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.provision import as_salvage, present_run, salvaged_in
-from skerry.ops.run_records import Record, authority_folder, last_record
+from skerry.ops.run_records import Record, authority_folder, earlier_records, last_record
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.options import LEAST_TRAINING_SHARE
 from skerry.planning.planner import plan_for
@@ -48,15 +48,16 @@ def plan_salvage(
     rosters = _with_budgets(stuck.plan, sites, budget)
     data = {site.name: site.data for site in fleet.sites} | stuck.inputs.data
     inputs = as_salvage(replace(stuck.inputs, data=data), fleet, stuck.plan)
-    if last := last_record(fleet, name):
-        is_of_this_run = last.inputs is None or last.inputs.salvages == inputs.salvages
-        if is_of_this_run and last.request.sites in rosters and last.starts_at(start):
-            return dataclasses.replace(last, inputs=inputs)
-        if last.may_have_begun:
-            raise BadInput(
-                f'--name: a run "{name}" began at {format_time(last.plan.start_unix_s)}. Repeat its options to write '
-                "its bundles again, or give this salvage a name of its own"
-            )
+    last = last_record(fleet, name)
+    for known in (*filter(None, [last]), *earlier_records(fleet, name)):
+        is_of_this_run = known.inputs is None or known.inputs.salvages == inputs.salvages
+        if is_of_this_run and known.request.sites in rosters and known.starts_at(start):
+            return dataclasses.replace(known, inputs=inputs)
+    if last and last.may_have_begun:
+        raise BadInput(
+            f'--name: a run "{name}" began at {format_time(last.plan.start_unix_s)}. Repeat its options to write '
+            "its bundles again, or give this salvage a name of its own"
+        )
     request, plan = _best([_request(stuck, name, start, roster) for roster in rosters])
     if stuck.plan.align and not plan.align:
         log.warning("The budget does not pay for aligning, so the salvage ends with the average. See --budget.")
