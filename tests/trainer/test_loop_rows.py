@@ -22,7 +22,9 @@ def test_withheld_rows_never_train_and_batches_keep_their_sizes(rows, drop_last)
     training, parts = split(loader)
     withheld = [*parts, *parts.judging()]
     assert rows_of(parts).isdisjoint(rows_of(parts.judging()))
-    assert parts.repeats >= sum(map(len, parts.judging())) / len(rows_of(parts.judging()))
+    copies = torch.cat(list(parts.judging())).unique(return_counts=True)[1]
+    assert parts.repeats == pytest.approx(float(copies @ copies / copies.sum()))
+    assert len(copies) == pytest.approx(min(0.12 * rows, 64), abs=2)
     trained = set().union(*(rows_of(training) for _ in range(10)))
     assert trained.isdisjoint(rows_of(withheld)) and trained | rows_of(withheld) == set(range(rows))
     assert len(rows_of(parts)) == pytest.approx(0.04 * rows, abs=1)

@@ -108,6 +108,8 @@ def test_small_sites_withhold_their_share_by_chance():
     counts = [len(withheld_rows(range(5), site=site, sites=1000, seed=1).steering) for site in range(1000)]
     assert max(counts) == 1
     assert 150 < sum(counts) < 250
+    counts = [len(withheld_rows(range(5), site=site, sites=1000, seed=1).untrained) for site in range(1000)]
+    assert max(counts) == 1 and 700 < sum(counts) < 900
     assert not any(len(withheld_rows(range(1), site=site, sites=1000, seed=1)[2]) for site in range(200))
 
 
