@@ -129,6 +129,14 @@ CASES = {
         ),
         {"t": (99, 32), "a": (W, 200), "b": (3, W)},
     ),
+    "a table that rescales its rows": (
+        lambda: Net(lambda m, x: m.a(m.t(x).mean(1)), t=nn.Embedding(99, 200, max_norm=1.0), a=L(200, 3)),
+        {},
+    ),
+    "a bag that rescales its rows": (
+        lambda: Net(lambda m, x: m.a(m.t(x)), t=nn.EmbeddingBag(99, 200, max_norm=1.0), a=L(200, 3)),
+        {},
+    ),
     "tables whose product is the output": (
         lambda: Net(lambda m, x: (m.a(x[:, 0]) * m.b(x[:, 1])).sum(1), a=nn.Embedding(99, 64), b=nn.Embedding(99, 64)),
         {},

@@ -5,13 +5,16 @@ the bytes and the arithmetic.
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
+import numpy as np
 
 from skerry.formats.layout import Layout
 from skerry.formats.plan import PLAN_VERSION, Plan
 from skerry.tensors.band import Band
-from skerry.tensors.fidelity import check_decoded, check_start, coarsest_step
+from skerry.tensors.decay import evened
+from skerry.tensors.fidelity import Unfit, check_decoded, check_start, coarsest_step, needed_step
 from skerry.tensors.floats import ChangeBand, ValueBand
 from skerry.tensors.grid import GridBand
 from skerry.tensors.grid_v1 import GridBandV1
@@ -100,12 +103,26 @@ class Codec:
     def _rounded(
         self, band: GridBand, state: State, initial: State, weight: int, grid_weight: float, room_bytes: int, seed: int
     ) -> list[Segment]:
+        """Where the state does not fit as it is, its decay is evened out, and its steps may be coarser than planned."""
+        most_bytes = _MOST_OVERFLOW * room_bytes + _OVERFLOW_BYTES
+
+        def checked(state: State, *, is_short: bool) -> list[Segment]:
+            tensors = [(tensor, state[tensor.name], initial[tensor.name]) for tensor in band.tensors]
+            planned = [coarsest_step(*each, self._bits) for each in tensors]
+            allowed = [needed_step(*each, self._bits) for each in tensors] if is_short else planned
+            rounding = Rounding(band, state, initial, seed, allowed)
+            segments, taken = rounding.segments(weight, grid_weight, room_bytes, most_bytes)
+            steps = np.clip(taken, planned, allowed).tolist()
+            _check(
+                band, segments, weight, state, initial, {t.name: s for t, s in zip(band.tensors, steps, strict=True)}
+            )
+            return segments
+
         state = {tensor.name: undecayed(state[tensor.name], initial[tensor.name]) for tensor in band.tensors}
-        steps = {t.name: coarsest_step(t, state[t.name], initial[t.name], self._bits) for t in band.tensors}
-        rounding = Rounding(band, state, initial, seed, [*steps.values()])
-        segments = rounding.segments(weight, grid_weight, room_bytes, _MOST_OVERFLOW * room_bytes + _OVERFLOW_BYTES)
-        _check(band, segments, weight, state, initial, steps)
-        return segments
+        with suppress(Unfit):
+            return checked(state, is_short=False)
+        state = {tensor.name: evened(tensor, state[tensor.name], initial[tensor.name]) for tensor in band.tensors}
+        return checked(state, is_short=True)
 
     def _by_band(self, pieces: Sequence[bytes]) -> list[tuple[Band, list[Segment]]]:
         decoded = [self._decode(piece) for piece in pieces]

@@ -12,6 +12,7 @@ from skerry.tensors.masks import HUGE, has_lost_sentinel, masks_in, unmasked
 
 SPARED_BITS = 5  # a step of 2 ** (5 - bits) times a tensor's change costs 2 or 3 bits a value fewer than the plan's
 MOST_BITS = 16
+NEEDED_BITS = 5  # precision beyond this is worth having, but no reason to exclude a site
 UNPLANNED_STEP = 2.0**-10  # of the change, in a large buffer that was planned as constant
 FINEST_STEP = 2.0**-29  # that the grid has, against the decay of a mask in the same tensor
 EXACT_TOLERANCE = 1e-4
@@ -34,6 +35,17 @@ def coarsest_step(tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any], b
     step: float = learned * (2 ** (SPARED_BITS - min(bits, MOST_BITS)) if tensor.moving else UNPLANNED_STEP)
     decay = 0.0 if masks is None else float(np.abs(difference(now[masks], before[masks])).max())
     return max(step, FINEST_STEP * min(decay, HUGE))
+
+
+def needed_step(tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any], bits: float) -> float:
+    """For a site that has no room for `coarsest_step`. What shrank a lot must not be drowned by its own change."""
+    planned, squares, changed = coarsest_step(tensor, now, before, bits), 0.0, 0
+    masks = masks_in(before)
+    for after, start in chunks(unmasked(now, masks), unmasked(before, masks)):
+        moved = after[after != start]
+        squares, changed = squares + float(np.square(moved, dtype=np.float64).sum()), changed + len(moved)
+    size = math.sqrt(squares / max(1, changed))
+    return max(planned, min(coarsest_step(tensor, now, before, NEEDED_BITS), size / 2))
 
 
 def check_start(tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any]) -> None:

@@ -20,9 +20,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.tensors.band import chunks
+from skerry.tensors.decay import can_fade, fade_of
 from skerry.tensors.fidelity import Unfit
 from skerry.tensors.grid import GridBand, Multiples, fade_unit
-from skerry.tensors.masks import HUGE, masks_in, unmasked
+from skerry.tensors.masks import masks_in, unmasked
 from skerry.tensors.planes import Segment
 from skerry.tensors.state import State
 
@@ -30,8 +31,7 @@ _GOLDEN = 0x9E3779B97F4A7C15  # 2 ** 64 over the golden ratio, whose multiples s
 _LEVELS_PER_BIT = 32
 _MOST_BITS = 31  # of the largest change; a finer grid would only spell out float32's own rounding
 _MOST_EXTRA_BITS = 8
-_SAMPLED_PIECES, _SAMPLED_VALUES = 16, 4096
-_FADE_SAVES = 0.1  # of a tensor's change, or it is not worth its bits
+_SAMPLED_PIECES = 16
 _LARGEST_FADE = 2.0**60
 
 
@@ -47,8 +47,8 @@ class Rounding:
             raise Unfit("its weights were not finite")
         self._units = [fade_unit(before) for before in self._initial]
         self._fades = [
-            _fade(change, before) if unit and not _has_huge_masks(before) else 0.0
-            for change, before, unit in zip(changes, self._initial, self._units, strict=True)
+            fade_of(change, before) if can_fade(before) else 0.0
+            for change, before in zip(changes, self._initial, strict=True)
         ]
         self._offsets = _offsets(band, state, initial, peaks)
         self._coarsest = np.log2(coarsest)
@@ -59,11 +59,14 @@ class Rounding:
         self._unplanned = moved & [not tensor.moving for tensor in band.tensors]
         self._coded: dict[int, dict[tuple[bytes, bytes], Segment]] = {}
 
-    def segments(self, weight: int, grid_weight: float, room_bytes: int, most_bytes: float) -> list[Segment]:
+    def segments(
+        self, weight: int, grid_weight: float, room_bytes: int, most_bytes: float
+    ) -> tuple[list[Segment], NDArray[np.float64]]:
         """On the grid that would fill `room_bytes` for a site of `grid_weight`, which is at least `weight`.
 
         Large buffers that were planned as constant and have changed come on top, or they could take all the room.
         If even the coarsest steps do not fit the room, they may take up to `most_bytes`.
+        Also gives a step for each tensor that none of its pieces exceeds.
         """
         pieces = range(self._band.pieces)
         stride = math.ceil(len(pieces) / _SAMPLED_PIECES)
@@ -87,7 +90,8 @@ class Rounding:
             level += 1
         if size_bytes(level, weight, pieces) > most_bytes:
             raise Unfit("the planned precision could not hold what it learned")
-        return [self._segment(piece, level, weight) for piece in pieces]
+        steps = np.exp2(np.maximum(level / _LEVELS_PER_BIT + self._offsets - math.log2(weight), self._finest) + 1)
+        return [self._segment(piece, level, weight) for piece in pieces], steps
 
     def _segment(self, piece: int, level: int, weight: float, *, planned_only: bool = False) -> Segment:
         """A small change of level changes few pieces, so the others are remembered."""
@@ -117,23 +121,6 @@ class Rounding:
         thresholds = np.random.default_rng(piece).random(count) + self._turn
         thresholds -= thresholds >= 1
         return thresholds
-
-
-def _fade(change: NDArray[Any], initial: NDArray[Any]) -> float:
-    """The multiple of the initial values that leaves the least change in all, which is a weighted median."""
-    places = np.random.default_rng(0).integers(len(change), size=min(len(change), _SAMPLED_VALUES))
-    places = places[initial[places] != 0]
-    if len(places) < _SAMPLED_VALUES // 4:
-        return 0.0
-    after, before = change[places].astype(np.float64), initial[places].astype(np.float64)
-    fade = float(np.quantile(after / before, 0.5, weights=np.abs(before), method="inverted_cdf"))
-    return fade if np.abs(after - fade * before).sum() < (1 - _FADE_SAVES) * np.abs(after).sum() else 0.0
-
-
-def _has_huge_masks(initial: NDArray[Any]) -> bool:
-    """A fade would move them too, and taking that back would cost more than it saves."""
-    masks = masks_in(initial)
-    return masks is not None and float(np.abs(initial[masks]).max()) >= HUGE
 
 
 def _offsets(band: GridBand, state: State, initial: State, peaks: NDArray[np.float64]) -> NDArray[np.float64]:
