@@ -5,10 +5,11 @@ from typing import Annotated
 
 from pydantic import Field
 
+from skerry.errors import BadInput
 from skerry.fleet.roster import Address, parse_address
 from skerry.fleet.schema import Table, from_text
 
-MOST_RELAYS = 4
+MOST_RELAYS = 4  # of a run that an earlier release planned
 SITE_PORT = 7400
 KEEPALIVE_S = 25  # many NATs forget a UDP flow after 30 s
 _OBSERVER_PLACE, _FIRST_SITE_PLACE = 9, 10
@@ -42,3 +43,12 @@ class OverlayTable(Table):
 
     def site_address(self, index: int) -> Address:
         return str(self.network[_FIRST_SITE_PLACE + index]), SITE_PORT
+
+
+def check_one_relay(table: OverlayTable | None) -> None:
+    """For a new plan. A run under way keeps its relays, since its plan cannot change."""
+    if table and len(table.relays) > 1:
+        raise BadInput(
+            f"overlay.relays: give one relay, not {len(table.relays)}. "
+            "With more, a relay's crash can leave Nebula's tunnels broken for good"
+        )

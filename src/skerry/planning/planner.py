@@ -7,6 +7,7 @@ import msgspec
 
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
+from skerry.fleet.overlay import check_one_relay
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
@@ -22,6 +23,7 @@ LEAST_ROWS = 16  # that hide one of them from a peer: see journal/small-sites.md
 
 def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:
     try:
+        check_one_relay(fleet.overlay)
         return plan_for(request_of(fleet, layout, initial_digest, parent))
     except BadInput as error:
         raise BadInput(f"{fleet.path}: {error}") from None
