@@ -8,7 +8,7 @@ import pytest
 from simulator.orders import give_order
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from skerry.merge.align.attendance import SLOW_SITES_EVERY
+from skerry.merge.align.attendance import SLOW_SITES_EVERY, Attendance
 from skerry.merge.align.steering import ORDERED, SHORT_OF_BYTES, STUCK
 from skerry.merge.align.trainer_port import Offer, TrainerPort
 from skerry.net.packets import Packets
@@ -361,3 +361,57 @@ def test_late_answers_do_not_move_a_right_clock():
                 fleet.run_for(60)
                 errors_s.append(abs(status(fleet, 0).clock_error_s))
         assert max(errors_s) < 0.1
+
+
+def run_until_absent(fleet, sites):
+    """In the log of site 0."""
+    deadline_s = fleet.now_s + HOUR_S
+    while log_of(fleet, 0).end.absent != set(sites):
+        fleet.run_for(0.1)
+        assert fleet.now_s < deadline_s
+
+
+def test_a_root_without_a_majority_finds_the_members_that_its_log_calls_absent():
+    with aligning(8) as (fleet, trouble):
+        first, second, ahead, behind = 0, 1, [2, 3, 4], [5, 6, 7]
+        run_to_pass(fleet, 3)
+        heal = trouble.isolate(ahead)
+        run_until_absent(fleet, ahead)
+        fleet.run_for(1)
+        heal()
+        heal = trouble.isolate(behind)
+        run_until_absent(fleet, behind)
+        fleet.run_for(1)
+        trouble.crash(first)
+        trouble.crash(second)
+        heal()
+        assert log_of(fleet, ahead[0]).end.absent == set(behind)
+        assert log_of(fleet, behind[0]).end.absent == set(ahead)
+        assert has_all_passes(fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="members that count as absent relay for nobody")
+def test_the_passes_go_round_a_broken_link_to_the_only_member_of_a_cell_that_counts_as_present():
+    with aligning(8, cell_size=4, width=2) as (fleet, trouble):
+        (head, *_), (other, *returning) = fleet.plan.cells
+        run_to_pass(fleet, 3)
+        with mock.patch.object(Attendance, "_asks_to_return", lambda _: False):  # as after several absences
+            for count, site in enumerate(returning, 1):
+                heal = trouble.isolate([site])
+                run_until_absent(fleet, returning[:count])
+                heal()
+                fleet.run_for(1)
+        trouble.isolate([head], [other])
+        contributors(fleet)
+        assert fleet.finals[0].manifest.corrections and has_all_passes(fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="passes count as made whoever missed them")
+def test_a_reason_is_named_if_three_sites_of_eight_miss_nearly_all_passes():
+    with aligning(8) as (fleet, trouble):
+        run_to_pass(fleet, 3)
+        heal = trouble.isolate([5, 6, 7])
+        run_to(fleet, "aligned")
+        heal()
+        contributors(fleet)
+        assert fleet.finals[0].manifest.cut_short

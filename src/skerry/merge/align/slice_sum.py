@@ -11,6 +11,7 @@ A broken connection loses only what was in the air: the parent keeps the addend 
 It first asks a member that may have the total, and lets a parent with a lower index dial first.
 
 A root makes a total only from a majority of the turn's members. The smaller side of a partition therefore waits.
+Meanwhile it polls members that its log calls absent: they may have gone on, and call it absent in turn.
 """
 
 import asyncio
@@ -59,6 +60,7 @@ class SliceSum:
         self._lagging, self._polling = set[int](), set[int]()
         self._has_news = self._resend = self._is_lost = False
         self._sent_to: int | None = None
+        self._lacks_quorum = False  # as the root
         self._changed = Signal()
         self._signals = self._changed, self._peers.changed
         self.total: Total | None = None
@@ -120,13 +122,14 @@ class SliceSum:
     async def _climb(self) -> None:
         context, signals, was_stalled = self._round.context, self._signals, False
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
-            self._has_news = self._resend = self._is_lost = False
+            self._has_news = self._resend = self._is_lost = self._lacks_quorum = False
             parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
             addend = await self._round.add(self._name, self._distinct(), parent is None)
             if parent is not None:
                 await race(self._send(parent, addend), until(partial(self._must_send_again, parent), *signals))
             elif _sites_in(addend) < self._round.quorum:
-                was_stalled = True
+                was_stalled = self._lacks_quorum = True
+                self._changed.fire()
                 if not self._has_news:
                     await change(*signals)
             elif was_stalled:  # each side of a healed partition has a root, and both may gain a majority at once
@@ -221,6 +224,8 @@ class SliceSum:
         peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
         if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
             peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
+        if self._lacks_quorum:
+            peers.update(islice(filter(self._is_usable, self._tree.guests()), CANDIDATES_POLLED))
         return set(filter(self._peers.is_up, peers - polled))
 
     async def _poll(self, peer: int) -> None:

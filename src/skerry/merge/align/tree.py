@@ -72,6 +72,11 @@ class Tree:
                 if not is_usable(other):
                     tops += self._children(other)
 
+    def guests(self) -> Iterator[int]:
+        """Each slice begins with another."""
+        sites = [site for cell in self._topology.cells for site in cell if site in self._guests]
+        return iter(rotated(sites, self._slice))
+
     def _children(self, site: int) -> list[int]:
         order = self._order(site)
         children = self._under(order, order.index(site))
