@@ -116,12 +116,12 @@ No run gave two models, a wrong average, a final model other than the average pl
 | 23 | `align-aborts`, `resets`, `aborts-and-crashes`, seed 7101 | With connections breaking now and then, aligning stood still, once for 15 minutes, and **there was no final model**. This is finding 15, which the deadline had hidden | Fixed: a broken call is made again |
 | 24 | `finish-on-one-side`, seed 7101; `siege`, `knocking` and `knocking-bare`, seed 8233 | **The final model was 0.9 to 4.0 points below its own average.** These fleets withhold 26 to 58 rows, on which it seemed 7 to 10 points better. The best pass is picked on the rows that then judge it | Fixed in `e670d69`: few rows must show a clear lead. Such fleets now seal none |
 | 25 | `turn-rivals`, seeds 7101 and 8233 | Two of three cells could not reach each other, so one was skipped to the end. That is named, and cost 2.0 and 2.2 points against the twin. A cell lost for good cost 1.5 and 2.5 | Fixed in `718ef09`: 0.5 on seed 11327. A lost cell still cost 2.2, and is named |
-| 26 | `align-running-low`, seed 8233 | The seal chose none on 47 rows, though the candidate was 2 points better. This is the other side of finding 24 | **Open,** and now the rule: it failed again on seed 11327 |
+| 26 | `align-running-low`, seed 8233 | The seal chose none on 47 rows, though the candidate was 2 points better. This is the other side of finding 24 | **Open,** and now the rule: it failed again on seed 11327. That seed passed in one run since the seal was changed |
 | 27 | `turn-cut-off`, seed 9417 | A dark cell cost two turns, so the fleet made 379 of 561 passes and ended 1.3 points below its twin, and **no reason was named**. The closing stopped for lack of gain, which clears any earlier reason | Fixed in `718ef09` |
 | 28 | `turn-rot`, seed 10302 | The trainer's copy of the average had no digest. Once it had rotted, the trainer worked on it, and crashed in each later turn. Both files were right | Fixed in `aab9186` |
-| 29 | `seal-proposers`, seed 11327 | Two of the three struck sites shared a cell of four. **Nothing was sealed in 240 s,** though running sites had 68% of the weight. By reading, a cell without a quorum adds no scores, and the other cells had 45%. Judging would then wait its ten minutes and seal none, which costs 7 points here. That end was not seen | **Open** |
-| 30 | `seal-weight-away`, seed 11327 | Three of eight sites, with over half of the weight, were cut off from pass 13 until the seal. The rest waited three minutes and made all passes. The model ended **3.0 points below its twin, with no reason named** | **Open** |
-| 31 | `two-copies`, seed 11327 | Both copies of two sites entered the closing. It made one pass in 100 s. The spare copies then exited, and for 135 s more all eight waited for "a majority of members, for pass 2". **There was no final model** when the rig gave up. The cause is unknown | **Open** |
+| 29 | `seal-proposers`, seed 11327 | Two of the three struck sites shared a cell of four. **Nothing was sealed in 240 s,** though running sites had 68% of the weight. By reading, a cell without a quorum adds no scores, and the other cells had 45%. Judging would then wait its ten minutes and seal none, which costs 7 points here. That end was not seen | [Fixed](bug-01-the-seal-waits-for-trainers.md), and that seed passes |
+| 30 | `seal-weight-away`, seed 11327 | Three of eight sites, with over half of the weight, were cut off from pass 13 until the seal. The rest waited three minutes and made all passes. The model ended **3.0 points below its twin, with no reason named** | **Open:** 2.9 points since the seal was changed |
+| 31 | `two-copies`, seed 11327 | Both copies of two sites entered the closing. It made one pass in 100 s. The spare copies then exited, and for 135 s more all eight waited for "a majority of members, for pass 2". **There was no final model** when the rig gave up. | **Open:** [three causes](bug-absent-on-both-sides.md), of which one is fixed |
 
 | Run | Result |
 | --- | --- |
