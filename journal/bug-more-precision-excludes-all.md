@@ -14,9 +14,6 @@ where the fade would, if they have not grown and are near there. The steps may t
 that changed. The finest grid that fits is taken, and the decoded contribution is checked against that grid. Learning outside the core, and rows that shrank
 far more than the others, are still refused. A contribution that passed before has the same bytes.
 
-The new test of tracing also showed that a made-up batch rescaled rows of such a table, so a plan's initial weights were not those that sites build.
-A trial pass now puts an `Embedding` or `EmbeddingBag` with `max_norm` back. A bare call of `F.embedding` with it is not covered.
-
 **Tries that failed.** Rounding to the nearest multiple outside the core still refused a table of which some rows had decayed by 4%.
 Allowing the steps of 5 bits with no other limit passed a table with errors of 0.73 in values of 0.06.
 
