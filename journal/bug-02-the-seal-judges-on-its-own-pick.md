@@ -34,4 +34,6 @@ Two more faults of the kind turned up:
 **Tests.** In `tests/trainer/test_judging.py`: `test_a_model_that_suits_only_the_rows_that_picked_it_does_not_ship`, `test_a_fleet_of_700_rows_does_not_throw_away_a_gain_of_14_points`
 and `test_rows_that_only_fill_up_a_batch_are_no_more_evidence`. `test_withheld.py::test_no_row_that_has_trained_is_withheld_once_more_are_added`.
 
+The bar's own test moved with it: at 400 rows, a lower loss with no lead in errors now ships.
+
 **Cost.** A site trains on up to 8% fewer rows than it has, or 16% in a tiny fleet, where it was 4%. The latecomers' average fell from 81.6 to 79.8. Windows have half as many rows to steer by. The table does not count those costs.

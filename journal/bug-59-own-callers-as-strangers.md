@@ -18,3 +18,5 @@ claim at that address, for a bounded time, and only while the bytes are lacking.
 
 **Cost.** Two more sockets. A look that must pause ends in a timeout, not at once. A SYN that has lost its payload cannot be told from
 a stranger's at the same address, or from a paused caller's, so on such a path `finish` waits out the pause of `status`.
+
+The first test of `tests/ops/test_steering.py` now uses up every site's allowance by snapshots, since a look at a spent site waits for a timeout. Its assertions are the same.

@@ -7,7 +7,7 @@ SABOTAGE = {1: "raise 20", 2: "hang 20", 4: "nan 20", 5: "explode 20"}
 
 def killed_in_training(stage):
     """Without gossip, a site that is killed five times freezes the same bits as in an undisturbed twin run."""
-    settings = {"sites": 4, "gossip": "none", "precision": "lossless", "budget": "14 models", "duration_s": 200}
+    settings = {"sites": 4, "gossip": "none", "precision": "lossless", "budget": "14 models", "duration_s": 184}
     twin = stage.fleet("twin", steps=400, **settings)
     twin.start()
     fleet = stage.fleet(steps=400, **settings)

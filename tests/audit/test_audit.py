@@ -8,7 +8,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from audit import runner
-from audit.checks import arithmetic, conduct, violations
+from audit.checks import accuracy, arithmetic, conduct, violations
 from audit.record import Record, read_metadata
 
 pytestmark = [
@@ -160,9 +160,13 @@ def blunt(_, tensors):
 
 
 def trail_the_average(record):
-    """From the average itself, since a blunted final model may still be far better than that."""
-    average = load_file(record.averages[0])
-    rewrite(record.finals, lambda _, tensors: tensors.update(average, **{"5.weight": -average["5.weight"]}))
+    """By just over 2 points, from the average itself: a blunted final model may still be far better than that."""
+    average, wanted = load_file(record.averages[0]), accuracy.hits(record.averages[0]).mean() - 2
+    for raised in np.geomspace(0.001, 100, 100):
+        bias = average["5.bias"] + np.float32([raised, 0, 0, 0])
+        rewrite(record.finals, lambda _, tensors, bias=bias: tensors.update(average, **{"5.bias": bias}))
+        if accuracy.hits(record.finals[0]).mean() < wanted:
+            return
 
 
 def trail_a_twin(record):

@@ -2,6 +2,7 @@ import asyncio
 import dataclasses
 import random
 import socket
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -139,6 +140,23 @@ async def test_strangers_use_up_only_their_allowance_and_keep_no_peer_out(tmp_pa
         assert a.meter.spent.total() == a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
         assert await b.ask(0) == b"ping"
         assert len(a.events) == 1
+
+
+@on_loop
+async def test_a_flood_of_strangers_spares_connections_and_dials(tmp_path):
+    async with fleet_of(tmp_path, sites=3) as fleet:
+        a, b, _ = await fleet.start_all()
+        await b.ask(0)
+        a.meter.caps[Purpose.STRANGERS] = STRANGERS_CAP
+        answered = 0
+        with suppress(TimeoutError):  # the one visitor that fits in the queue waits in vain
+            while await asyncio.wait_for(knock(fleet.addresses[0], bytes(500)), 3) is not None:
+                answered += 1
+        await until(lambda: not a.transport._connector._unproven)
+        assert answered
+        assert [await knock(fleet.addresses[0], bytes(500)) for _ in range(3)] == [None] * 3
+        assert a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
+        assert await b.ask(0) == await a.ask(2) == b"ping"
 
 
 @on_loop

@@ -37,7 +37,19 @@ def random_state(rng, around, scale):
 
 
 @pytest.mark.parametrize(
-    ("precision", "version"), [("lossless", 3), (1.0, 3), (3.0, 3), (24.0, 3), (3.0, 2), (24.0, 2), (3.0, 1), (24.0, 1)]
+    ("precision", "version"),
+    [
+        ("lossless", 3),
+        (1.0, 3),
+        (3.0, 3),
+        (24.0, 3),
+        ("lossless", 2),
+        (1.0, 2),
+        (3.0, 2),
+        (24.0, 2),
+        (3.0, 1),
+        (24.0, 1),
+    ],
 )
 @pytest.mark.parametrize(
     "weights", [[5, 900, 31, 64, 1, 77], [1, 10**15, 3, 10**9, 1, 2]], ids=["even", "over 64 bits"]

@@ -97,7 +97,7 @@ def test_lossless_equals_a_plain_loop(weights, pieces, seed):
     st.integers(1, 200),
 )
 @pytest.mark.parametrize("version", [2, 3])
-def test_rounded_sums_are_exact_whatever_the_weights_and_scales(version, sites, bits, pieces, size):
+def test_sums_follow_their_formats_rule_to_the_bit_whatever_the_weights_and_scales(version, sites, bits, pieces, size):
     layout = Layout((TensorSpec("w", (size,), "float64"),))
     codec, initial = Codec(layout, bits, pieces, version=version), {"w": np.zeros(size)}
     weights = [weight for weight, _ in sites]

@@ -124,7 +124,14 @@ def leading(standard_errors, rows, loss=0.5, **others):
 
 @pytest.mark.parametrize(
     ("rows", "loss", "too_little", "enough"),
-    [(24, 0.5, 1.8, 2.1), (24, 1.5, 3.9, 4.1), (144, 0.5, 0.0, 0.5), (8192, 0.5, -1.0, 0.0), (8192, 1.5, 1.0, 2.0)],
+    [
+        (24, 0.5, 1.8, 2.1),
+        (24, 1.5, 3.9, 4.1),
+        (144, 0.5, 0.0, 0.5),
+        (400, 0.5, -0.3, -0.1),
+        (8192, 0.5, -1.0, 0.0),
+        (8192, 1.5, 1.0, 2.0),
+    ],
 )
 def test_the_fewer_the_rows_the_clearer_a_lead_must_be(rows, loss, too_little, enough):
     assert not leading(too_little, rows, loss).improves and leading(enough, rows, loss).improves

@@ -213,6 +213,16 @@ def test_with_a_loss_the_loop_gets_no_batch_for_gradients(is_running):
     assert aligner.withheld.keys() == {0, 8}
 
 
+@pytest.mark.parametrize("task", ["settle", "score"])
+def test_with_a_loss_a_running_loop_gets_only_a_few_batches_and_they_change_nothing(task):
+    model, steps = new_model(), []
+    optimizer = torch.optim.SGD(model.parameters())
+    gradients, loop = gradients_of(model, trained(model, optimizer, plain), BATCHES, loss=loss_of)
+    drive(loop, getattr(gradients, task)(), lambda *arguments: steps.append(plain(*arguments)), optimizer)
+    assert 0 < len(steps) <= 8
+    torch.testing.assert_close(model.state_dict(), new_model().state_dict(), rtol=0, atol=0)
+
+
 @pytest.mark.parametrize(("body", "loss"), [(plain, None), (clamping, loss_of)])
 def test_a_loop_that_has_left_takes_no_part_if_it_is_needed(body, loss):
     model, aligner = new_model(), Recorder(None, wanted_rows=32)

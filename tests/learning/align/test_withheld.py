@@ -45,6 +45,7 @@ def test_withheld_windows_of_a_long_series_share_no_reading_with_those_that_are_
     steering, judging, untrained = withheld_rows(data, site=0, sites=16, seed=1)
     trained, withheld = np.setdiff1d(np.arange(len(data)), untrained), steering + judging
     assert np.abs(np.array(steering)[:, None] - judging).min() >= 30 // step
+    assert min(len(steering), len(judging)) >= 24
     assert len(withheld) >= 32 and len(trained) > 4500
     assert np.abs(trained[:, None] - withheld).min() == 30 // step
 
