@@ -50,7 +50,7 @@ def initial_model(
     model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
     sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
     twin, parent = _build_seeded(task, seed + 1), parent_of(model, init_from)
-    loaded, built = _loaded_weights(model, twin), copy.deepcopy(state_of(model))  # a forward pass may change weights
+    loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
     layout = traced(layout_of(model), model, task.loss, [partial(_first_batch, source) for source in sources])
@@ -62,7 +62,7 @@ def initial_model(
         given = {name: measured[name] for name in given.keys() & measured.keys()}
     scalings = (replace(each, given=given.get(each.name, ())) for each in layout.scalings)
     layout = layout.with_scalings(each for each in scalings if each.given or each.weights[0][0] not in loaded)
-    state = parent.state(layout) if parent else unfold(layout, built, {})
+    state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
     return model
 

@@ -6,7 +6,7 @@ from itertools import zip_longest
 from torch import nn
 
 from skerry.daemon.folder import StateFolder
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.storage.records import Record
@@ -38,6 +38,8 @@ def build_model(bundle: Bundle, task: Task) -> nn.Module:
         if (initial := folder.initial_weights(plan)) is None:
             model = planned_model(bundle, task)
             write_state(folder.initial, plan.layout, state_of(model))
+            if folder.initial_weights(plan) is None:
+                raise RunFailed(f"the initial weights that it wrote to {folder.initial.name} read back as other ones")
         else:
             model = unconverted_model(task, plan.seed)
             _convert_checked(bundle, task, model, f"{task.name}: the model", lambda: initial)

@@ -41,7 +41,7 @@ def may_differ_by_choice(model: nn.Module) -> set[str]:
 
 def changing_tensors(model: nn.Module, calls: Iterable[Call], batch: Any) -> set[str]:
     """Raises `BadInput` for a change that no average could follow."""
-    trained = {weight: weight.detach().clone() for weight in model.parameters() if weight.requires_grad}
+    trained = dict.fromkeys(weight for weight in model.parameters() if weight.requires_grad)
     state = model.state_dict(keep_vars=True)
     before = {name: tensor.detach().clone() for name, tensor in state.items() if tensor not in trained}
     with trial_pass(model, training=True):
@@ -51,8 +51,6 @@ def changing_tensors(model: nn.Module, calls: Iterable[Call], batch: Any) -> set
             with suppress(Exception):
                 call(model, batch)
         after = {name: tensor.clone() for name, tensor in model.state_dict().items() if name not in trained}
-    for weight, values in trained.items():
-        weight.data.copy_(values)
     for name in sorted(after.keys() - state.keys()) + [n for n, old in before.items() if after[n].shape != old.shape]:
         raise BadInput(
             f"Training creates or resizes the model's {name}, so it cannot be averaged. "

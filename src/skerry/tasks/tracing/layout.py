@@ -15,6 +15,7 @@ from skerry.tasks.tracing.examples import example_of, labels_for, search
 from skerry.tasks.tracing.passes import MODES, Call, calls_of, first_weight, made_up, trial_pass
 from skerry.tasks.tracing.probe import make_probe
 from skerry.tasks.tracing.recorder import Recorder
+from skerry.tasks.tracing.rewrites import rewritten_weights
 from skerry.tasks.tracing.scalings import scalings, stated_scalings
 from skerry.tasks.tracing.wiring import Wiring
 
@@ -33,7 +34,8 @@ def traced(layout: Layout, model: nn.Module, loss: Loss | None = None, readers: 
         for integers in INTEGERS:
             try:
                 calls, passes = _record(model, loss, example, integers, needs_loss)
-                wiring = Wiring(model, passes)
+                batch = made_up(example, integers, first_weight(model))
+                wiring = Wiring(model, passes, rewritten_weights(model, calls, batch))
                 scaled = scalings(model, wiring, dict(copies))
                 structure = Structure(wiring.cuts(), wiring.norms(), copies, scalings=scaled)
             except Exception as error:

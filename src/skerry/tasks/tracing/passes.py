@@ -64,12 +64,9 @@ def first_weight(model: nn.Module) -> Tensor:
 
 @contextmanager
 def trial_pass(model: nn.Module, *, training: bool) -> Iterator[None]:
-    """Afterwards the model has its attributes, buffers and frozen weights back, and torch its random state."""
+    """Afterwards the model has its attributes, buffers and weights back, and torch its random state."""
     modes = [(module, dict(vars(module)), dict(module._buffers)) for module in model.modules()]
-    untrained = [*model.buffers(), *(weight for weight in model.parameters() if not weight.requires_grad)]
-    tables = [module for module in model.modules() if isinstance(module, nn.Embedding | nn.EmbeddingBag)]
-    rescaled = [table.weight for table in tables if table.max_norm]  # in place, by every lookup
-    kept = [(tensor, tensor.detach().clone()) for tensor in (*untrained, *rescaled)]
+    kept = [(tensor, tensor.detach().clone()) for tensor in (*model.buffers(), *model.parameters())]
     with ExitStack() as stack:
         stack.enter_context(torch.random.fork_rng(devices=[]))
         stack.enter_context(warnings.catch_warnings(action="ignore"))

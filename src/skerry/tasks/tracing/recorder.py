@@ -78,8 +78,7 @@ class Recorder(TorchFunctionMode):
             self.reads.append(Port(args[0].clone(), axis, cuttable, self._modules[-1], is_first=is_first))
             return self._write(result, axis, cuttable)
         if func in TABLES:
-            # `max_norm` rescales whole rows, and a contribution has no room for that outside a core.
-            is_free = isinstance(args[1], nn.Parameter) and not (kwargs.get("sparse") or kwargs.get("max_norm"))
+            is_free = isinstance(args[1], nn.Parameter) and not kwargs.get("sparse")
             return self._write(result, -1, args[1] if is_free else None, table=True)
         if func in DENSE or func in OTHER_LAYERS:
             module = self._modules[-1]

@@ -27,7 +27,7 @@ class Sources:
 
 
 class Wiring:
-    def __init__(self, model: nn.Module, passes: Sequence[Recorder]) -> None:
+    def __init__(self, model: nn.Module, passes: Sequence[Recorder], rewritten: set[nn.Parameter]) -> None:
         self._model, self._passes = model, passes
         self._trained = [weight for weight in model.parameters() if weight.requires_grad]
         self._random = torch.Generator().manual_seed(0)
@@ -37,6 +37,7 @@ class Wiring:
         self.writes = [write for each in passes for write in each.writes]
         # A weight that is also used as a plain tensor, as in a tied decoder. A penalty in the loss does not count.
         self.reused = {weight for sources in (*self.reads.values(), *self.outputs) for weight in sources.parameters}
+        self.reused |= rewritten
 
     def cuts(self) -> tuple[Cut, ...]:
         ends = {write.weight for sources in (*self.outputs, *self.losses) for write in sources.writes}

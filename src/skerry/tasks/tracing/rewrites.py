@@ -1,0 +1,45 @@
+"""Which trained weights a forward pass writes to, as a lookup with `max_norm` or a layer that bounds itself does.
+
+Such a weight cannot be cut, since a contribution has no room for changes outside a core. Nor can other units be folded
+into it, since the bound would then act on other values. A bound may not be reached yet, so every write counts.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
+
+from skerry.tasks.tracing.passes import Call, trial_pass
+
+
+def rewritten_weights(model: nn.Module, calls: Iterable[Call], batch: Any) -> set[nn.Parameter]:
+    before, watch = {weight: weight.data for weight in model.parameters() if weight.requires_grad}, _WriteWatch()
+    with trial_pass(model, training=True), watch:
+        for call in calls:
+            with suppress(Exception):
+                call(model, batch)
+    return {w for w, old in before.items() if _memory(old) in watch.written or _memory(old) != _memory(w)}
+
+
+class _WriteWatch(TorchDispatchMode):
+    def __init__(self) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.written: set[int] = set()
+
+    def __torch_dispatch__(
+        self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
+    ) -> Any:
+        arguments = func._schema.arguments
+        given = {each.name: value for each, value in zip(arguments, args, strict=False)} | dict(kwargs or {})
+        outputs = (each.name for each in arguments if each.alias_info and each.alias_info.is_write)
+        targets = tree_leaves([given.get(name) for name in outputs])
+        self.written |= {_memory(each) for each in targets if isinstance(each, Tensor) and each.layout == torch.strided}
+        return func(*args, **(kwargs or {}))
+
+
+def _memory(tensor: Tensor) -> int:
+    return tensor.untyped_storage().data_ptr()
