@@ -147,6 +147,7 @@ def test_an_upgrade_step_in_mid_run_keeps_the_plan_or_is_refused(stored, table, 
     assert Bundle.open(project / "again/observer").plan == plan
 
 
+@pytest.mark.parametrize("stored", ["0.2.1", "0.3.0"], indirect=True)
 def test_a_run_of_an_earlier_release_is_not_refused_for_its_raw_readings(stored, monkeypatch):  # noqa: F811
     def refuse(*_):
         raise BadInput("the readings are in raw units")
@@ -171,6 +172,7 @@ def test_a_model_that_is_mended_before_the_start_is_traced_anew(project):
     assert plans[0].layout.untraced and plans[1].layout.scalings and plans[2] == plans[0]
 
 
+@pytest.mark.parametrize("stored", ["0.2.1", "0.3.0"], indirect=True)
 def test_a_parent_of_an_earlier_release_is_not_scored_on_rows_that_it_trained_on(stored):  # noqa: F811
     project = stored / "finished"
     edit(project / "fleet.toml", '"stored"', '"next"')

@@ -4,11 +4,11 @@ Run it with that release's skerry installed: `python tests/stored/make.py tests/
 The archive holds one small run of five sites, copied at these moments:
 
     training/   stopped halfway through training; one site was killed, and the others got SIGTERM
-    aligning/   killed after some passes, with the fifth site away since before the cutoff (not in 0.2.1)
-    merge/      killed with three contributions decided, one frozen, and the fifth site still away
+    merge/      killed with three contributions decided, one frozen, and the fifth site away since before the cutoff
+    aligning/   killed after some passes (not in 0.2.1)
     finished/   after the end, with the fetched folder in result/
 
-The order of the moments is that of 0.3.0, which aligned before the commit. Its features are in raw units.
+Its features are in raw units. 0.3.0 aligned before the commit, so its aligning/ is before merge/, with four sites.
 """
 
 import json
@@ -98,14 +98,14 @@ def run():
     keep("training")
 
     nodes = start(*SITES[:4])
-    wait_for(lambda status: (status["site"].get("align") or {}).get("passes", 0) > 10, SITES[:1])
-    stop(nodes, kill=True)
-    keep("aligning")
-
-    nodes = start(*SITES[:4])
     wait_for(lambda status: status["site"]["outcome"] == "contributed", SITES[:3])
     stop(nodes, kill=True)
     keep("merge")
+
+    nodes = start(*SITES)
+    wait_for(lambda status: (status["site"].get("align") or {}).get("passes", 0) > 10, SITES[:1])
+    stop(nodes, kill=True)
+    keep("aligning")
 
     nodes = start(*SITES)
     wait_for(lambda status: status["score"], SITES)
@@ -122,7 +122,7 @@ def main(archive):
         run()
         os.chdir(folder)
         with tarfile.open(archive, "w:xz", preset=9) as tar:
-            for moment in ("training", "aligning", "merge", "finished"):
+            for moment in ("training", "merge", "aligning", "finished"):
                 tar.add(moment)
 
 
