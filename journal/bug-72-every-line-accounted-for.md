@@ -24,3 +24,4 @@ first for comments cut into quoted cells. Both now have tests.
 **What a second independent test found.** Rows that began with a ticket such as `#4001` were left out as
 comments, and rows whose unread times began with a month as totals. Both are rows now, with tests in `test_lines.py`.
 The first remedy for the second let `Total day 3` through, so totals are now known by standing in short runs.
+That let long runs of totals through: see [totals in a row](bug-many-totals-train-as-rows.md).

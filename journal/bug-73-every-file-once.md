@@ -22,3 +22,4 @@ that would flatten the classes' shares (`test_equal_readings_of_one_date_are_no_
 time now keeps as many readings as times usually have (`test_turbines_that_all_stand_still_are_no_copies`).
 The first remedy thinned only times with a multiple of that count, which let a doubled export of events through. It now
 applies only where all of a time's readings are equal.
+Both rules are gone: see [equal readings](bug-equal-readings-thinned.md).

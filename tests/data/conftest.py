@@ -1,6 +1,6 @@
 import pytest
 
-from skerry.data import delimited, sources, timeline
+from skerry.data import delimited, snapshot, sources, timeline
 
 
 @pytest.fixture(autouse=True)
@@ -10,3 +10,5 @@ def small_chunks_and_own_cache(tmp_path_factory, monkeypatch):
     monkeypatch.setattr(delimited, "BLOCK_CHARACTERS", 2000)
     monkeypatch.setattr(delimited, "MOST_HEAD_LINES", 50)
     monkeypatch.setattr(timeline, "PART_BYTES", 2000)
+    monkeypatch.setattr(snapshot, "QUIET_S", 0.01)
+    monkeypatch.setattr(snapshot, "SHRUNK_QUIET_S", 0.02)

@@ -63,7 +63,8 @@ class Site:
                 struck = "# " + line(cells | {"remark": ""})
                 gap, total = line(cells | {"wind": "NaN"}), line({"time": "Subtotal", "wind": "9", "power": "9"})
                 body.append(self.random.choice([struck, header, delimiter * 4, gap, *[total] * (not self.has_time)]))
-        body += [line({"time": "Total", "wind": "99999", "power": "99999"})] * self.maybe()
+        totals = self.random.choice([1, 2, 12, 250]) * self.maybe()
+        body += [line({"time": "Total", "wind": "99999", "power": "99999"})] * totals
         lines = [*titles, header, *units, *body]
         if self.maybe(0.03):
             lines.sort()

@@ -7,13 +7,14 @@ import pickle
 import warnings
 import zipfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 
 from skerry import read_rows
-from skerry.data import columns
+from skerry.data import columns, snapshot
 from skerry.errors import BadInput
 
 
@@ -135,8 +136,33 @@ def test_a_log_that_grows_is_read_to_its_last_whole_line(tmp_path, while_reading
 
     (path := tmp_path / "log").write_text(table(range(9)) + "10")
     while_reading.append(go_on)
-    assert numbers(read(tmp_path, features=["time"])) == list(range(9))
+    assert numbers(rows := read(tmp_path, features=["time"])) == list(range(9))
+    assert "files that grew during the read" in rows.notes[0]
     assert numbers(read(tmp_path, features=["time"])) == [*range(9), 1033]
+
+
+@pytest.mark.parametrize("began", ["before the read", "during the read"])
+def test_an_export_that_is_written_meanwhile_is_read_whole(tmp_path, while_reading, monkeypatch, began):
+    pieces = [table(range(first, first + 2000), "" if first else "time,n,y\n") for first in range(0, 10_000, 2000)]
+    path, clock = tmp_path / "a.csv", SimpleNamespace(now=0.0)
+
+    def write_on(mode="a"):
+        with path.open(mode) as file:
+            file.writelines(pieces[:1])
+        del pieces[:1]
+
+    def sleep(seconds):
+        clock.now += seconds
+        write_on()
+
+    monkeypatch.setattr(snapshot, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=sleep), raising=False)
+    if began == "before the read":
+        write_on("w")
+        while_reading.append(write_on)
+    else:
+        path.write_text("".join(pieces))
+        while_reading.append(lambda: write_on("w"))
+    assert numbers(read(tmp_path)) == list(range(10_000))
 
 
 def test_a_file_of_the_same_size_and_time_may_be_another(tmp_path):
@@ -158,8 +184,8 @@ def test_rows_stay_the_same_when_a_newer_copy_takes_their_place(tmp_path):
 
 
 def test_turbines_that_all_stand_still_are_no_copies(tmp_path):
-    text = "".join(f"{time},{(3 * time + n) * bool(time % 5)},0\n" for time in range(1, 20) for n in range(3))
-    (tmp_path / "a.csv").write_text("time,n,y\n" + text)
+    text = "".join(f"{time},{(3 * time + n) * bool(time % 5)},0,{n}\n" for time in range(1, 20) for n in range(3))
+    (tmp_path / "a.csv").write_text("time,n,y,turbine\n" + text)
     assert len(read(tmp_path, time="time")) == 57
 
 

@@ -136,7 +136,6 @@ def test_a_title_that_a_spreadsheet_has_padded_is_no_row(tmp_path):
     assert winds(read(tmp_path, "Rated power,3600,\nturbine,wind,power\nA,7,1\n")) == [7]
 
 
-@pytest.mark.xfail(strict=True, reason="a header that shares no name with names= looks like a row of units")
 def test_a_header_in_other_words_does_not_swap_the_columns_of_names(tmp_path):
     with pytest.raises(BadInput):
         read(tmp_path, "Leistung,Windgeschwindigkeit\n1012,7\n", names=["wind", "power"])
@@ -145,3 +144,56 @@ def test_a_header_in_other_words_does_not_swap_the_columns_of_names(tmp_path):
 def test_numbered_subtotals_are_no_readings(tmp_path):
     text = "".join(f"{lines(range(20 * day, 20 * day + 20))}Total day {day},999,999\n" for day in range(30))
     assert winds(read(tmp_path, HEADER + text)) == list(range(600))
+
+
+def test_a_header_must_confirm_the_place_of_each_name_that_is_read(tmp_path):
+    names = ["time", "wind", "power"]
+    with pytest.raises(BadInput, match="another order than names="):
+        read(tmp_path, "time,Leistung,Geschwindigkeit\n" + lines(range(3)), names=names)
+    for top in ("Zeit,Wind (m/s),Power (kW)\n,m/s,kW", "time,wind,kW", "# Zeit,Geschwindigkeit,Leistung"):
+        assert winds(read(tmp_path, f"{top}\n{lines(range(3))}", names=names)) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("totals", [2, 12, 300])
+@pytest.mark.parametrize(
+    ("header", "row", "total"),
+    [
+        ("time", "2026-03-01 00:00", "Total"),
+        ("time", "2026-03-01 00:00", "Total WTG 7"),
+        ("farm,time", "North,2026-03-01 00:00", "Subtotal,"),
+        ("number", "17", "Sum"),
+        ("turbine", "WTG1", "Grand total"),
+    ],
+)
+def test_any_number_of_totals_are_left_out_and_counted(tmp_path, header, row, total, totals):
+    part = f"{row},1,1\n" * 100 + f"{total},99,99\n" * totals
+    rows = read(tmp_path, f"{header},wind,power\n{part}{part}")
+    assert winds(rows) == [1] * 200
+    assert rows.notes == [f"lines that are unlike the rows, such as totals, left out: {2 * totals} (a.csv)"]
+
+
+@pytest.mark.parametrize("caption", ["Moyenne", "Average WTG 7", ""])
+def test_many_lines_without_a_time_are_refused_unless_they_are_called_totals(tmp_path, caption):
+    text = HEADER + lines(range(200)) + f"{caption},999,999\n" * 12
+    with pytest.raises(BadInput, match=r'a\.csv: over 10 lines in a row lack the time.*missing="drop"'):
+        read(tmp_path, text)
+    assert winds(read(tmp_path, text, time="time", missing="drop", missing_values=[caption])) == list(range(200))
+
+
+@pytest.mark.parametrize("time", ["Mar 1 2026", "Sun 01.03.2026", '"Sunday, March 1, 2026"'])
+def test_a_few_rows_whose_unread_times_begin_with_a_word_are_no_totals(tmp_path, time):
+    assert winds(read(tmp_path, f"{HEADER}{lines(range(30))}{time},30,1\n")) == list(range(31))
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "missing"),
+    [
+        ("turbine,wind,power,heat", "A,,1,7", "drop"),
+        ("wind,power,heat", "7,1,", None),
+        ("turbine,power,wind,heat", "A,1,7,", "fill"),
+    ],
+)
+def test_a_row_with_an_empty_cell_above_the_header_is_refused(tmp_path, header, row, missing):
+    text = f"{row}\n{header}\n{','.join('1' * len(row.split(',')))}\n"
+    with pytest.raises(BadInput, match="line 1: this could be a row"):
+        read(tmp_path, text, features=["wind", "heat"], missing=missing)

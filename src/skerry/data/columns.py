@@ -1,8 +1,9 @@
 """Chooses the features' columns, and turns each chunk of a file into records."""
 
 import re
+import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -18,15 +19,14 @@ from skerry.data.options import BY_FILE, BY_FOLDER, Options, column_key
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 
-Records = NDArray[np.void]  # features, and as needed label, time, group, position and stretch
+Records = NDArray[np.void]  # features, and as needed label, time, group, position, stretch and turbine
 
 POSITIONS_A_FILE = 2**36  # a reading's position is its file's number times this, plus its row
 POSITIONS_A_GAP = 2**56  # are added, so that the fullest of the readings that share a time comes first
 LARGEST_EXACT_FLOAT = 2**53
-_TURBINE = re.compile(
-    r"(wind.?)?(turbine|wtg|wec|wea|anlage|unit|asset|device|machine|engine|station|serial).?"
-    r"(id|name|no|nr|number|code)?\.?|id|name"
-)
+_SUFFIX = r".?(id|name|no|nr|number|code)?\.?"
+_SURE_TURBINE = re.compile(rf"(wind.?)?(turbine|wtg|wec|wea|anlage|unit|asset|device|machine|engine|station){_SUFFIX}")
+_TURBINE = re.compile(rf"{_SURE_TURBINE.pattern}|serial{_SUFFIX}|id|name")  # the last three may number the rows
 _MIXED = (
     '{}: the rows seem to be of several turbines. Name the column that tells them apart, as in group="{}". If each '
     'file or folder is one turbine\'s, pass group="<file>" or group="<folder>".'
@@ -41,11 +41,13 @@ class Converter:
         self._options = options
         self.features = list(options.features or ())
         self.gaps: dict[str, int] = {}  # by column
+        self.files: list[Path] = []  # by number
         self._groups: dict[tuple[str, int], int] = {}
         self._turbines: dict[str, set[str]] = {}  # the values of each unread column that may name one
         self._file, self._files_done, self._rows_done, self._has_decimal_point = Path(), -1, 0, False
         self._nameless_rows = 0
         self._kinds_of_time: set[bool] = set()
+        self._read: set[str] = set()  # the keys of the columns
 
     @property
     def knows_order(self) -> bool:
@@ -58,7 +60,9 @@ class Converter:
         if chunk.file != self._file:
             self._file, self._files_done, self._rows_done = chunk.file, self._files_done + 1, 0
             self._has_decimal_point, self._turbines = False, self._turbines if options.time else {}
+            self.files.append(chunk.file)
             self._check_columns(chunk)
+            self._read = set(map(column_key, (*options.named_columns, *self.features)))
         self._check_points(chunk)
         if options.joins_readings and not options.group:
             self._check_one_turbine(chunk)
@@ -128,10 +132,9 @@ class Converter:
 
     def _check_one_turbine(self, chunk: Chunk) -> None:
         """A column tells turbines apart if it is called so, or if a few words take turns in it."""
-        read = set(map(column_key, (*self._options.named_columns, *self.features)))
         for name, column in chunk.columns:
             is_named = bool(_TURBINE.fullmatch(column_key(name)))
-            if column_key(name) in read or not (is_named or fields.is_text(column)):
+            if column_key(name) in self._read or not (is_named or fields.is_text(column)):
                 continue
             names, places = fields.distinct_names(column if is_named else column[:1000], self._options)
             count = len(names)
@@ -201,7 +204,20 @@ class Converter:
             nameless = self._nameless_rows + np.cumsum(np.isnan(places))
             self._nameless_rows = int(nameless[-1])
             order["stretch"] = nameless + (0 if chunk.left_out is None else chunk.left_out)
+        elif not options.group:
+            order["turbine"] = self._named_turbines(chunk)
         return order
+
+    def _named_turbines(self, chunk: Chunk) -> NDArray[np.int64]:
+        """A number for each row, which differs where a column that is called after turbines does."""
+        numbers = np.zeros(len(chunk), np.int64)
+        for name, column in chunk.columns:
+            if _SURE_TURBINE.fullmatch(column_key(name)) and column_key(name) not in self._read:
+                with suppress(pa.ArrowException):  # a column of arrays names nothing
+                    names, places = fields.distinct_names(column, self._options)
+                    codes = np.array([*(zlib.crc32(f"{name}={each}".encode()) for each in names), 0])
+                    numbers += codes[np.nan_to_num(places, nan=-1).astype(int)]
+        return numbers
 
     def _stored(self, name: str, values: NDArray[Any], dtype: str) -> NDArray[Any]:
         with np.errstate(over="ignore", invalid="ignore"):
@@ -235,6 +251,10 @@ class Converter:
 
     def _fault(self, name: str, row: int, problem: str) -> BadInput:
         return BadInput(f'{self._file}, data row {self._rows_done + row + 1}, column "{name}": the cell {problem}.')
+
+
+def file_numbers(records: Records) -> NDArray[np.int64]:
+    return np.asarray(records["position"] % POSITIONS_A_GAP // POSITIONS_A_FILE)
 
 
 def _side_by_side(parts: list[NDArray[Any]]) -> NDArray[Any]:

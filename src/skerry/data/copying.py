@@ -21,14 +21,15 @@ from skerry.data.columns import Converter, Records
 from skerry.data.fields import Chunk
 from skerry.data.files import label_files
 from skerry.data.options import BY_FILE, BY_FOLDER, Notes, Options
+from skerry.data.repeats import Repeats
 from skerry.data.snapshot import Snapshot
 from skerry.data.sources import read_chunks
-from skerry.data.timeline import Timeline, Windows, has_gap, without_repeats
+from skerry.data.timeline import Timeline, Windows, has_gap
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
 from skerry.storage.files import opened, replacing
 
-COPY_VERSION = 5
+COPY_VERSION = 6
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 CHECKED_BYTES = 1 << 20  # at a time
@@ -60,7 +61,8 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot
         read = _records(_chunks(files, snapshot, options, notes, Path(scratch)), converter, options)
         chunks = _without_copies(read, options, notes)
         if options.needs_order:
-            _write_in_order((records for _, records in chunks), writer, source, options, notes, Path(scratch))
+            repeats = _write_in_order((each for _, each in chunks), writer, source, options, notes, Path(scratch))
+            repeats.check(converter.files)
         else:
             for _, records in chunks:
                 writer.write(records[writer.usable(records)] if options.missing else records)
@@ -171,7 +173,7 @@ class _Writer:
 
 def _write_in_order(
     chunks: Iterable[Records], writer: _Writer, source: str, options: Options, notes: Notes, scratch: Path
-) -> None:
+) -> Repeats:
     def placed(records: Records) -> Records:
         has_place = writer.usable(records, ("time", "group"))
         records = records if has_place.all() else records[has_place]
@@ -184,11 +186,12 @@ def _write_in_order(
         timeline.fill()
     windows = Windows(options, options.every_s or (timeline.usual_interval() if options.window else 1), notes)
     with (scratch / "starts").open("w+b") as all_starts:
-        parts = timeline.drain()
-        for records in without_repeats(parts, notes) if options.time and not options.window else parts:
+        parts, repeats = timeline.drain(), Repeats(options, notes)
+        for records in repeats.without_copies(parts) if options.time else parts:
             kept, starts = windows.advance(records, writer.usable(records))
             writer.write(kept, starts + (options.window or 1) - 1 - writer.summary.readings)
             all_starts.write(starts[: None if options.window else 0].astype(START).data)
         windows.finish(source, writer.summary.rows)
         all_starts.seek(0)
         shutil.copyfileobj(all_starts, writer.out)
+    return repeats

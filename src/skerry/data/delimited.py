@@ -76,7 +76,8 @@ class _Body:
         rows = head[header.lines :]
         self._has_comments = 2 * sum(bool(re.match(r"#[^\s#]", line)) for line in rows) <= len(rows)  # or names, as #1
         self._has_gap_lines = len(header.names) == 1 and 2 * rows.count("\n") < len(rows)  # and is not double-spaced
-        self._summaries = Summaries(header.names, next(split_rows(rows, header.delimiter), (0, []))[1], options)
+        first_row = next(split_rows(rows, header.delimiter), (0, []))[1]
+        self._summaries = Summaries(shown, header.names, first_row, options)
         self._read = set(map(column_key, [*options.named_columns, *(options.features or header.names)]))
         edge = re.escape(header.delimiter) + r"\n"
         many = len(header.names) - 1

@@ -56,6 +56,12 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
             names, place = cells, number
         elif options.names and moves_a_name(cells, names):
             raise BadInput(f"{shown}: its header has another order than names=[...]. Mend the header, or drop names=.")
+    words = [cells for _, cells in under if not cells[0].startswith("#")]
+    if options.names and names is header.names and words and not any(_confirms(each, names, options) for each in words):
+        raise BadInput(
+            f"{shown}: it begins with words that may be a header, in another order than names=[...]. Drop names= and "
+            "give features={...} the file's own names, or begin those lines with #."
+        )
     timed = [line for line, cells in above[:-1] if re.match(STAMP, cells[0]) and any(map(_NUMBER.fullmatch, cells[1:]))]
     for line, cells in above[:-1]:
         if line in timed[:-1] or _could_be_row(cells, names, first, options):  # one such line may date the export
@@ -77,8 +83,20 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
 def moves_a_name(cells: list[str], names: list[str]) -> bool:
     """Whether a name stands in another's place, with or without a unit after it."""
     keys = list(map(column_key, names))
-    spellings = [{column_key(cell), column_key(re.split(r"[(\[]", cell)[0])} - {""} for cell in cells]
+    spellings = map(_spellings, cells)
     return any(key not in own and not own.isdisjoint(keys) for own, key in zip(spellings, keys, strict=False))
+
+
+def _spellings(cell: str) -> set[str]:
+    return {column_key(cell), column_key(re.split(r"[(\[]", cell)[0])} - {""}
+
+
+def _confirms(cells: list[str], names: list[str], options: Options) -> bool:
+    """Whether a header has the name of each column that is read in its place, or leaves it no other place."""
+    pairs = zip(map(column_key, names), [*cells, *[""] * len(names)], strict=False)
+    unnamed = [key for key, cell in pairs if key not in _spellings(cell)]
+    read = set(map(column_key, [*options.named_columns, *(options.features or names)]))
+    return len(unnamed) <= 1 or read.isdisjoint(unnamed)
 
 
 def _read_cells(cells: list[str], names: list[str], options: Options) -> Iterator[tuple[str, list[str] | None]]:
@@ -115,13 +133,21 @@ def _could_be_row(cells: list[str], names: list[str], first: list[str] | None, o
     if cells[0].startswith("#") or len(cells) < min(width, len(names)) or any(cells[max(width, len(names)) :]):
         return False
     stamps = [re.match(STAMP, own) for own, usual in zip(cells, first or (), strict=False) if re.match(STAMP, usual)]
-    gaps = _gaps(options) - (set() if stamps else {""})  # a spreadsheet pads its titles with empty cells
+    gaps = _gaps(options) - ({""} if not stamps and _is_padded_title(cells, names, options) else set())
     fits = [
         cell in words if words is not None else bool(_NUMBER.fullmatch(cell)) or cell in BOOLEANS
         for cell, words in _read_cells(cells, names, options)
         if cell not in gaps
     ]
     return bool(fits) and all(fits) and all(stamps)
+
+
+def _is_padded_title(cells: list[str], names: list[str], options: Options) -> bool:
+    """A spreadsheet ends its titles with empty cells. A row that ends so is of use only if they can be filled."""
+    filled = list(itertools.takewhile(bool, cells))
+    labelled = set(map(column_key, options.labels)) <= set(map(column_key, names[: len(filled)]))
+    can_be_filled = options.missing == "fill" and labelled
+    return not (any(cells[len(filled) :]) or _NUMBER.fullmatch(cells[0]) or can_be_filled)
 
 
 def _stated_header(head: list[str], shown: Path, options: Options) -> Header:

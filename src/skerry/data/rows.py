@@ -23,7 +23,7 @@ from skerry.data.copying import COPY_VERSION, first_features, make_copy
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options, column_key
-from skerry.data.snapshot import FileChanged, Snapshot
+from skerry.data.snapshot import FileChanged, Snapshot, wait_for_writer
 from skerry.errors import BadInput
 from skerry.fleet.units import parse_duration
 
@@ -144,19 +144,24 @@ def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path |
         (root / key).mkdir(0o700, parents=True, exist_ok=True)
         with (root / key).with_suffix(".lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            for _ in range(READS_OF_CHANGING_FILES):
+            sizes: dict[Path, int] = {}  # the largest that each file has had
+            for reads_left in reversed(range(READS_OF_CHANGING_FILES)):
                 try:
-                    return _current_copy(source, root / key / "rows", options)
+                    return _current_copy(source, root / key / "rows", options, sizes)
                 except FileChanged as change:
                     changed = change.file
+                if reads_left:
+                    wait_for_writer(changed, sizes.get(changed, 0))
     except OSError as error:
         raise BadInput(f"Cannot copy {source} into {root}: {error.strerror}. Pass another folder as cache=.") from error
     raise BadInput(f"{changed} was replaced or rewritten each time that it was read. Read a copy that stands still.")
 
 
-def _current_copy(source: str | Path, copy: Path, options: Options) -> FileRows:
+def _current_copy(source: str | Path, copy: Path, options: Options, sizes: dict[Path, int]) -> FileRows:
+    is_first = not sizes
     files = find_files(source, options, notes := Notes())
     snapshot = Snapshot(files + [labels for file in files for labels in label_files(file, options).values()])
+    sizes |= {file: max(stamp[0], sizes.get(file, 0)) for file, stamp in snapshot.stamps.items()}
     sources = _digest([(bytes(file), stamp) for file, stamp in snapshot.stamps.items()])
     if (rows := _open_copy(copy, sources)) is None:
         snapshot.prepare()
@@ -168,6 +173,10 @@ def _current_copy(source: str | Path, copy: Path, options: Options) -> FileRows:
             snapshot.check(snapshot.stamps)  # which would be the true cause
             raise
         rows = FileRows(copy)
+    for file, is_fast in snapshot.grown().items():
+        if is_fast and is_first:
+            raise FileChanged(file)
+        notes.add("files that grew during the read, read as far as they went at its start", file=file)
     rows.notes = notes.sentences() + rows.notes
     return rows
 

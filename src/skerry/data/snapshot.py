@@ -2,6 +2,7 @@
 
 import io
 import os
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +13,8 @@ from blake3 import blake3
 from skerry.errors import BadInput
 
 EDGE_BYTES = 4096  # at each end of a file, by which it is known again once it has grown
+LOG_GROWTH_BYTES = 16 << 10  # a file that gains more during one read, and over a hundredth, may be half-written
+QUIET_S, SHRUNK_QUIET_S, LONGEST_WAIT_S = 1.0, 10.0, 60.0
 
 Stamp = tuple[int, int, int, int]
 
@@ -40,6 +43,11 @@ class Snapshot:
                 if now != then and not (then and now[0] > then[0] and self._ends_of(file) == self._edges[file]):
                     raise FileChanged(file)
 
+    def grown(self) -> dict[Path, bool]:
+        """The files that have grown, and for each whether by more than a log is likely to."""
+        gains = {file: (_size(file) - stamp[0], stamp[0]) for file, stamp in self.stamps.items()}
+        return {file: gain > max(LOG_GROWTH_BYTES, size / 100) for file, (gain, size) in gains.items() if gain > 0}
+
     def _ends_of(self, file: Path) -> bytes:
         size = self.stamps[file][0]
         count = min(size, EDGE_BYTES)
@@ -50,6 +58,25 @@ class Snapshot:
 class FileChanged(Exception):
     def __init__(self, file: Path) -> None:
         self.file = file
+
+
+def wait_for_writer(file: Path, size_before: int) -> None:
+    """An export that is being written looks like a log. One that was larger before is given longer to go on."""
+    started = changed = time.monotonic()
+    size = _size(file)
+    while (now := time.monotonic()) - started < LONGEST_WAIT_S:
+        if now - changed >= (SHRUNK_QUIET_S if 0 <= size < size_before else QUIET_S):
+            return
+        time.sleep(QUIET_S / 10)
+        if size != (size := _size(file)):
+            changed = time.monotonic()
+
+
+def _size(file: Path) -> int:
+    try:
+        return file.stat().st_size
+    except OSError:
+        return -1
 
 
 @contextmanager

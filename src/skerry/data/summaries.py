@@ -1,6 +1,7 @@
 """Finds the lines of a table that have a row's shape and are no readings, such as totals."""
 
 import re
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -11,54 +12,78 @@ from numpy.typing import NDArray
 from skerry.data.fields import GAPS
 from skerry.data.header import STAMP
 from skerry.data.options import Options, column_key
+from skerry.errors import BadInput
 
 MOST_FOOT_LINES = 10
+_TOTAL = r"(?i)^\s*((grand|sub)[ -]?)?(totals?|sum|(gesamt|zwischen)?summe|gesamt)(\PL|$)"
+_WEEKDAY = r"(mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? +"
+_MONTH_FIRST = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?[-/ ]+\d\d?(st|nd|rd|th)?[-/, ]+\d"
+_TIME = rf"(?i)^\s*({_WEEKDAY})?({STAMP}|{_MONTH_FIRST})"
 
 
 class Summaries:
     """They begin with a word where rows begin with a time, or end the file and lack a time or number that rows have.
 
+    Many such lines in a row must be called totals, or they could as well be rows, and are refused.
     A line with a word among its values is none: it may be the header of columns in another order.
     """
 
-    def __init__(self, names: list[str], first_row: list[str], options: Options) -> None:
+    def __init__(self, shown: Path, names: list[str], first_row: list[str], options: Options) -> None:
         keys, time = list(map(column_key, names)), column_key(options.time or "")
         read = {*map(column_key, [*options.named_columns, *(options.features or names)])} - {""}
         words = {*options.categories, *map(column_key, options.ordering_columns)}
         words |= set(map(column_key, options.labels if options.classes else ()))
         stamps = (place for place, cell in enumerate(first_row[: len(names)]) if re.match(STAMP, cell))
-        self._key = next(stamps, 0)  # the column that tells
+        self._shown, self._key = shown, next(stamps, 0)  # the column that tells
         self._can_tell = keys[self._key] not in read - {time}
-        self._tells_anywhere = self._key == 0 and keys[0] not in read
+        self._is_unread = keys[self._key] not in read
         self._values = [place for place, key in enumerate(keys) if key in read - words]
-        self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = 0
+        has_digits = bool(first_row and re.search(r"\d", first_row[self._key]))
+        self._captions = [place for place in {0, self._key} if has_digits and keys[place] not in read - {time}]
+        self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = self._foot = 0
 
     def among(self, table: Any, is_last: bool) -> NDArray[np.bool_]:
         found = np.zeros(table.num_rows, bool)
         if not self._can_tell:
             return found
-        cells = table.column(self._key)
-        has_digit = _match(cells, r"\d")
-        self._rows += len(cells)
-        self._rows_with_digits += int(has_digit.sum())
-        self._rows_with_stamps += int(_match(cells, rf"^\s*(?:{STAMP})").sum())
-        if self._tells_anywhere and 2 * self._rows_with_stamps > self._rows:
-            found = self._in_short_runs(_are_words(cells) & ~_match(cells, STAMP))
-        foot = self._rows - self._rows_with_digits
-        if is_last and 0 < foot <= min(MOST_FOOT_LINES, self._rows_with_digits) and not has_digit[-foot:].any():
-            found[-foot:] |= len(table.column(0)[-foot:].unique()) == foot
+        for place in self._captions:
+            found |= _match(table.column(place), _TOTAL)
+        is_time = _match(table.column(self._key), _TIME)
+        found &= ~is_time
+        firsts, cells = table.select([0, self._key]).filter(~found).columns
+        found[~found] = self._unlike_rows(firsts, cells, is_time[~found], is_last)
         if found.any():
             for values in table.select(self._values).columns:
                 found[found] = ~_are_words(values.filter(found))
         return found
 
-    def _in_short_runs(self, words: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """A long run of them is rows, whose times may be written as Jan 14 2026."""
-        runs = np.cumsum(~words)
-        lengths = np.bincount(runs, words, minlength=1)
-        lengths[0] += self._last_run
-        self._last_run = int(lengths[-1])
-        return np.array(words & (lengths[runs] <= MOST_FOOT_LINES))
+    def _unlike_rows(self, firsts: Any, cells: Any, is_time: NDArray[np.bool_], is_last: bool) -> NDArray[np.bool_]:
+        found, has_digit = np.zeros(len(cells), bool), _match(cells, r"\d")
+        self._rows += len(cells)
+        self._rows_with_digits += int(has_digit.sum())
+        self._rows_with_stamps += int(is_time.sum())
+        has_times = 2 * self._rows_with_stamps > self._rows
+        if has_times and self._is_unread and self._key == 0:
+            found = _are_words(cells) & ~is_time
+            lengths = np.bincount(np.cumsum(~found), found, minlength=1)
+            lengths[0] += self._last_run
+            self._last_run = int(lengths[-1])
+            self._refuse_many(int(lengths.max()))
+        self._foot = int(has_digit[::-1].argmax()) if has_digit.any() else self._foot + len(cells)
+        if is_last and 0 < (foot := self._foot) == self._rows - self._rows_with_digits:
+            if has_times and self._is_unread:
+                self._refuse_many(foot)
+            if foot <= min(MOST_FOOT_LINES, self._rows_with_digits):
+                found[-foot:] |= len(firsts[-foot:].unique()) == foot
+        return found
+
+    def _refuse_many(self, lines: int) -> None:
+        if lines > MOST_FOOT_LINES:
+            raise BadInput(
+                f"{self._shown}: over {MOST_FOOT_LINES} lines in a row lack the time that others have in column "
+                f"{self._key + 1}, and may be totals or readings. Give them times, or leave them out: begin them with "
+                '#, or pass time="..." and missing="drop", with any words in missing_values=[...].'
+            )
 
 
 def _match(cells: Any, pattern: str) -> NDArray[np.bool_]:

@@ -13,12 +13,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.data.columns import POSITIONS_A_FILE, POSITIONS_A_GAP, Records
+from skerry.data.columns import POSITIONS_A_GAP, Records, file_numbers
 from skerry.data.options import Notes, Options
 from skerry.errors import BadInput
 
 PART_BYTES = 32 << 20
-MOST_BYTES_A_TIME = 32 << 20
 SAMPLES_A_PART = 256
 TWICE = "readings that are there twice, kept once"
 KEY = np.dtype([("group", "f4"), ("time", "f8"), ("position", "i8")])
@@ -111,52 +110,6 @@ class Timeline:
             yield records
 
 
-def without_repeats(parts: Iterable[Records], notes: Notes) -> Iterator[Records]:
-    """Of sorted readings, where several may share a time, as they do a date.
-
-    Equal readings of one time then need not be copies. They are if another file holds as many, or if their file holds
-    every reading of that time as many times over. Where all are equal, as many stay as a time usually has.
-    """
-    waiting: Records | None = None  # the readings of the last time, which may go on in the next part
-    for part in parts:
-        records = part if waiting is None else np.concatenate([waiting, part])
-        last = int(np.flatnonzero(_opens_time(records))[-1])
-        last = last if records[last:].nbytes < MOST_BYTES_A_TIME else len(records)
-        waiting = records[last:]
-        if last:
-            yield _without_repeats(records[:last], notes)
-    if waiting is not None and len(waiting):
-        yield _without_repeats(waiting, notes)
-
-
-def _opens_time(records: Records) -> NDArray[np.bool_]:
-    return np.append(True, (np.diff(records["time"]) != 0) | (np.diff(records["group"]) != 0))
-
-
-def _without_repeats(records: Records, notes: Notes) -> Records:
-    all_times = np.cumsum(_opens_time(records))
-    if not len(shared := np.flatnonzero(np.bincount(all_times)[all_times] > 1)):
-        return records
-    fields = [name for name in ("features", "label") if name in (records.dtype.names or ())]
-    content = np.concatenate([records[name][shared].reshape(len(shared), -1).view(np.uint8) for name in fields], 1)
-    values = np.unique(content.view(f"V{content.shape[1]}").ravel(), return_inverse=True)[1]
-    keys = np.stack([all_times[shared], values, _file(records)[shared]], 1)
-    kinds, kind_of, counts = np.unique(keys, axis=0, return_inverse=True, return_counts=True)  # by time, value and file
-
-    in_file = np.unique(kinds[:, ::2], axis=0, return_inverse=True)[1].ravel()
-    np.gcd.at(times_over := np.zeros(len(kinds), np.int64), in_file, counts)
-    distinct = np.bincount(in_file)
-    usual = int(np.quantile(distinct, 0.9, method="higher"))  # turbines, say, which all read 0 in a stop
-    wanted = np.where(distinct[in_file] == 1, np.minimum(counts, usual), counts // times_over[in_file])
-    best_first = np.lexsort((-wanted, kinds[:, 1], kinds[:, 0]))
-    wanted[best_first[1:][(np.diff(kinds[best_first, :2], axis=0) == 0).all(1)]] = 0
-
-    by_kind = np.argsort(kind_of.ravel(), kind="stable")
-    is_copy = np.arange(len(shared)) >= np.repeat(np.cumsum(counts) - counts + wanted, counts)
-    notes.add(TWICE, int(is_copy.sum()))
-    return np.delete(records, shared[by_kind[is_copy]])
-
-
 def _write(records: Records, path: Path, mode: str = "wb") -> None:
     with path.open(mode) as file:
         file.write(np.ascontiguousarray(records).data)
@@ -215,11 +168,12 @@ class Windows:
         is_repeat, is_copy = step == 0, np.zeros(len(records), bool)
         is_copy[is_repeat] = _add_nothing(records[is_repeat], before[is_repeat])
         self._clashes += int((is_repeat & ~is_copy).sum())
-        changes_file, self._files = _file(records) != _file(before), max(self._files, _file(records).max() + 1)
+        files = file_numbers(records)
+        changes_file, self._files = files != file_numbers(before), max(self._files, files.max() + 1)
         self._changes_of_file += int((changes_file & ~is_repeat & ~np.roll(is_repeat, 1)).sum())
         if not self._options.window:  # so several readings may share a time, such as a date
             is_emptier = records["position"] - before["position"] > POSITIONS_A_GAP // 2
-            is_repeat = is_copy = is_copy & (changes_file | is_emptier)
+            is_repeat = is_copy = is_copy & is_emptier
         self._notes.add(TWICE, int((is_copy & is_usable).sum()))
         follows = np.abs(step - self._interval) <= JITTER * self._interval
         if self._options.time:
@@ -264,10 +218,6 @@ class Windows:
             self._notes.add("windows of rows as they stand in a file, for want of time= and group=", windows)
         in_windows = windows + self._long_runs * (options.window - 1)
         self._notes.add("readings in stretches too short for a window, left out", self._kept - in_windows)
-
-
-def _file(records: Records) -> NDArray[np.int64]:
-    return np.asarray(records["position"] % POSITIONS_A_GAP // POSITIONS_A_FILE)
 
 
 def _add_nothing(records: Records, others: Records) -> NDArray[np.bool_]:

@@ -1,0 +1,155 @@
+"""Finds the readings that are there twice, and refuses files that do not show whether equal readings are copies.
+
+Turbines in a stop read alike, and so do events of one date. So equal readings of one time are taken for copies only if
+another file holds as many, or if their file holds all readings of that time as many times over. That too can be chance.
+`Repeats.check` looks for its signs in the source as a whole.
+"""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.data.columns import Records, file_numbers
+from skerry.data.options import Notes, Options
+from skerry.data.timeline import MOST_CLASHING_SHARE, TWICE, has_gap
+from skerry.errors import BadInput
+
+MOST_BYTES_A_TIME = 32 << 20
+
+Numbers = NDArray[np.int64]
+
+
+class Repeats:
+    """Follows sorted readings. A slot is one time of one file, and of one turbine where the file names it."""
+
+    def __init__(self, options: Options, notes: Notes) -> None:
+        self._options, self._notes = options, notes
+        self._slots = self._lone_slots = self._mixed_slots = 0  # all, those of one reading, and of differing ones
+        self._times = self._agreeing_times = self._disagreeing_times = 0  # the last two are in several files
+        self._copies = self._common_copies = 0  # the latter equal a reading of another time too
+        self._shows_chance = False
+        self._values: set[bytes] = set()  # enough of them to tell whether all are one
+        self._thinned_file: int | None = None  # the first that repeats itself
+        self._overlapping_file: int | None = None  # and the first that repeats another
+
+    def without_copies(self, parts: Iterable[Records]) -> Iterator[Records]:
+        waiting: Records | None = None  # the readings of the last time, which may go on in the next part
+        for part in parts:
+            records = part if waiting is None else np.concatenate([waiting, part])
+            last = int(np.flatnonzero(_opens_time(records))[-1])
+            last = last if records[last:].nbytes < MOST_BYTES_A_TIME else len(records)
+            waiting = records[last:]
+            if last:
+                yield self._thin(records[:last])
+        if waiting is not None and len(waiting):
+            yield self._thin(waiting)
+
+    def check(self, files: list[Path]) -> None:
+        has_group = bool(self._options.group)
+        are_common = 2 * self._common_copies > self._copies  # as in a stop, or with few values to choose from
+        share = 0 if are_common and not has_group else MOST_CLASHING_SHARE
+        is_crowded = self._mixed_slots > share * (self._slots if has_group else self._lone_slots)
+        lone_times = self._times - self._agreeing_times - self._disagreeing_times
+        files_differ = self._disagreeing_times > share * min(lone_times, self._agreeing_times)
+        nothing_differs = len(self._values) == 1 and self._times > 1 and not has_group
+        if self._thinned_file is not None and ((is_crowded and (self._shows_chance or are_common)) or nothing_differs):
+            file = files[self._thinned_file]
+        elif self._overlapping_file is not None and ((files_differ and not has_group) or nothing_differs):
+            file = files[self._overlapping_file]
+        else:
+            return
+        advice = 'Name the column that tells readings of one time apart with group="..."'
+        if not has_group:
+            advice += ', or pass group="<file>" or group="<folder>" if each of those is one turbine\'s'
+        raise BadInput(
+            f'{file}: equal readings share their "{self._options.time}", and may be copies or readings of their own. '
+            f"{advice}. Without time=, every row counts."
+        )
+
+    def _thin(self, records: Records) -> Records:
+        whole = np.flatnonzero(~has_gap(records, ["features", "label"]))  # the others are left out for their gaps
+        times: Numbers = np.cumsum(_opens_time(records), dtype=np.int64)[whole]
+        is_shared = np.bincount(times)[times] > 1
+        lone = int((~is_shared).sum())
+        self._times, self._slots, self._lone_slots = self._times + lone, self._slots + lone, self._lone_slots + lone
+        if len(whole) and len(self._values) < 2:
+            contents = _contents(records[whole])
+            self._values.update(map(bytes, [contents[0], *contents[contents != contents[0]][:1]]))
+        if not len(shared := whole[is_shared]):
+            return records
+        readings, times = records[shared], times[is_shared]
+        files, values = file_numbers(readings), np.unique(_contents(readings), return_inverse=True)[1]
+        turbines = readings["turbine"] if "turbine" in (readings.dtype.names or ()) else np.zeros_like(files)
+        kept = self._within_files(times, files, turbines, values)
+        kept[kept] = self._across_files(times[kept], files[kept], values[kept])
+        self._copies += int((~kept).sum())
+        self._common_copies += int((_distinct_by(values, times)[values[~kept]] > 1).sum())
+        if self._options.window:  # which keeps one reading of each time anyway
+            return records
+        self._notes.add(TWICE, int((~kept).sum()))
+        return np.delete(records, shared[~kept])
+
+    def _within_files(self, times: Numbers, files: Numbers, turbines: Numbers, values: Numbers) -> NDArray[np.bool_]:
+        """Which readings stay, if each slot that is there several times over is there once."""
+        slots = _numbered(times, files, turbines)
+        kinds = _numbered(slots, values)
+        counts, firsts = np.bincount(kinds), np.unique(kinds, return_index=True)[1]
+        np.gcd.at(times_over := np.zeros(slots.max() + 1, np.int64), slots[firsts], counts)
+        wanted, distinct = counts // times_over[slots[firsts]], np.bincount(slots[firsts])
+        self._slots += len(distinct)
+        self._lone_slots += int((np.bincount(slots) == 1).sum())
+        self._mixed_slots += int((distinct > 1).sum())
+
+        is_thinned = times_over[slots] > 1
+        self._shows_chance |= bool((wanted > 1).any() or (is_thinned & (distinct[slots] == 1)).any())
+        if self._thinned_file is None and is_thinned.any():
+            self._thinned_file = int(files[is_thinned][0])
+        return np.asarray(_ranks(kinds) < wanted[kinds])
+
+    def _across_files(self, times: Numbers, files: Numbers, values: Numbers) -> NDArray[np.bool_]:
+        """Which readings stay, if a time keeps as many of a kind as any one file holds."""
+        times = _numbered(times)
+        readings = _numbered(times, values, _ranks(_numbered(times, files, values)))
+        holders = _distinct_by(times, files)
+        disagreeing = len(np.unique(times[np.bincount(readings)[readings] < holders[times]]))
+        self._times += len(holders)
+        self._disagreeing_times += disagreeing
+        self._agreeing_times += int((holders > 1).sum()) - disagreeing
+        kept: NDArray[np.bool_] = _ranks(readings) == 0
+        if self._overlapping_file is None and not kept.all():
+            self._overlapping_file = int(files[~kept][0])
+        return kept
+
+
+def _opens_time(records: Records) -> NDArray[np.bool_]:
+    return np.append(True, (np.diff(records["time"]) != 0) | (np.diff(records["group"]) != 0))
+
+
+def _contents(records: Records) -> NDArray[Any]:
+    fields = [name for name in ("features", "label") if name in (records.dtype.names or ())]
+    parts = [np.ascontiguousarray(records[name]).reshape(len(records), -1).view(np.uint8) for name in fields]
+    content = np.concatenate(parts, 1)
+    return content.view(f"V{content.shape[1]}").ravel()
+
+
+def _numbered(*columns: Numbers) -> Numbers:
+    """From 0, with one number for the places that are equal in all columns."""
+    order = np.lexsort(columns[::-1])
+    numbers = np.empty(len(order), np.int64)
+    numbers[order] = np.cumsum(np.append(False, np.diff(np.stack(columns)[:, order]).any(0)))
+    return numbers
+
+
+def _ranks(numbers: Numbers) -> Numbers:
+    """How often each number has come before."""
+    counts, ranks = np.bincount(numbers), np.empty(len(numbers), np.int64)
+    ranks[np.argsort(numbers, kind="stable")] = np.arange(len(numbers)) - np.repeat(np.cumsum(counts) - counts, counts)
+    return ranks
+
+
+def _distinct_by(numbers: Numbers, others: Numbers) -> Numbers:
+    """For each number, how many different `others` go with it."""
+    return np.bincount(numbers[_ranks(_numbered(numbers, others)) == 0])
