@@ -66,6 +66,44 @@ def test_wild_readings_are_real_once_unusual_targets_go_with_them(readings, effe
     assert screen.columns[-2].moments.spread[0] == pytest.approx(3, rel=0.1)
 
 
+def with_shocks(seed, classes):
+    """Row 0 has a shock, and one of these classes. The others have one of the first two."""
+    x, labels = batch(seed)[0], torch.randint(2, (32,))
+    x[0, 0], labels[0] = torch.empty(()).uniform_(500, 900), classes[seed % len(classes)]
+    return x, labels
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        lambda x, labels: (x, labels),
+        lambda x, labels: (x, labels, torch.ones(32)),
+        lambda x, labels: {"labels": labels, "x": x},
+    ],
+)
+@pytest.mark.parametrize(("classes", "passes"), [([2], True), (range(2, 8), True), ([0, 1], False)])
+def test_wild_readings_are_real_once_unusual_classes_go_with_them(form, classes, passes):
+    torch.manual_seed(0)
+    screen = Screen()
+    screen.has_own_loss = True
+    for seed in range(100):
+        screened = screen(given := form(*with_shocks(seed, classes)))
+    assert (screened is given) == passes
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
+def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order):
+    torch.manual_seed(0)
+    screen = Screen()
+    screen.has_own_loss = True
+    for seed in range(100):
+        labels = torch.multinomial(torch.tensor([0.7, 0.29, 0.01]), 32, replacement=True)
+        parts = batch(seed)[0], labels, torch.tensor([1, 2.4, 300])[labels]
+        assert screen(given := [parts[at] for at in order]) is given
+    parts[2][0] = -9999
+    assert screen(given)[order[2]].min().item() > -100
+
+
 HONEST = {
     "rare flags": lambda _: (torch.rand(32, 50) < 0.002).float(),
     "rain": lambda _: (torch.rand(32, 2) < 0.03) * torch.empty(32, 2).exponential_(0.5),

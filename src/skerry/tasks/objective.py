@@ -132,7 +132,7 @@ def _proven_axes(own_loss: Loss | None, model: nn.Module, data: Data) -> list[in
     def loss_along(axis: int) -> float:
         assert own_loss is not None
         right = functional.one_hot(labels.clamp(0), outputs.shape[axis]).movedim(-1, axis).to(outputs.dtype)
-        return _loss_if(right, own_loss, model, batch)
+        return loss_if(right, own_loss, model, batch).item()
 
     with suppress(Exception):
         for rows in islice(shuffled(data, 2, [0]), SHAPED_BATCHES):
@@ -151,15 +151,15 @@ def _takes_chances(own_loss: Loss | None, model: nn.Module, data: Data, outputs:
             batch = for_model(next(shuffled(data, 2, [0])), model)
             flags = batch[-1].reshape(outputs.shape).to(outputs.dtype)
             right, unsure, wrong = (
-                _loss_if(each, own_loss, model, batch) for each in (flags, 0 * flags + 0.5, 1 - flags)
+                loss_if(each, own_loss, model, batch).item() for each in (flags, 0 * flags + 0.5, 1 - flags)
             )
             return True if 0 <= right < unsure / 10 else False if right < unsure < wrong < 4 * unsure else None
     return None
 
 
-def _loss_if(outputs: Tensor, own_loss: Loss, model: nn.Module, batch: Any) -> float:
+def loss_if(outputs: Tensor, own_loss: Loss, model: nn.Module, batch: Any) -> Tensor:
     with modes_kept(model), random_state_kept(), model.eval().register_forward_hook(lambda *_: outputs):
-        return float(own_loss(model, batch).detach())
+        return own_loss(model, batch)
 
 
 def _flags_vote(data: Data) -> int:

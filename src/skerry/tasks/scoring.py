@@ -20,6 +20,7 @@ from skerry.formats.score import Metric, headline, numbers
 from skerry.formats.tally import Tally
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.own_losses import aims_at_targets, ignored_targets
 from skerry.tasks.undo import modes_kept
 
 BATCH_ROWS = 256
@@ -51,12 +52,12 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
                 rows.append(count)
                 yield batch
 
-        if objective.kind is not None:
+        if objective.kind is not None and aims_at_targets(objective, model, first := next(in_order(data, BATCH_ROWS))):
             tally = reduce(add, (tally_of(objective.kind, *each) for each in predictions(objective, model, batches())))
             scores = tally.scores()
             if len(tally.sums[0]) <= MOST_POOLED:
                 scores["tally"] = to_builtins(tally)
-            if not predicts_targets(objective, model, next(in_order(data, BATCH_ROWS))):
+            if not predicts_targets(objective, model, first):
                 scores.pop("tally", None)
         if task.metrics is not None:
             scores |= _numbers(task.metrics(_on_cpu(model), unguarded(data)), task)
@@ -83,6 +84,8 @@ def predicts_targets(objective: Objective, model: nn.Module, batch: Any) -> bool
     """Not if the task's own loss likes the targets less than the outputs, as when it takes their logarithm."""
     if objective.kind != "quantities" or objective.own_loss is None:
         return True
+    if not aims_at_targets(objective, model, batch):
+        return False
     with suppress(Exception):
         batch = for_model(batch, model)
         plain, parts = objective.loss(model, batch), split(batch)
@@ -94,17 +97,21 @@ def predicts_targets(objective: Objective, model: nn.Module, batch: Any) -> bool
 
 def predictions(objective: Objective, model: nn.Module, batches: Iterable[Any]) -> Iterator[Prediction]:
     for batch in batches:
-        parts = split(for_model(batch, model))
+        parts = split(batch := for_model(batch, model))
         assert parts is not None
-        yield prediction(objective, model(*parts[0]), parts[1])
+        outputs = model(*parts[0])
+        yield prediction(objective, outputs, parts[1], ignored_targets(objective, model, batch, outputs))
 
 
-def prediction(objective: Objective, outputs: Tensor, targets: Tensor) -> Prediction:
+def prediction(objective: Objective, outputs: Tensor, targets: Tensor, ignored: Tensor | None = None) -> Prediction:
     outputs, targets, rows = outputs.detach().float().cpu(), targets.cpu(), len(targets)
+    gaps = torch.tensor(False) if ignored is None else ignored.cpu().reshape(rows, -1)
     if (axis := class_axis(outputs, targets, objective.classes_first)) is not None:
-        return Prediction(outputs.argmax(axis).reshape(rows, -1), targets.reshape(rows, -1).long(), outputs.shape[axis])
+        labels = targets.reshape(rows, -1).long().masked_fill(gaps, IGNORED)
+        return Prediction(outputs.argmax(axis).reshape(rows, -1), labels, outputs.shape[axis])
     guesses = objective.logits(outputs) > 0 if objective.kind == "flags" else outputs
-    return Prediction(guesses.reshape(rows, -1).double(), targets.reshape(rows, -1).double())
+    wanted = targets.reshape(rows, -1).double().masked_fill(gaps, torch.nan)
+    return Prediction(guesses.reshape(rows, -1).double(), wanted)
 
 
 def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> Tally:

@@ -10,8 +10,13 @@ is the user's own, it marks a gap that the loss masks, and the rows stay. See `T
 
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
 trip do, has shown that they are real, and they pass.
+
+A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
+tensor can show that another's readings are real. And a third tensor may be the rows' weights, which rightly differ by
+hundreds of times. So there all but the widest tensor lose only error codes, and what no reading can be.
 """
 
+import itertools
 import math
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -21,6 +26,7 @@ import torch
 from torch import Tensor
 
 from skerry.data import nested
+from skerry.tasks.scaling.labels import MOST_SURPRISE, Labels
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.tamed import Tamed
 from skerry.tensors.scales import Floats
@@ -34,7 +40,6 @@ FEW_VALUES = 8  # so few distinct values say little of a column's range, which t
 USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
 REAL_WIDTHS = 512.0  # no reading is real beyond this
 MOST_EVIDENCE = 64  # wild values of a column
-MOST_SURPRISE = 3.0  # in deviations of their targets
 PROOF = 5.0  # in standard errors
 FIRST_BATCHES = 32  # in which all ranges are measured anew whenever the sample has doubled
 MOST_COLUMNS, MOST_VALUES, LEAST_ROWS, MOST_ROWS = 4096, 2**18, 128, 2048
@@ -51,7 +56,7 @@ class Columns:
         self._room = min(MOST_ROWS, max(LEAST_ROWS, MOST_VALUES // self.size))
         self._fleets: Floats = np.zeros(1)
         self._batches, self._range = 0, np.zeros((3, self.size))  # its low end, its high end, and its width
-        self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, int], dict[float, Floats]]()
+        self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, ...], dict[float, Floats]]()
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
@@ -90,13 +95,16 @@ class Columns:
         pulled_in = torch.from_numpy(rows.clip(low - width, high + width)).view(values.shape).to(values)
         return Tamed.of(torch.where(is_wild, pulled_in, values), values), is_wild
 
-    def weigh(self, values: Tensor, wild: Tensor, targets: "Columns", wanted: Tensor) -> None:
-        """Whether wild readings are real, by their rows' targets. Each value counts once."""
+    def trust(self) -> None:
+        self._widths[:] = REAL_WIDTHS
+
+    def weigh(self, values: Tensor, wild: Tensor, targets: "Columns | Labels", wanted: Tensor, place: int) -> None:
+        """Whether wild readings are real, by their rows' targets, which have this `place`. Each value counts once."""
         rows = self._rows_of(values)
         cells = np.argwhere(wild.reshape(rows.shape).cpu().numpy() & ~self.wild(rows, REAL_WIDTHS))
         surprises = targets.surprises(wanted) if len(cells) else np.zeros(0)
         for row, column in cells[:MOST_EVIDENCE].tolist():
-            if len(evidence := self._evidence.setdefault((column, targets.size), {})) < MOST_EVIDENCE:
+            if len(evidence := self._evidence.setdefault((column, place, targets.size), {})) < MOST_EVIDENCE:
                 evidence[rows[row, column]] = surprises[row * len(surprises) // len(rows)]
                 if abs(np.sum([*evidence.values()], 0)).max() > max(len(evidence), PROOF * math.sqrt(len(evidence))):
                     self._widths[column] = REAL_WIDTHS
@@ -123,6 +131,7 @@ class Screen:
 
     def __init__(self) -> None:
         self.columns: dict[int, Columns] = {}
+        self._labels: dict[int, Labels] = {}  # the tensors of integers that may be the targets
         self.fleet_spreads: dict[int, Floats] = {}
         self.measuring, self.wild_rows = False, 0
         self.has_own_loss = False  # the user's code, which may mask targets by their value
@@ -131,29 +140,41 @@ class Screen:
 
     def state_dict(self) -> dict[str, Any]:
         counts = self.wild_rows, self._target_rows, self._marked_rows, self.first_wild
-        return {"columns": {place: each.state_dict() for place, each in self.columns.items()}, "counts": counts}
+        columns = {place: each.state_dict() for place, each in self.columns.items()}
+        return {"columns": columns, "counts": counts, "labels": {at: each.counts for at, each in self._labels.items()}}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.columns = {place: Columns.of_state(each) for place, each in state["columns"].items()}
+        self._labels = {place: Labels(counts) for place, counts in state.get("labels", {}).items()}
         self.wild_rows, self._target_rows, self._marked_rows, self.first_wild = state["counts"]
 
     def __call__(self, batch: Any) -> Any:
         leaves = list(nested.leaves(batch))
         tensors = [place for place, leaf in enumerate(leaves) if isinstance(leaf, Tensor)]
-        wild, features = {}, []
+        is_known = not self.has_own_loss or (len(tensors) <= 2 and isinstance(batch, tuple | list | Tensor))
+        widest = max(tensors, key=lambda place: leaves[place].numel(), default=0)
+        wild, doubted, targets = {}, dict[int, tuple[Tensor, Tensor]](), dict[int, tuple[Columns | Labels, Tensor]]()
         for number, place in enumerate(tensors, -len(tensors)):
-            if (leaf := leaves[place]).is_floating_point() and leaf.ndim and leaf.numel() and not leaf.is_sparse:
+            leaf, may_be_targets = leaves[place], number == -1 or not is_known
+            if not (leaf.ndim and leaf.numel()) or leaf.layout != torch.strided or leaf.is_complex():
+                continue
+            if not leaf.is_floating_point() and may_be_targets:
+                targets[number] = self._labels.setdefault(number, Labels()).counted(leaf), leaf
+            elif leaf.is_floating_point():
                 columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
+                if not is_known and len(tensors) > 2 and place != widest:
+                    columns.trust()
                 leaves[place], found = columns.tamed(leaf, self.measuring, self.fleet_spreads.get(number))
                 marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
-                if found is not None and number != -1:
-                    features.append((columns, leaf, found))
-                for each, values, cells in features if number == -1 else ():
-                    each.weigh(values, cells, columns, leaf)
+                doubted |= {} if found is None else {number: (leaf, found)}
+                targets |= {number: (columns, leaf)} if may_be_targets else {}
                 if found is not None and not marks_gaps:
                     wild[place] = found.reshape(len(leaf), -1).any(1)
                     column = int(found.reshape(-1, columns.size).any(0).nonzero()[0])
                     self.first_wild = self.first_wild or (number, column)
+        for number, other in itertools.product(doubted, targets):
+            if number != other:
+                self.columns[number].weigh(*doubted[number], *targets[other], other)
         if not any(isinstance(leaf, Tamed) for leaf in leaves):
             return batch
         self.wild_rows += max((int(rows.sum()) for rows in wild.values()), default=0)

@@ -18,7 +18,7 @@ from skerry.data.batches import for_model
 from skerry.learning.align.judging import Tried
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.objective import Objective, class_axis, split
-from skerry.tasks.scoring import evaluating, prediction
+from skerry.tasks.scoring import Prediction, evaluating, prediction
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 
 SURE = 30.0  # as a logit
@@ -43,7 +43,7 @@ def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objectiv
         with suppress(Exception), evaluating(model), in_spreads(model):
             pairs = [(model(*features), targets) for features, targets in parts]
             if sum(objective.of_outputs(*pair).item() for pair in pairs) / len(pairs) <= loss:
-                return loss, losses, [prediction(objective, *pair) for pair in pairs]
+                return loss, losses, [_guesses(objective, *pair) for pair in pairs]
         places = {call: call * len(losses) // len(calls) % len(parts) for call in range(len(calls))}
     if not is_proven:
         numbers = count()
@@ -59,8 +59,15 @@ def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objectiv
         is_proven = sum((yield from gradients.score(_hooked(model, perfect)))) <= sum(losses)
     firsts = {place: call for call, place in reversed(places.items())} if is_proven else {}
     with suppress(Exception):
-        return loss, losses, [prediction(objective, calls[firsts[at]], parts[at][1]) for at in sorted(firsts)]
+        return loss, losses, [_guesses(objective, calls[firsts[at]], parts[at][1]) for at in sorted(firsts)]
     return loss, losses, []
+
+
+def _guesses(objective: Objective, outputs: Tensor, targets: Tensor) -> Prediction:
+    """The loop's loss has taken these labels, so it ignores any that are no class."""
+    axis = class_axis(outputs, targets, objective.classes_first)
+    ignored = None if axis is None else (targets.long() < 0) | (targets.long() >= outputs.shape[axis])
+    return prediction(objective, outputs, targets, ignored)
 
 
 def _perfect(objective: Objective, outputs: Tensor, targets: Tensor) -> Tensor:

@@ -1,0 +1,16 @@
+# The screen lost a rare class, by its shocks or by its weights
+
+**Found by** an independent test of the clients, at 3b4e7ea.
+
+**How it showed.** With status 0, a rare class had a recall of 0. In one task two faults showed as shocks of 100 and of 400, and both were pulled in
+to one value. In another, rows were `(x, y, weight)`, and every row with the weight 58 was left out.
+
+**Cause.** The screen took a batch's last tensor for the targets, and let it vouch for wild readings only if it held floats.
+
+**Fix.** Classes vouch too: by each class, and by how rare the rows' classes are, which covers many kinds of fault at once. Where the user's own
+code takes a batch that is no pair, every tensor can vouch for every other. With three or more, all but the widest lose only error codes and values beyond 512 widths.
+
+**Tests.** `test_wild_readings_are_real_once_unusual_classes_go_with_them`, `test_the_weights_of_rows_pass_and_codes_in_their_place_do_not`.
+
+**Cost.** A count of each batch's labels, which checkpoints keep; older ones start it anew. In a batch of three tensors under an own loss, a spike of
+under 512 widths in a narrow tensor now trains, as it would without skerry. A weight of over 512 times the usual ones is still taken for a bad cell.

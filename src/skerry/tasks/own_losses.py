@@ -1,0 +1,48 @@
+"""What a task's own loss asks of the outputs, found by giving it made-up ones in place of the model's."""
+
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from skerry.data.batches import for_model
+from skerry.tasks.objective import Objective, class_axis, loss_if, split
+
+
+def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
+    """Not if it likes half or twice the targets as well as those, as a hinge does, or one that rescales them."""
+    if objective.kind != "quantities" or (own_loss := objective.own_loss) is None:
+        return True
+    with suppress(Exception):
+        arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
+        right = _in_place_of(model(*arguments), targets)
+        best, *others = (loss_if(factor * right, own_loss, model, batch).item() for factor in (1, 0.5, 2))
+        return not (min(others) <= best and max(others) != min(*others, best))  # it may not call the model at all
+    return True
+
+
+def ignored_targets(objective: Objective, model: nn.Module, batch: Any, outputs: Tensor) -> Tensor | None:
+    """Those whose outputs get no gradient, whatever they are, as for an `ignore_index` or a masked code."""
+    if (own_loss := objective.own_loss) is None or (parts := split(batch)) is None:
+        return None
+    axis, random = class_axis(outputs, parts[1], objective.classes_first), torch.Generator().manual_seed(0)
+
+    def unused() -> Tensor:
+        wrong = torch.rand(outputs.shape, generator=random).to(outputs.device)
+        if objective.kind == "quantities":  # with the targets' sign, which a loss may need
+            wrong = wrong + (1.25 + wrong) * _in_place_of(outputs, parts[1])
+        tried = wrong.to(outputs.dtype).requires_grad_()
+        is_unused = torch.autograd.grad(loss_if(tried, own_loss, model, batch), tried)[0] == 0
+        return is_unused if axis is None else is_unused.all(axis)
+
+    with suppress(Exception), torch.enable_grad():
+        if (ignored := unused()).any() and not ignored.all() and ignored.equal(unused()):
+            return ignored
+    return None
+
+
+def _in_place_of(outputs: Tensor, targets: Tensor) -> Tensor:
+    same = torch.empty_like(outputs)
+    same.copy_(targets.reshape(outputs.shape))
+    return same.nan_to_num(0, 0, 0)

@@ -1,0 +1,74 @@
+"""The usual scores count only what a task's own loss asks of the model."""
+
+import pytest
+
+from skerry.tasks.scoring import score
+from tests.tasks.test_valid_pytorch import SITE, task_with
+
+PERFECT = """
+class Perfect(nn.Linear):
+    def forward(self, answers): return answers + 0 * self.bias
+def build_model(): return Perfect(1, 1)
+def site_data(site): return X, Y
+gaps = torch.rand(400, 5) < 0.4
+"""
+
+
+def scores_of(folder, text):
+    task = task_with(folder, PERFECT + text)
+    return score(task, task.build_model(), task.site_data(SITE))
+
+
+@pytest.mark.parametrize("ignored", [255, -1, 0, -100])
+def test_labels_that_the_loss_ignores_are_not_scored(tmp_path, ignored):
+    text = f"""
+Y = torch.randint(1, 4, (400, 5))
+X, Y = 200 * F.one_hot(Y).float().transpose(1, 2), Y.masked_fill(gaps, {ignored})
+loss = nn.CrossEntropyLoss(ignore_index={ignored})
+"""
+    scores = scores_of(tmp_path, text)
+    assert (scores["accuracy"], scores["recall"]) == (100, [None, 100, 100, 100])
+
+
+@pytest.mark.parametrize("code", [-9999, -1, 0])
+def test_targets_that_the_loss_masks_are_not_scored(tmp_path, code):
+    text = f"""
+X = 50 + torch.randn(400, 5)
+Y = X.masked_fill(gaps, {code})
+def loss(model, batch): return F.l1_loss(model(batch[0])[batch[1] > 0], batch[1][batch[1] > 0])
+"""
+    assert scores_of(tmp_path, text)["r2"] == 100
+
+
+@pytest.mark.parametrize(
+    "errors", ["errors", "errors.flatten().topk(9).values", "F.relu(errors - 3)", "errors.clamp(max=9)"]
+)
+def test_every_target_is_scored_if_the_loss_chooses_by_the_errors(tmp_path, errors):
+    text = f"""
+Y = 50 + torch.randn(400, 5)
+X = Y + 1
+def loss(model, batch):
+    errors = (model(batch[0]) - batch[1]).abs()
+    return {errors}.mean()
+"""
+    assert scores_of(tmp_path, text)["tally"][1][0] == [400] * 5
+
+
+@pytest.mark.parametrize(
+    ("outputs", "loss"),
+    [
+        ("9 * Y", "F.relu(1 - outputs * targets)"),
+        ("9 * Y", "F.softplus(-outputs * targets)"),
+        ("Y / 10", "(outputs - targets / 10).square()"),
+        ("(Y := 100 * Y.exp()).log()", "(outputs - targets.log()).square()"),
+    ],
+)
+def test_outputs_that_are_not_meant_to_equal_the_targets_are_scored_by_the_loss(tmp_path, outputs, loss):
+    text = f"""
+Y = 2.0 * gaps - 1
+X = {outputs}
+def loss(model, batch):
+    outputs, targets = model(batch[0]), batch[1]
+    return {loss}.mean()
+"""
+    assert scores_of(tmp_path, text) == {"rows": 400, "loss": pytest.approx(0, abs=0.001)}
