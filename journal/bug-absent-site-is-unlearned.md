@@ -17,3 +17,5 @@ among more than four judges the risk is scaled by 4 over their number, and 0.3 p
 **Tests.** `test_turns.py::test_a_small_gain_does_not_ship_while_a_site_that_missed_the_passes_has_not_scored_it`, and `test_judging.py::test_a_gain_of_four_points_does_not_make_up_for_one_unseen_site_of_four`.
 
 **Cost.** A small fleet that loses a site for good keeps its average unless the gain is large: about 20 points at 4 sites, and 1 at 16. One more bitmap in each baton.
+
+**Since then** the size of the risk [has changed](bug-guard-trusts-the-judges-score.md).

@@ -406,7 +406,6 @@ def test_the_passes_go_round_a_broken_link_to_the_only_member_of_a_cell_that_cou
         assert fleet.finals[0].manifest.corrections and has_all_passes(fleet)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="passes count as made whoever missed them")
 def test_a_reason_is_named_if_three_sites_of_eight_miss_nearly_all_passes():
     with aligning(8) as (fleet, trouble):
         run_to_pass(fleet, 3)

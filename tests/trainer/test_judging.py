@@ -256,7 +256,27 @@ def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch)
     assert (mixed.rows, mixed.sampled_rows, mixed.weight) == (withheld[1].rows, 0, 6000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many judges are taken to stand for the absent")
 def test_a_gain_of_one_point_does_not_make_up_for_an_unseen_quarter_of_a_large_fleet():
     final, average = (Scored(1.0, Tally("classes", [[right] * 4, [100] * 4])) for right in (92, 91))
     assert not Withheld(sites=450, final=final, average=average).covers(0.25)
+
+
+@pytest.mark.parametrize("wanted", [None, Tally("classes", [[1, 1, 1, 0]] * 2)])
+@pytest.mark.parametrize(("unseen", "before", "after"), [(0.45, 15, 60), (0.3, 26, 56)])
+def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen_site(unseen, before, after, wanted):
+    final, average = (
+        Scored(loss, Tally("classes", [[right] * 3 + [0], [100] * 3 + [0]]))
+        for loss, right in ((0.1, after), (2, before))
+    )
+    assert not Withheld(sites=3, final=final, average=average, wanted=wanted).covers(unseen)
+
+
+@pytest.mark.parametrize(
+    ("unseen", "judged_rows", "covers"), [(0.05, 100, True), (0.05, 0, True), (0.2, 100, True), (0.2, 0, False)]
+)
+def test_a_large_fleet_seals_a_gain_unless_many_are_away_and_no_judge_has_some_class(unseen, judged_rows, covers):
+    final, average = (
+        Scored(1.0, Tally("classes", [[right] * 3 + [right * judged_rows / 100], [100] * 3 + [judged_rows]]))
+        for right in (90, 80)
+    )
+    assert Withheld(sites=round(600 * (1 - unseen)), final=final, average=average).covers(unseen) is covers

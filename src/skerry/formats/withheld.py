@@ -22,6 +22,7 @@ PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent:
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 LONE_SITES = 4  # among no more, each may be alone in what it knows: see journal/bug-absent-site-is-unlearned.md
+USUALLY_AWAY = 0.1  # of the weight: if more is, a class that no judge has is taken to be theirs
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
 SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
 _FEW_ROWS = 8  # a site with so few counts half in the ranking of the worst
@@ -143,20 +144,24 @@ class Withheld(Struct, frozen=True, array_like=True):
         doubt = max(doubt, MIX_DOUBT / math.sqrt(self.sites)) if self.wanted else doubt
         return math.isfinite(self.final.loss) and bool(evidence > min(MOST_DOUBT, doubt))
 
-    def covers(self, unseen: float) -> bool:
+    def covers(self, unseen: float, apart: float = 0.0) -> bool:
         """Whether the gain outweighs what may be lost at sites with this share of the weight, which nobody has seen.
 
-        They could fall to chance. The more sites have judged, the less likely they differ from all.
+        The judges' scores say nothing of theirs, so they could fall from perfect to the worst. A small share of a large
+        fleet is likely to be like the rest, but not the part of it that is known to be `apart`.
         """
-        risk = unseen * min(1.0, LONE_SITES / max(1, self.sites))
+        tally = self.average.tally if self.average else None
+        lacks_class = bool(tally and tally.kind == "classes" and not all(tally.sums[1]))
+        lone = 1.0 if lacks_class and unseen > USUALLY_AWAY else max(unseen, LONE_SITES / max(LONE_SITES, self.sites))
+        risk = min(unseen, apart + (unseen - apart) * lone)
         gain, stake, slight = self.gain, FORGOTTEN_LOSS, SLIGHT_SHARE
-        if self.final and self.final.tally and self.average and self.average.tally and not self.wanted:
-            tallies = self.final.tally, self.average.tally
-            final, average = ((each := tally.scores()).get("accuracy", each.get("r2")) for tally in tallies)
+        if tally and (lacks_class or not self.wanted):
+            final, average = (
+                each.get("accuracy", each.get("r2")) for each in map(self._scores, (self.final, self.average))
+            )
             if final is not None and average is not None:
-                tally = self.average.tally
-                chance = {"classes": 100 / max(2, len(tally.sums[0])), "flags": 50.0, "quantities": 0.0}[tally.kind]
-                gain, stake, slight = final - average, average - chance, SLIGHT_POINTS
+                worst = min(average, 50.0 if tally.kind == "flags" else 0.0)
+                gain, stake, slight = final - average, 100 - worst, SLIGHT_POINTS
         return risk * stake <= (1 - unseen) * max(0.0, gain) + slight
 
     @property

@@ -9,6 +9,7 @@ knows, and the others cannot see that. So where a site neither finished the pass
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
-from skerry.formats.withheld import Withheld
+from skerry.formats.withheld import LONE_SITES, Withheld
 from skerry.merge.seal.canvass import NoQuorum, added, canvass, newest
 from skerry.waiting import now
 
@@ -27,6 +28,8 @@ RIVALS = 2  # last models, from the sides of a split, that are judged against ea
 HOLD_GROWTH = 1.5
 ABSENT_GRACES = 2  # how long judging waits for bytes that do not come
 LEAST_TRAINERS_S = 600.0  # and for the sites that it needs, if the plan's time for aligning is shorter
+MOST_MISSING = 1 / 3  # of the weight
+MISSED = "sites with over a third of the weight missed its last passes"
 OUT_OF_REACH = "too few sites could get the bytes of its last model"
 FORGOTTEN = "no site remembered how it had ended"
 UNSCORED = "sites with half of the weight or more did not score its last model"
@@ -112,7 +115,8 @@ class Proposer:
     def _seal(self, candidate: Candidate | None, outcome: Outcome, trouble: str | None, found: Assessment) -> Seal:
         plan = self._context.plan
         scores = _withheld(found).scores(plan.training.metric, [site.name for site in plan.sites])
-        return Seal(candidate, trouble or outcome.cut_short, _passes(outcome), outcome.is_falling, scores, found.weight)
+        cut_short = trouble or outcome.cut_short or self._missed(candidate)
+        return Seal(candidate, cut_short, _passes(outcome), outcome.is_falling, scores, found.weight)
 
     async def _judge(self, candidate: Candidate | None) -> Assessment | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""
@@ -173,7 +177,19 @@ class Proposer:
 
     def _covers(self, candidate: Candidate, found: Assessment) -> bool:
         unseen = self._total_weight - sum(self._weights[site] for site in candidate.finishers) - found.outside
-        return _withheld(found).covers(unseen / self._total_weight)
+        regions = [site.region for site in self._context.plan.sites]
+        sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
+        dark = (site for site, region in enumerate(regions) if region not in seen and sizes[region] > LONE_SITES)
+        apart = min(unseen, sum(self._weights[site] for site in dark))
+        return _withheld(found).covers(unseen / self._total_weight, apart / self._total_weight)
+
+    def _missed(self, candidate: Candidate | None) -> str | None:
+        """The passes go on without a minority, so they may all have been made and still be of less worth."""
+        if not (candidate and candidate.finishers):
+            return None
+        members = {site for cell in candidate.cells for site in self._context.topology.cells[cell]}
+        missing = sum(self._weights[site] for site in members.difference(candidate.finishers))
+        return MISSED if missing > MOST_MISSING * self._total_weight else None
 
     def _is_most(self, weight: int) -> bool:
         return 2 * weight > self._total_weight
