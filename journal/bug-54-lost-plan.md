@@ -21,7 +21,7 @@ A later test found that a model which was mended before the start, so that it co
 Before the start, an edited task is now traced anew.
 
 It also found that `salvage` could not be undone, which it now can, and that a fleet file which is set back to an earlier draft after the start is
-not refused. That stays: it cannot be told from the undo of an edit that the sites never got. Both plans are kept, and `provision` says how to check.
+not refused: see [a stale draft](bug-stale-draft-passes-for-an-undo.md).
 
 **Test.** `tests/ops/test_pinning.py`, which also takes the upgrade steps in the stored runs of 0.2.1 and 0.3.0.
 

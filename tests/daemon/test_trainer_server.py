@@ -67,3 +67,21 @@ def test_a_trainer_is_lost_once_it_has_left_hung_or_stayed_away(last_state, is_t
             return server.is_lost
 
     assert asyncio.run(ask()) is is_lost
+
+
+def test_a_trainer_that_starts_after_the_cutoff_leaves_the_figures_of_training():
+    figures = {"steps": 9, "exchanges": 64, "loss": 0.5, "drift": 0.1, "accuracy": 97.0, "rollbacks": 1}
+
+    async def restart():
+        server = TrainerServer(PLAN, lambda *_, **__: None, TrainerStatus(state="stopped", **figures), lambda: None)
+        ours, trainers = socket.socketpair()
+        serving = asyncio.create_task(server.serve(*await asyncio.open_unix_connection(sock=ours)))
+        with trainers:
+            for message in (messages.Attach(PLAN.digest), messages.Report(TrainerStatus(state="aligning", steps=9))):
+                trainers.sendall(messages.frame(message))
+            await server.wait_for(lambda: server.status.state == "aligning", None)
+            status = server.status
+        await serving
+        return status
+
+    assert asyncio.run(restart()) == TrainerStatus(state="aligning", **figures)

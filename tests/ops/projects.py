@@ -75,13 +75,13 @@ class Project:
     def await_event(self, name, kind):
         return wait_until(lambda: self.events(name, kind), f"{kind} at {name}")[0]
 
-    def start(self, name, *command):
+    def start(self, name, *command, folder=None):
         """A process of its own: by default, the site's node."""
         command = command or ("-m", "skerry", "node")
         with (self.folder / f"{name}.log").open("w") as log:
             environment = {**os.environ, "OMP_NUM_THREADS": "1"}
             self.processes[name] = subprocess.Popen(
-                [sys.executable, *command, self.site(name)], stdout=log, stderr=log, env=environment
+                [sys.executable, *command, folder or self.site(name)], stdout=log, stderr=log, env=environment
             )
 
     def wait(self, name, status=0):

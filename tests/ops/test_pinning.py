@@ -17,6 +17,7 @@ from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.scoring import site_info
 from tests.ops.projects import skerry
 from tests.stored.test_releases import stored  # noqa: F401
+from tests.trainer.sites import wait_until
 
 TRACED_ON_ROWS = """
 import torch
@@ -50,6 +51,12 @@ def pass_time(monkeypatch):
 
 def contents(*folders):
     return {path: path.read_bytes() for folder in folders for path in folder.rglob("*") if path.is_file()}
+
+
+def start_node(project, folder):
+    """In a copy of a bundle, as on another machine."""
+    project.start("copy", "-m", "skerry", "node", folder=folder)
+    wait_until((folder / "status.json").exists, "the node's start")
 
 
 def edit(path, old, new):
@@ -184,3 +191,23 @@ def test_a_parent_of_an_earlier_release_is_not_scored_on_rows_that_it_trained_on
         with pytest.raises(StopIteration) as judged:
             next(judge(north, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
     assert judged.value.value.final and judged.value.value.parent is None
+
+
+@pytest.mark.parametrize("sites_have", ["the edit", "the first plan"])
+def test_after_the_start_the_sites_tell_an_undo_from_a_stale_draft(project, pass_time, tmp_path, sites_have):
+    project.provision()
+    first = project.bundle("north").plan
+    shutil.copytree(project.site("north"), tmp_path / "the first plan")
+    project.set(linger="2 h")
+    project.provision()
+    shutil.copytree(project.site("north"), tmp_path / "the edit")
+    start_node(project, tmp_path / sites_have)
+    pass_time(3700)
+    project.set(linger="1 h")
+    if sites_have == "the edit":
+        before = contents(project.out, project.folder / "authority")
+        assert "has begun at north" in " ".join(project.provision(status=2).split())
+        assert contents(project.out, project.folder / "authority") == before
+    else:
+        project.provision()
+        assert project.bundle("north").plan == first

@@ -16,7 +16,7 @@ from skerry.trainer.aligning.judging import judge
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.scoring import site_info
 from tests.ops.projects import SITES, skerry
-from tests.ops.test_pinning import edit, pass_time  # noqa: F401
+from tests.ops.test_pinning import edit, pass_time, start_node  # noqa: F401
 from tests.trainer.sites import wait_until
 
 
@@ -180,4 +180,15 @@ def test_a_change_to_a_salvage_is_named_and_can_be_undone(project, pass_time):  
     assert "The plan has changed" in salvage(project, "--without", "hill")
     pass_time(10 * 3600)
     salvage(project)
+    assert project.bundle("north").plan == plan
+
+
+def test_a_salvage_that_has_begun_does_not_go_back_to_a_draft(project, pass_time, tmp_path):  # noqa: F811
+    project.provision()
+    salvage(project, start="in 2 h")
+    salvage(project)
+    plan = project.bundle("north").plan
+    start_node(project, shutil.copytree(project.site("north"), tmp_path / "north"))
+    pass_time(3700)
+    assert "earlier draft" in " ".join(salvage(project, start="in 2 h", status=2).split())
     assert project.bundle("north").plan == plan

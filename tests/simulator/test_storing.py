@@ -2,10 +2,13 @@
 
 from unittest import mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from simulator.plans import HOUR_S
+from simulator.plans import HOUR_S, Setting
 from skerry.formats.messages import Kept
+from skerry.formats.migration import decode_plan
 from skerry.formats.status import Waiting
 from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.placement import Placement
@@ -187,3 +190,13 @@ def test_full_disks_beside_sites_with_nothing_to_store_hold_nobody_up():
         for heal in heals:
             heal()
         assert contributors(fleet) == {2}
+
+
+def test_full_disks_hold_nobody_up_under_a_plan_with_no_first_deadline(monkeypatch):
+    def as_of_version_1(setting, planned=Setting.plan):
+        plan = planned(setting)
+        old = replace(plan, version=1, merge=replace(plan.merge, own_fault_deadline_s=None))
+        return replace(plan, merge=decode_plan(msgspec.json.encode(old)).merge)
+
+    monkeypatch.setattr(Setting, "plan", as_of_version_1)
+    test_full_disks_beside_sites_with_nothing_to_store_hold_nobody_up()

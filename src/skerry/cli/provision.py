@@ -45,7 +45,7 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
 
 
 def warn_of_change(earlier: Record | None, plan: Plan) -> None:
-    """Only the sites know which of a run's plans they were given, so going back to one cannot be refused."""
+    """Going back to an earlier plan is refused only if sites answer that they run the later one."""
     if earlier is None or earlier.plan == plan:
         return
     click.echo(

@@ -32,6 +32,8 @@ COMEBACK_S = 180.0  # how long a trainer in trouble is expected back
 HUNG_STEP_S = 60.0  # or one that is still in a step from before the cutoff
 
 _decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
+# A trainer that starts after the cutoff has measured none of these, and its checkpoint does not hold them.
+_OF_TRAINING = ("exchanges", "rollbacks", "loss", "drift", "accuracy", "score", "metric")
 
 
 class TrainerServer:
@@ -195,7 +197,8 @@ class TrainerServer:
                 before = self._status  # which may be that of an earlier trainer
                 if status.state == "training" and status.steps > before.steps:
                     self._first_failed_at_s = math.inf
-                kept = {name: getattr(status, name) or getattr(before, name) for name in ("problem", "skip_cause")}
+                names = ("problem", "skip_cause", *(() if status.state == "training" else _OF_TRAINING))
+                kept = {name: getattr(status, name) or getattr(before, name) for name in names}
                 self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
                 self._on_report()
             case messages.Event(name, fields):

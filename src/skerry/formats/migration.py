@@ -58,6 +58,8 @@ def _translated(old: dict[str, Any]) -> Plan:
     plan = msgspec.convert(fields | {"stored": msgspec.json.encode(old).decode()}, Plan)
     # Its layout has settled which readings are scaled. Today's trial could only refuse the model, in mid-run.
     plan = replace(plan, training=replace(plan.training, standardize=False))
+    if plan.merge.own_fault_deadline_s is None:  # or a cell in which most cannot store would have no deadline at all
+        plan = replace(plan, merge=replace(plan.merge, own_fault_deadline_s=plan.merge.store_deadline_s))
     if not (align := old.get("align")):
         return plan
     seal_bytes = round(SEAL_SHARE * align["allowance_bytes"])

@@ -1,7 +1,7 @@
 """The observer, which asks sites questions without taking part in the run."""
 
 import multiprocessing
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
 from functools import partial
@@ -11,11 +11,13 @@ import uvloop
 
 from skerry import linux
 from skerry.daemon.calling import Answers, Caller, calling
+from skerry.daemon.inspection import STATUS
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import ORDERER, Inspect
 from skerry.formats.plan import OBSERVER
 from skerry.net.tcp import Unmetered
+from skerry.net.tls.greeting import OTHER_RUN
 
 SITES_A_SHARE = 128
 
@@ -45,7 +47,13 @@ def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
     )
 
 
-def _inspect_share(bundle_path: Path, question: Inspect, sites: range) -> Answers:
+def sites_by_plan(bundle: Bundle, sites: Sequence[int]) -> tuple[list[str], list[str]]:
+    """Those that answer under the bundle's plan, and those that have another. The rest are silent."""
+    snapshots, reasons = _inspect_share(bundle.path, STATUS, sites)
+    return list(snapshots), [name for name, reason in reasons.items() if OTHER_RUN in reason]
+
+
+def _inspect_share(bundle_path: Path, question: Inspect, sites: Sequence[int]) -> Answers:
     async def inspect() -> Answers:
         async with observing(Bundle.open(bundle_path), only_looks=True) as observer:
             return await observer.inspect(question, sites)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import tempfile
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -27,14 +28,16 @@ from skerry.fleet.bundle import (
 )
 from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import OverlayTable
-from skerry.fleet.roster import Address
+from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
 from skerry.fleet.state_owner import StateOwner, check_owner
 from skerry.fleet.task_folder import content_digest, unlisted
+from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
+from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.pinning import pinned
 from skerry.ops.run_records import (
@@ -55,6 +58,7 @@ log = logging.getLogger(__name__)
 
 UNIT_FILE = "skerry.service"
 ALERTS_FILE = "alerts.yml"
+MOST_ASKED_SITES = 64
 MOST_COPIED_BYTES = 16_000_000  # of all copies of the plan; a larger fleet's bundles share the lists of its sites
 
 
@@ -134,6 +138,8 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
         require_nebula()
 
     authority = open_authority(fleet, out)
+    if (last := last_record(fleet, plan.name)) and last.plan != plan and last.may_have_begun:
+        _check_undo(last.plan, listed, bundles, authority)
     for name in replaced:
         authority.replace(name)
     record_run(fleet, record)
@@ -141,6 +147,24 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     if fleet.overlay:
         _write_overlay(fleet, fleet.overlay, authority, out)
     bundles.write()
+
+
+def _check_undo(present: Plan, listed: Mapping[str, Site], bundles: "_Bundles", authority: Authority) -> None:
+    """An earlier plan is either an undo of an edit that the sites never got, or a stale draft. Only they know which."""
+    known = {name: site.address for name, site in listed.items() if site.address}
+    sites = [index for index, site in enumerate(present.sites) if site.name in known]
+    addresses = [known.get(site.name, bundles.addresses[0]) for site in present.sites]
+    with tempfile.TemporaryDirectory() as scratch:
+        observer = observer_folder(Path(scratch))
+        authority.issue(OBSERVER_NAME, observer / IDENTITY_DIR)
+        dataclasses.replace(bundles, plan=present, out=Path(scratch), addresses=addresses).write(only_observer=True)
+        running, others = sites_by_plan(Bundle.open(observer), sites[:: len(sites) // MOST_ASKED_SITES + 1])
+    if len(running) > len(others):
+        raise BadInput(
+            f'the run "{present.name}" has begun at {list_names(running)} under the plan that it was last given, and '
+            "this asks for an earlier draft. Nothing was written. Undo that to go on with the run, or give it a new "
+            "name to start afresh. If the other sites have that draft, stop these nodes first"
+        )
 
 
 def _was_provisioned(fleet: Fleet, plan: Plan, out: Path) -> bool:
@@ -193,7 +217,7 @@ class _Bundles:
         for site in self.plan.sites:
             authority.issue(site.name, site_folder(self.out, site.name) / IDENTITY_DIR)
 
-    def write(self) -> None:
+    def write(self, *, only_observer: bool = False) -> None:
         inputs, common = self.inputs, {PLAN_FILE: msgspec.json.encode(self.plan)}
         if is_large := len(common[PLAN_FILE]) * len(self.plan.sites) > MOST_COPIED_BYTES:
             common[ADDRESSES_FILE] = msgspec.json.encode(self.addresses)
@@ -213,7 +237,7 @@ class _Bundles:
             task_files={name: content_digest(content) for name, content in inputs.task_files.items()},
         )
         machines = [(observer_folder(self.out), observer)]
-        for index, site in enumerate(self.plan.sites):
+        for index, site in enumerate(() if only_observer else self.plan.sites):
             stuck = StuckPlace(inputs.salvages[1], *inputs.places[site.name]) if inputs.salvages else None
             settings = msgspec.structs.replace(observer, index=index, data=inputs.data[site.name], stuck=stuck)
             machines.append((site_folder(self.out, site.name), settings))

@@ -14,7 +14,7 @@ from skerry.net.frames import Malformed
 
 WIRE_VERSION = 4
 _DIGEST_BYTES = 8
-_OTHER_RUN = ", as when one has moved on to a later run; give both bundles from one `provision`"
+OTHER_RUN = ", as when one has moved on to a later run; give both bundles from one `provision`"
 
 
 class Mismatch(Exception):
@@ -72,7 +72,7 @@ class Greeting(Struct, frozen=True, array_like=True):
                 "this site's key was retired when its machine was replaced or left the roster; use its newest bundle"
             )
         if theirs.model != self.model:
-            raise Mismatch(f"it has another model or other initial weights{_OTHER_RUN}")
+            raise Mismatch(f"it has another model or other initial weights{OTHER_RUN}")
         if theirs.plan != self.plan:
-            raise Mismatch(f"it has another plan{_OTHER_RUN}")
+            raise Mismatch(f"it has another plan{OTHER_RUN}")
         return theirs
