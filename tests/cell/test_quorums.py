@@ -5,7 +5,7 @@ import pytest
 from skerry.cell.memory import CellMemory
 from skerry.cell.tally import Tally
 from skerry.errors import RunFailed
-from skerry.fleet.cells import lost_disks_survived, majority
+from skerry.fleet.cells import failures_survived, lost_disks_survived, majority
 from skerry.formats.manifest import Exclusion, Record
 from skerry.formats.messages import Ballot, Incarnation, Vote
 
@@ -33,6 +33,15 @@ def test_a_catch_up_quorum_always_holds_a_member_that_remembers(size):
 @pytest.mark.parametrize("size", range(4, 65))
 def test_a_whole_cell_can_restart_with_one_member_missing(size):
     assert tally_of(size, (), range(size - 1)).likely_meets_every_majority()
+
+
+@pytest.mark.parametrize("size", range(4, 65))
+def test_the_failures_that_a_cell_survives_are_the_most_that_allow_any_restarts(size):
+    def can_all_catch_up(up):
+        return all(tally_of(size, range(sound), range(sound, up)).likely_meets_every_majority() for sound in range(up))
+
+    up = size - failures_survived(size)
+    assert up >= majority(size) and can_all_catch_up(up) and not can_all_catch_up(up - 1)
 
 
 def test_a_vote_is_void_once_another_voter_knows_a_newer_life():

@@ -26,6 +26,7 @@ def test_options_replace_the_sites_and_the_budget(plan):
 def test_the_text_gives_the_quorum_and_the_bill_and_keeps_names_as_text(plan):
     text = plan().output
     assert all(words in text for words in ("[red]gearbox: 96 sites in 3 cells", "17 of 32", "EUR"))
+    assert "12 down in each cell" in text
 
 
 def test_the_least_budget_that_a_refusal_names_is_enough_and_is_near_the_least(plan):

@@ -157,7 +157,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence in the commit"),
         ("Deadline", f"{deadline}; a finished site stays {linger} for latecomers{until_told}"),
         ("Quorum", f"a majority of every cell: {expected.quorum} of {min(map(len, plan.cells))} in the smallest"),
-        ("Survives", f"{expected.failures_survived} down in each cell"),
+        ("Survives", f"{expected.failures_survived} down in each cell; more only while no other member restarts"),
         ("", f"{expected.lost_disks_survived} in each cell back with a lost disk at once"),
         ("", f"the loss of any {KEEPERS} of a saved contribution's {KEEPERS + 1} holders"),
         ("Disk", f"{format_bytes(expected.disk_bytes)} a site, besides its data"),

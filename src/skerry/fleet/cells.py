@@ -27,6 +27,11 @@ def lost_disks_survived(members: int) -> int:
     return max(1, members // 8)
 
 
+def failures_survived(members: int) -> int:
+    """How many members may stay down, however the others restart: any of those may have come back with an old disk."""
+    return max(0, majority(members) - 1 - lost_disks_survived(members))
+
+
 def rotated(sites: Sequence[int], turn: int) -> list[int]:
     turn %= len(sites) or 1
     return [*sites[turn:], *sites[:turn]]

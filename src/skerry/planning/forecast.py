@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from skerry.budget.meter import Purpose
-from skerry.fleet.cells import KEEPERS, lost_disks_survived, majority
+from skerry.fleet.cells import KEEPERS, failures_survived, lost_disks_survived, majority
 from skerry.formats.plan import Plan
 from skerry.planning.align import AlignCosts
 from skerry.planning.costs import Costs
@@ -86,7 +86,7 @@ def forecast(plan: Plan) -> Forecast:
         disk_bytes=_disk_bytes(plan, sizes.cell_sum_bytes(costs.members)),
         memory_bytes=round(PROGRAM_BYTES + MODELS_IN_MEMORY * plan.layout.model_bytes),
         quorum=majority(costs.columns),
-        failures_survived=costs.columns - majority(costs.columns),
+        failures_survived=failures_survived(costs.columns),
         lost_disks_survived=lost_disks_survived(costs.columns),
     )
 
