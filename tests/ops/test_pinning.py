@@ -211,3 +211,17 @@ def test_after_the_start_the_sites_tell_an_undo_from_a_stale_draft(project, pass
     else:
         project.provision()
         assert project.bundle("north").plan == first
+
+
+def test_a_sites_copy_counts_for_more_than_a_plan_that_was_made_without_it(project, pass_time):
+    project.provision()
+    plan, kept = project.bundle("north").plan, (project.observer / "plan.json").read_bytes()
+    for lost in (project.out, project.folder / "authority/runs"):
+        shutil.rmtree(lost)
+    pass_time(3700)
+    project.provision()
+    assert project.bundle("north").plan != plan
+    (project.observer / "plan.json").write_bytes(kept)
+    for _ in range(2):
+        project.provision()
+        assert project.bundle("north").plan == plan

@@ -60,10 +60,9 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
 
     last, found = last_record(fleet), _found_in(observer, fleet)
     known = [*filter(None, [last]), *earlier_records(fleet, fleet.run.name)]
-    if found and not last:  # the authority is from a backup, made before this run
-        known.insert(0, found)
-    elif found and found.may_have_begun and found.plan.digest not in {each.plan.digest for each in known}:
-        known.append(found)
+    is_unknown = found and found.plan.digest not in {each.plan.digest for each in known}
+    if found and (not last or (is_unknown and found.may_have_begun)):
+        known.insert(0, found)  # the authority is from a backup, so whatever it has planned since is not the sites'
     differences = []
     for record in known:
         differences.append(list(_settings_differences(fleet, record)) or list(_model_differences(fleet, record.plan)))
