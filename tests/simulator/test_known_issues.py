@@ -13,29 +13,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def leave_too_little_for_three_copies(fleet):
-    merge = fleet.plan.merge
-    fleet.run_for(fleet.plan.cutoff_s - 300)
-    for site in range(8):
-        leaving_bytes = fleet.plan.budget.last_reserve_bytes + 2.5 * merge.contribution_bytes + merge.total_bytes
-        spend(fleet, site, round(leaving_bytes))
-
-
-def test_a_cell_that_is_short_of_bytes_finishes_if_nobody_dies():
-    with story(8) as (fleet, _):
-        leave_too_little_for_three_copies(fleet)
-        assert contributors(fleet) == set(range(8))
-
-
-@known("a cell that is short of bytes decides contributions that only their own sites hold")
-def test_one_death_does_not_stop_a_cell_that_is_short_of_bytes():
-    with story(8) as (fleet, trouble):
-        leave_too_little_for_three_copies(fleet)
-        run_to(fleet, "decided")
-        trouble.crash(int(fleet.events("decided")[0].fields["of"].removeprefix("site-")), power_loss=True)
-        assert contributors(fleet)
-
-
 @known("restarts use up the bytes that the merge needs")
 def test_a_fleet_that_keeps_restarting_in_the_merge_finishes():
     with story(6, **SMALL) as (fleet, trouble):

@@ -81,6 +81,8 @@ class Router:
                 concerned = [value.site]
             case m.Keep(record=record, keepers=keepers) | m.Announce(record=record, keepers=keepers):
                 concerned = [record.site, *record.keepers, *keepers]
+            case m.Hold(record=record):
+                concerned = [record.site, *record.keepers]
             case _:
                 concerned = []
         if not {peer, *concerned} <= {*self._context.members, SEAL_SLOT}:
@@ -112,6 +114,8 @@ class Router:
                 return await self._merge.align.answer(peer, request)
             case m.Keep():
                 return await self._merge.commit.copies.answer(request)
+            case m.Hold():
+                return await self._merge.commit.copies.hold(request)
             case m.Pull() if request.series.startswith(RESULT) and not self._sender.has_the_turn(peer):
                 return m.Pieces({}, False, self._peers.standing)
             case m.Pull() if request.series.startswith(CHUNKS_PREFIX):
@@ -142,7 +146,7 @@ def _purpose(peer: int, request: m.Request) -> Purpose:
             return Purpose.GOSSIP
         case m.PullParent():
             return Purpose.EARLIER_RUN
-        case m.Keep() | m.Announce():
+        case m.Keep() | m.Hold() | m.Announce():
             return Purpose.STORE
         case m.Prepare() | m.Accept() | m.Learn() | m.AskOpinion():
             return Purpose.DECIDE

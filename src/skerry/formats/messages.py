@@ -144,6 +144,14 @@ class Keep(Message, frozen=True, tag=8):
     announced: bool = False  # the cell's members are pulling its pieces, to add them
 
 
+class Hold(Message, frozen=True, tag=30):
+    """Fetch these pieces of the caller's contribution. Answered with `Kept`, which counts only those."""
+
+    record: Record
+    pieces: list[Count]
+    hold_s: Seconds
+
+
 class Kept(Message, frozen=True):
     willing: bool
     pieces_held: int = 0
@@ -286,6 +294,7 @@ Request = (
     | Announce
     | AskOpinion
     | Keep
+    | Hold
     | Pull
     | Gossip
     | Inspect

@@ -11,13 +11,14 @@ from skerry.cell.voter import Voter
 from skerry.errors import RunFailed
 from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record, contribution_digest
-from skerry.formats.messages import Keep, Kept
+from skerry.formats.messages import Hold, Keep, Kept
 from skerry.formats.series import copy_series
 from skerry.merge.keeping.copy import Copy
 from skerry.merge.keeping.sender import Sender
 from skerry.merge.learner import Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.net.packets import Packets
+from skerry.net.transport import Refusal
 from skerry.waiting import Signal, until
 
 
@@ -81,6 +82,18 @@ class Copies:
         if (decision and not await voter.write(record.site)) or (cannot_pull and len(held) < context.plan.merge.pieces):
             return Kept(willing=False)
         return Kept(True, len(held), copy.is_whole(), decision)
+
+    async def hold(self, request: Hold) -> Kept:
+        """See `dealing`."""
+        pieces = request.pieces
+        if any(piece >= self._context.plan.merge.pieces for piece in pieces):
+            raise Refusal("there is no such piece")
+        if not await self._voter.wait_to_catch_up() or self._voter.decided(request.record.site):
+            return Kept(willing=False)
+        fetcher = self.of(request.record).sum_fetcher
+        fetcher.want(pieces)
+        await until(lambda: fetcher.has(pieces), self._piece_store.changed[fetcher.series], timeout_s=request.hold_s)
+        return Kept(not self._piece_store.failure, len(await self._piece_store.get(fetcher.series, pieces)))
 
     def _has_room_for(self, copy: Copy) -> bool:
         context, merge = self._context, self._context.plan.merge

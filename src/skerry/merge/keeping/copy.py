@@ -34,6 +34,7 @@ class Copy:
         self.keeping: asyncio.Task[object] | None = None
         self.checked = False  # whether the pieces matched the digest
         self.announced = False  # whether the cell has been told to pull its pieces
+        self.dealing = False  # whether this site, whose it is, has given up on keepers
         self.sent: list[tuple[int, Purpose, list[int]]] = []  # to whom, what for, and which pieces
         self.progress: dict[int, int] = {}  # how many pieces each keeper had, when this site last asked it
         self.lost_by: set[int] = set()
@@ -121,7 +122,8 @@ class Copy:
         holders = [self.record.site, *rotated(originals, piece), *rotated(substitutes, piece)]
         if len(substitutes) > len(originals) and piece % self._context.topology.columns % 2:
             holders.insert(0, substitutes[0])  # the decision waited for its copy, and the group's last two are busy
-        return self._with_spares(sorted(holders, key=lambda holder: self._context.health.pace(holder) is Pace.SLOW))
+        holders.sort(key=lambda holder: self._context.health.pace(holder) is Pace.SLOW)
+        return self._with_spares(holders, piece)
 
     def _keeping_route(self, piece: int, owed: bool) -> Iterator[int]:
         context, substitutes = self._context, rotated(self._substitutes(), piece)
@@ -135,7 +137,7 @@ class Copy:
             holders.insert(0 if self.comes_from_cell() else len(holders), first_worker(context, piece))
         if self.is_decided() and not owed:  # another member may have added it, and its holders be out of bytes
             holders += context.topology.workers(context.topology.cell_of(context.me), piece)[: KEEPERS + 1]
-        return self._with_spares(holders)
+        return self._with_spares(holders, piece)
 
     def _keeping_rank(self, _: int, owed: bool) -> Urgency:
         return Urgency.RESTORING if self.is_decided() and not owed else Urgency.KEEPING
@@ -153,9 +155,12 @@ class Copy:
     def _original_keepers(self) -> list[int]:
         return [keeper for keeper in self.keepers if keeper in self.relays]
 
-    def _with_spares(self, holders: list[int]) -> Iterator[int]:
+    def _with_spares(self, holders: list[int], piece: int) -> Iterator[int]:
         """The route is lazy, because it is read for every piece at every change, and rarely beyond its first site."""
         me = self._context.me
         yield from (holder for holder in holders if holder != me)
         if self.is_decided():
             yield from (spare for spare in eligible_keepers(self._context, self.record) if spare != me)
+        if len(self.record.keepers) == 1:  # it was dealt out
+            topology = self._context.topology
+            yield from (member for member in topology.workers(topology.cell_of(me), piece) if member != me)

@@ -6,7 +6,7 @@ that were asked before get a grace period to return.
 
 Two whole copies are enough for the decision, so a site that is short of bytes or whose third keeper is late goes on
 with two. A site that cannot pay for two excludes itself, because its death would otherwise stop the fleet. But if most
-of a cell is short, the choice is between thinly held contributions and no model, and each is proposed as it is.
+of a cell is short that would leave no model, so each deals its pieces out instead, and its record names one keeper.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record
 from skerry.formats.messages import Announce, Keep, Kept
 from skerry.merge.keeping.copies import Copies
+from skerry.merge.keeping.dealing import SPENT, Dealing
 from skerry.merge.keeping.send_policy import Claim
 from skerry.merge.learner import NothingToContribute
 from skerry.merge.pieces.routes import eligible_keepers
@@ -51,9 +52,13 @@ class Placement:
         """The keepers. Before the decision two will do, if the cell has had no third for the grace period."""
         listening = self._context.tasks.spawn(self._forgive_at_news())
         try:
-            return await self._place()
+            keepers = await self._place()
         finally:
             listening.cancel()
+        if self._decided or sum(keeper in self._done for keeper in keepers) >= KEEPERS - 1:
+            return keepers
+        await Dealing(self._context, self._sender, self._copy).run()
+        return (max(keepers, key=self._progress),)
 
     async def _forgive_at_news(self) -> None:
         """A decision shows that the cell works again, however long the waits have grown while it did not."""
@@ -123,7 +128,7 @@ class Placement:
         context = self._context
         while not self._is_enough():
             if self._is_starved() and not self._sender.is_cell_short() and context.reaches_quorum():
-                raise NothingToContribute("its budget was spent")
+                raise NothingToContribute(SPENT)
             await change(self._changed, deadline=self._third_due if self._third_due > now() else None)
 
     def _is_starved(self) -> bool:

@@ -125,7 +125,7 @@ class Sender:
         if copy.is_decided():
             return Claim.RESTORE
         if copy.record.site == self._context.me:
-            return Claim.OWN if peer in copy.best_keepers() else Claim.RELAY
+            return Claim.OWN if peer in copy.best_keepers() and not copy.dealing else Claim.RELAY
         peers, site = self._context.peers, copy.record.site
         if peers.is_up(site) and site not in peers.short:
             return Claim.RELAY
@@ -147,7 +147,9 @@ class Sender:
 
     def _own_copies_left(self) -> float:
         """How many whole copies the site must still send, if its keepers pass nothing on to each other."""
-        own = (copy for copy in self._copies.values() if copy.record.site == self._context.me)
+        own = [copy for copy in self._copies.values() if copy.record.site == self._context.me]
+        if any(copy.dealing for copy in own):
+            return 0
         held = max((sum(copy.progress.get(keeper, 0) for keeper in copy.best_keepers()) for copy in own), default=0)
         return KEEPERS - 1 - held / self._context.plan.merge.pieces
 
