@@ -297,3 +297,36 @@ def test_a_loop_that_never_updates_again_says_so(lone):
         for _ in run.batches(loader()):
             optimizer.step() if not run.steps else None
     assert site.statuses[-1].steps == 1 and "without a checkpoint" in site.statuses[-1].problem
+
+
+def unfreezing(site, is_due, *, is_extra=False, spoils_at=None):
+    seed_random_state([0])
+    model, is_added = task.build_model(), False
+    first, tuning = torch.optim.Adam([model[3].bias]), torch.optim.Adam([model[3].weight])
+    main, other = (first, tuning) if is_extra else (tuning, first)
+    with skerry.join(site.bundle, model, main, rows=300, extra={"other": other}) as run:
+        for number, (features, labels) in enumerate(run.batches(loader())):
+            if not is_added and is_due(run.steps):
+                tuning.add_param_group({"params": model[0].parameters(), "lr": 0.01})
+                is_added = True
+            model.zero_grad()
+            nn.functional.cross_entropy(model(features), labels).backward()
+            first.step()
+            tuning.step()
+            if number == spoils_at:
+                model[0].bias.data.fill_(torch.nan)
+
+
+@pytest.mark.parametrize("is_extra", [False, True])
+@pytest.mark.parametrize("is_due", [lambda steps: steps == 20, lambda steps: steps >= 20], ids=["at", "from"])
+def test_a_loop_that_adds_a_group_to_its_optimizer_resumes_exactly(lone, is_due, is_extra):
+    site = lone(steps=400)
+    assert_stops_change_nothing(site, lambda: unfreezing(site, is_due, is_extra=is_extra))
+
+
+def test_a_rollback_may_pass_the_step_at_which_a_group_was_added(lone):
+    site = lone(steps=400)
+    for site.stop_at, spoils_at in [(10, None), (40, 15)]:
+        with pytest.raises(Stopped):
+            unfreezing(site, lambda steps: steps >= 20, spoils_at=spoils_at)
+    assert site.statuses[-1].rollbacks == 1 and np.isfinite(site.last().weights["0.bias"]).all()

@@ -25,6 +25,7 @@ from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
 from skerry.trainer.feed import Feed
 from skerry.trainer.optimizers import wrapped_by
+from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
 from skerry.trainer.schedules import children
 from skerry.trainer.soundness import Soundness
 from skerry.trainer.tree import flatten, unflatten
@@ -135,6 +136,7 @@ class Trainee:
             "habits": self.habits and self.habits.state_dict(),
             "readings": [each.state_dict() for each in self._readings()],
             "loop": {"random": random or random_state(), "extra": self._extra_state()},
+            "groups": {name: group_names(each, self.model) for name, each in self._named_optimizers().items()},
         }
         return Checkpoint(label, state_of(self.model), flatten(rest))
 
@@ -160,10 +162,9 @@ class Trainee:
         """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots."""
         if self._plan.gossip.rounds and _devices(self.model) != self._devices:
             raise BadInput("The model has moved to another device since skerry.join. Move it before you call join.")
-        for name, optimizer in {"": self._optimizer, **self._extra}.items():
-            if isinstance(optimizer, Optimizer):
-                found = _schedulers_of(optimizer, self._extra.values())
-                self._extra |= {f"{name}/{kind}" if name else kind: each for kind, each in found.items()}
+        for name, optimizer in self._named_optimizers().items():
+            found = _schedulers_of(optimizer, self._extra.values())
+            self._extra |= {f"{name}/{kind}" if name else kind: each for kind, each in found.items()}
         self._first_extra = flatten(self._extra_state())  # also refuses now what a checkpoint could not hold
         if (saved := self._loop_state) is not None:
             self._loop_state = None
@@ -175,7 +176,7 @@ class Trainee:
     @property
     def optimizers(self) -> list[Optimizer]:
         """Those that the loop named."""
-        return [each for each in (self._optimizer, *self._extra.values()) if isinstance(each, Optimizer)]
+        return list(self._named_optimizers().values())
 
     def schedulers(self, others: Iterable[Optimizer]) -> list[LRScheduler]:
         """Of every optimizer that the loop named, and of the `others`."""
@@ -232,6 +233,8 @@ class Trainee:
                 self.mixer.load_state_dict({"tally": rest["mixer"]["tally"]})
             return rest
         try:
+            for name, optimizer in self._named_optimizers().items():
+                add_saved_groups(optimizer, self.model, rest.get("groups", {}).get(name, ()))
             _restore(self._optimizer, rest["optimizer"])
         except (ValueError, KeyError) as error:
             raise BadInput(f"The optimizer does not fit this site's checkpoint ({error}). Use the same one.") from error
@@ -239,6 +242,9 @@ class Trainee:
             self.mixer.load_state_dict(rest["mixer"])
         self.soundness.scale = rest["soundness"]
         return rest
+
+    def _named_optimizers(self) -> dict[str, Optimizer]:
+        return {"": self._optimizer} | {name: each for name, each in self._extra.items() if isinstance(each, Optimizer)}
 
     def _position(self) -> Position:
         return Position(self.steps, self.feed.state_dict(), random_state() if self.feed.exact else None)
@@ -264,7 +270,7 @@ def _devices(model: nn.Module) -> list[torch.device]:
 def _restore(item: Stateful, state: Any) -> None:
     """An optimizer keeps its groups, which it may share with one that it wraps, and the types of its state."""
     groups = list(getattr(item, "param_groups", ()))
-    item.load_state_dict(state)
+    item.load_state_dict(with_later_groups(item, state) if isinstance(item, Optimizer) else state)
     if isinstance(item, Optimizer):
         for group, loaded in zip(groups, item.param_groups, strict=True):
             group.update(loaded)
