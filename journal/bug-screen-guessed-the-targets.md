@@ -14,3 +14,11 @@ code takes a batch that is no pair, every tensor can vouch for every other. With
 
 **Cost.** A count of each batch's labels, which checkpoints keep; older ones start it anew. In a batch of three tensors under an own loss, a spike of
 under 512 widths in a narrow tensor now trains, as it would without skerry. A weight of over 512 times the usual ones is still taken for a bad cell.
+
+**What the same test found next.** With rows of `{"y": .., "x": ..}`, every row with a masked code was dropped. The widest tensor of a batch that is no pair
+now counts as features, wherever it stands (`test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand`). If it holds the targets, a bad one is pulled in and not left out.
+And a feature that was 999 in 80% of the rows trained as 55, for an R² of -39,589 that was reported as 99.7. A code that a feature has had in most rows now passes,
+for 97.2 (`test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value`).
+
+**Still open.** A rarer code that the model does not mask is pulled in, in withheld rows too, and the final model misreads it
+(`test_a_code_in_a_fifth_of_the_rows_trains_as_the_final_model_will_meet_it`). One site cannot tell it from its own broken sensor, whose readings would ruin the fleet's scales.

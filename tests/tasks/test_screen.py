@@ -104,6 +104,36 @@ def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order):
     assert screen(given)[order[2]].min().item() > -100
 
 
+@pytest.mark.parametrize("keys", ["xy", "yx", "x"])
+def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys):
+    screen = Screen()
+    screen.has_own_loss = True
+    for seed in range(20):
+        parts = dict(zip("xy", batch(seed), strict=True))
+        parts["x"][::4, 1] = -9999
+        seen = screen({key: parts[key] for key in keys})["x"]
+        assert (seen == -9999).equal(parts["x"] == -9999) and seen.min().item() > -100
+
+
+def test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value():
+    assert code_passes(0.8)
+
+
+@pytest.mark.xfail(strict=True, reason="one site cannot tell such a code from its own broken sensor")
+def test_a_code_in_a_fifth_of_the_rows_trains_as_the_final_model_will_meet_it():
+    assert code_passes(0.2)
+
+
+def code_passes(share):
+    torch.manual_seed(0)
+    screen = Screen()
+    for seed in range(40):
+        x, y = batch(seed)
+        x[torch.rand(32) < share, 0] = 999
+        seen = screen((x, y))[0]
+    return (seen.numpy() == x.numpy()).all()
+
+
 HONEST = {
     "rare flags": lambda _: (torch.rand(32, 50) < 0.002).float(),
     "rain": lambda _: (torch.rand(32, 2) < 0.03) * torch.empty(32, 2).exponential_(0.5),

@@ -9,11 +9,12 @@ target has nothing to teach, and gives its place to another row of the batch. Bu
 is the user's own, it marks a gap that the loss masks, and the rows stay. See `Tamed` for how such a mask still works.
 
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
-trip do, has shown that they are real, and they pass.
+trip do, has shown that they are real, and they pass. So does a code that a feature has in most rows.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
 tensor can show that another's readings are real. And a third tensor may be the rows' weights, which rightly differ by
 hundreds of times. So there all but the widest tensor lose only error codes, and what no reading can be.
+The widest is treated as features wherever it stands.
 """
 
 import itertools
@@ -57,6 +58,7 @@ class Columns:
         self._fleets: Floats = np.zeros(1)
         self._batches, self._range = 0, np.zeros((3, self.size))  # its low end, its high end, and its width
         self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, ...], dict[float, Floats]]()
+        self._rows, self._wild_rows = 0, np.zeros(self.size)
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
@@ -73,7 +75,9 @@ class Columns:
         shared = next(tail for tail in tails if shape[1:][len(shape) - 1 - len(tail) :] == tail)
         return self if shared == self.shape else Columns(torch.Size([0, *shared]))
 
-    def tamed(self, values: Tensor, measuring: bool, fleets: Floats | None) -> tuple[Tensor, Tensor | None]:
+    def tamed(
+        self, values: Tensor, measuring: bool, fleets: Floats | None, *, are_targets: bool
+    ) -> tuple[Tensor, Tensor | None]:
         """Also says which values were wild, if any were. Those that seem so get a second look, beside their batch."""
         rows = self._rows_of(values)
         self._batches += 1
@@ -88,6 +92,8 @@ class Columns:
         if measuring:
             tame = torch.from_numpy(np.where(wild, np.nan, rows)[:: rows.size // MOST_VALUES | 1])
             self.moments = self.moments.pooled(Moments.of(tame, torch.arange(self.size), self.size))
+        self._rows, self._wild_rows = self._rows + len(rows), self._wild_rows + wild.sum(0)
+        wild = wild & (are_targets | (2 * self._wild_rows <= self._rows))
         if not (wild.any() and (wild := wild & self.wild(rows, self._widths)).any()):
             return values, None
         low, high, width = self._range
@@ -135,6 +141,7 @@ class Screen:
         self.fleet_spreads: dict[int, Floats] = {}
         self.measuring, self.wild_rows = False, 0
         self.has_own_loss = False  # the user's code, which may mask targets by their value
+        self._has_targets = True  # as a batch's last tensor
         self._target_rows = self._marked_rows = 0
         self.first_wild: tuple[int, int] | None = None  # its tensor and its column
 
@@ -151,8 +158,9 @@ class Screen:
     def __call__(self, batch: Any) -> Any:
         leaves = list(nested.leaves(batch))
         tensors = [place for place, leaf in enumerate(leaves) if isinstance(leaf, Tensor)]
-        is_known = not self.has_own_loss or (len(tensors) <= 2 and isinstance(batch, tuple | list | Tensor))
+        is_known = not self.has_own_loss or (len(tensors) == 2 and isinstance(batch, tuple | list))
         widest = max(tensors, key=lambda place: leaves[place].numel(), default=0)
+        self._has_targets = is_known or tensors[-1:] != [widest]
         wild, doubted, targets = {}, dict[int, tuple[Tensor, Tensor]](), dict[int, tuple[Columns | Labels, Tensor]]()
         for number, place in enumerate(tensors, -len(tensors)):
             leaf, may_be_targets = leaves[place], number == -1 or not is_known
@@ -164,7 +172,8 @@ class Screen:
                 columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
                 if not is_known and len(tensors) > 2 and place != widest:
                     columns.trust()
-                leaves[place], found = columns.tamed(leaf, self.measuring, self.fleet_spreads.get(number))
+                are_targets, fleets = number == -1 and self._has_targets, self.fleet_spreads.get(number)
+                leaves[place], found = columns.tamed(leaf, self.measuring, fleets, are_targets=are_targets)
                 marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
                 doubted |= {} if found is None else {number: (leaf, found)}
                 targets |= {number: (columns, leaf)} if may_be_targets else {}
@@ -178,7 +187,7 @@ class Screen:
         if not any(isinstance(leaf, Tamed) for leaf in leaves):
             return batch
         self.wild_rows += max((int(rows.sum()) for rows in wild.values()), default=0)
-        bad = wild.get(tensors[-1])
+        bad = wild.get(tensors[-1]) if self._has_targets else None
         lengths = {getattr(leaf, "shape", ())[:1] for leaf in leaves if leaf is not None}
         if bad is not None and len(lengths) == 1 and not bad.all():
             order, good = torch.arange(len(bad), device=bad.device), (~bad).nonzero()[:, 0]
@@ -195,7 +204,7 @@ class Screen:
         """`known` are the names of the features of each table that was read."""
         shape = self.columns[place].shape if place in self.columns else ()
         width = shape[-1] if shape else 1
-        if place == -1 and len(self.columns) > 1:
+        if place == -1 and len(self.columns) > 1 and self._has_targets:
             return "the target" if width == 1 else f"target {column % width}"
         names = next((names for names in known if len(names) == width), None)
         return f"the feature {names[column % width]}" if names else f"feature {column % width}"
