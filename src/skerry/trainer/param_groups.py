@@ -21,7 +21,7 @@ def add_saved_groups(optimizer: Optimizer, model: nn.Module, saved: Names) -> No
 
     def add_if_new(group: dict[str, Any]) -> None:
         given = [group["params"]] if isinstance(group["params"], Tensor) else list(group["params"])
-        if {each[1] if isinstance(each, tuple) else each for each in given} not in map(set, groups):
+        if not any(set(known) == {each[1] if isinstance(each, tuple) else each for each in given} for known in groups):
             group["params"] = given
             add(group)
 
