@@ -13,6 +13,7 @@ was. A first read during which a file grows by over a hundredth is repeated so t
 
 **Test.** `test_an_export_that_is_written_meanwhile_is_read_whole`.
 
-**Cost.** A log that never pauses for a second can delay a read by a minute, if it is rotated or grows that fast.
+**Cost.** A log that never pauses for a second delays a read by 10 s if it grows that fast, and by a minute if it is
+rotated meanwhile. At first both waited a minute, which made every read of a busy log that slow.
 
 **What cannot be known.** A file whose writer pauses for a whole read looks whole.

@@ -14,7 +14,8 @@ from skerry.errors import BadInput
 
 EDGE_BYTES = 4096  # at each end of a file, by which it is known again once it has grown
 LOG_GROWTH_BYTES = 16 << 10  # a file that gains more during one read, and over a hundredth, may be half-written
-QUIET_S, SHRUNK_QUIET_S, LONGEST_WAIT_S = 1.0, 10.0, 60.0
+QUIET_S, LONGEST_WAIT_S = 1.0, 10.0
+SHRUNK_QUIET_S, SHRUNK_LONGEST_WAIT_S = 10.0, 60.0
 
 Stamp = tuple[int, int, int, int]
 
@@ -64,7 +65,8 @@ def wait_for_writer(file: Path, size_before: int) -> None:
     """An export that is being written looks like a log. One that was larger before is given longer to go on."""
     started = changed = time.monotonic()
     size = _size(file)
-    while (now := time.monotonic()) - started < LONGEST_WAIT_S:
+    longest_s = SHRUNK_LONGEST_WAIT_S if size < size_before else LONGEST_WAIT_S
+    while (now := time.monotonic()) - started < longest_s:
         if now - changed >= (SHRUNK_QUIET_S if 0 <= size < size_before else QUIET_S):
             return
         time.sleep(QUIET_S / 10)
