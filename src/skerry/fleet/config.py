@@ -204,7 +204,6 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
     if overlay := file.overlay:
         if any(row.address for row in listed):
             raise BadInput(f"{path}: overlay: it gives each site an address, so take that column out of the roster")
-        roster = tuple(replace(site, address=overlay.site_address(index)) for index, site in enumerate(roster))
         overhead_bytes, states_overhead = max(link.packet_overhead_bytes, overlay.packet_overhead_bytes), True
         link = link.model_copy(update={"packet_overhead_bytes": overhead_bytes})
     elif not states_overhead and any(row.address and not _is_loopback(row.address[0]) for row in listed):

@@ -9,6 +9,7 @@ import shutil
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -28,11 +29,37 @@ def require_nebula() -> None:
         raise BadInput("[overlay] needs `nebula-cert` on this machine; install Nebula, as with `apt install nebula`")
 
 
+class Key(NamedTuple):
+    name: str
+    generation: int
+    host: str
+    certificate: Path
+
+
+def issued_keys(folder: Path) -> list[Key]:
+    """Of sites and the observer."""
+    return [
+        Key(path.parent.name, int(path.name.split("-")[0]), path.name.split("-")[1], path)
+        for path in sorted(folder.glob("hosts/*/*.crt"))
+        if not path.parent.name.startswith(_RELAY)
+    ]
+
+
 class Overlay:
     """Keeps its keys in `folder`, so that provisioning again gives each machine the same configuration."""
 
-    def __init__(self, table: OverlayTable, folder: Path, generations: Mapping[str, int], round_trip_s: float) -> None:
-        """`generations` has the present generation of each member's key. Any other key that it made is retired."""
+    def __init__(
+        self,
+        table: OverlayTable,
+        folder: Path,
+        generations: Mapping[str, int],
+        round_trip_s: float,
+        holders: Mapping[str, str] | None = None,
+    ) -> None:
+        """`generations` has the present generation of each member's key, and `holders` the member at each address.
+
+        Any other key that it made is retired, as is one for another member's address.
+        """
         self._table, self._folder, self._generations = table, folder, generations
         self._retry_ms = max(100, round(500 * round_trip_s))  # Nebula's 100 ms would repeat each handshake many times
         folder.mkdir(mode=0o700, exist_ok=True)
@@ -40,9 +67,8 @@ class Overlay:
             self._run("ca", "-name", "skerry", "-duration", _LIFETIME)
         self._retired = [
             fingerprint
-            for path in sorted(folder.glob("hosts/*/*.crt"))
-            if not path.parent.name.startswith(_RELAY)
-            and int(path.name.partition("-")[0]) < generations.get(path.parent.name, math.inf)
+            for name, generation, host, path in issued_keys(folder)
+            if generation < generations.get(name, math.inf) or (holders or {}).get(host, name) != name
             # Nebula prints one certificate until 1.9, and from 1.10 a list with one for each of its formats.
             for fingerprint in re.findall(r'"fingerprint":"(\w+)"', self._run("print", "-json", "-path", path).decode())
         ]

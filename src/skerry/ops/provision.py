@@ -39,6 +39,7 @@ from skerry.formats.plan import OBSERVER, Plan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
+from skerry.ops.overlay_places import Places, overlay_folder
 from skerry.ops.pinning import pinned
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
@@ -126,6 +127,8 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
             f'--out: {out} holds "{salvage}", which salvages this run. To mend its addresses or keys, set name = '
             f'"{salvage}" in the fleet file. For bundles of the stuck run, choose another --out'
         )
+    if places := fleet.overlay and Places.of(fleet, fleet.overlay):
+        fleet = places.fleet
     listed = {site.name: site for site in fleet.sites}
     if absent := [site.name for site in plan.sites if site.name not in listed]:
         raise BadInput(f'{fleet.path}: the run "{plan.name}" has a site "{absent[0]}", which the roster lacks')
@@ -142,6 +145,8 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
         _check_undo(last.plan, listed, bundles, authority)
     for name in replaced:
         authority.replace(name)
+    if places:
+        places.keep()
     record_run(fleet, record)
     bundles.issue(authority)
     if fleet.overlay:
@@ -256,7 +261,8 @@ def _write_overlay(fleet: Fleet, table: OverlayTable, authority: Authority, out:
     members = {OBSERVER_NAME: (observer_folder(out), str(table.observer_host))}
     members |= {site.name: (site_folder(out, site.name), site.address[0]) for site in fleet.sites if site.address}
     generations = {name: authority.generation(name) for name in members}
-    overlay = Overlay(table, authority_folder(fleet) / "overlay", generations, fleet.link.round_trip_s)
+    holders = {host: name for name, (_, host) in members.items()}
+    overlay = Overlay(table, overlay_folder(fleet), generations, fleet.link.round_trip_s, holders)
     configs = {folder: overlay.member_config(name, host) for name, (folder, host) in members.items()}
     configs |= {relay_folder(out, 1 + place): overlay.relay_config(1 + place) for place in range(len(table.relays))}
     for folder, config in configs.items():

@@ -100,6 +100,11 @@ def last_record(fleet: Fleet, name: str | None = None) -> Record | None:
     return read_file(path, _decode) if path.exists() else None
 
 
+def last_records(fleet: Fleet) -> list[Record]:
+    """Of each of the fleet's runs."""
+    return [read_file(path, _decode) for path in authority_folder(fleet).glob("runs/*.json")]
+
+
 def earlier_records(fleet: Fleet, name: str) -> list[Record]:
     """Of the other plans that this run has had, the latest first."""
     paths = sorted(_plans_folder(fleet, name).glob("*.json"), key=lambda path: -path.stat().st_mtime_ns)
