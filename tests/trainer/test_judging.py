@@ -280,3 +280,11 @@ def test_a_large_fleet_seals_a_gain_unless_many_are_away_and_no_judge_has_some_c
         for right in (90, 80)
     )
     assert Withheld(sites=round(600 * (1 - unseen)), final=final, average=average).covers(unseen) is covers
+
+
+@pytest.mark.parametrize(("rows", "right", "ships"), [(500, 85, True), (500, 55, False), (24, 85, False)])
+def test_the_adjusted_loss_of_one_forgotten_class_does_not_outvote_a_far_higher_accuracy(rows, right, ships):
+    final = Scored(0.6, Tally("classes", [[right] * 7 + [0], [100] * 8]))
+    average, wanted = Scored(0.58, Tally("classes", [[42] * 8, [100] * 8])), Tally("classes", [[1] * 8] * 2)
+    sums = {"final": final, "average": average, "wanted": wanted, "lead": Paired(-0.1, 1.0)}
+    assert Withheld(weight=rows, sites=7, rows=rows, squared_weights=rows, **sums).improves is ships

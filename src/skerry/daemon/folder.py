@@ -23,6 +23,7 @@ class StateFolder:
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
         self.score = path / "score.json"
         self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
+        self.rows = path / "rows.json"  # what each has been used for, by a key of its contents
         self.targets = path / "targets.json"  # what the fleet takes them for, where this site's own rows would mislead
         self.trainer_lock = path / "trainer.lock"
         self.trainer_socket = path / "trainer.sock"

@@ -21,6 +21,7 @@ WORST_SITES = 5
 PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of the loss
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
+MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
 LONE_SITES = 4  # among no more, each may be alone in what it knows: see journal/bug-absent-site-is-unlearned.md
 USUALLY_AWAY = 0.1  # of the weight: if more is, a class that no judge has is taken to be theirs
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
@@ -142,7 +143,9 @@ class Withheld(Struct, frozen=True, array_like=True):
         evidence = self.lead.standard_errors + np.sign(self.gain)
         doubt = DOUBT / math.sqrt(min(self._effective_rows, self.rows))
         doubt = max(doubt, MIX_DOUBT / math.sqrt(self.sites)) if self.wanted else doubt
-        return math.isfinite(self.final.loss) and bool(evidence > min(MOST_DOUBT, doubt))
+        return math.isfinite(self.final.loss) and (
+            bool(evidence > min(MOST_DOUBT, doubt)) or self._is_far_more_accurate
+        )
 
     def covers(self, unseen: float, apart: float = 0.0) -> bool:
         """Whether the gain outweighs what may be lost at sites with this share of the weight, which nobody has seen.
@@ -210,6 +213,17 @@ class Withheld(Struct, frozen=True, array_like=True):
             trails_parent=trails,
             worst=tuple(_site_score(names[each.site], each, tally) for each in self.worst),
         )
+
+    @property
+    def _is_far_more_accurate(self) -> bool:
+        """An adjusted loss has no bound, so a few rows of one forgotten class can outweigh any gain on the others."""
+        final, average = (self._tally(each) if each and self.wanted else None for each in (self.final, self.average))
+        if not (final and average and self.final and self.final.tally and any(final.sums[1])):
+            return False
+        wanted, own = np.array(final.sums[1]), np.array((self.final.tally + final.times(0)).sums[1])
+        rows = min(self._effective_rows, self.rows) * own[own > 0] / own.sum()
+        error = 100 * math.sqrt(((wanted[own > 0] / wanted.sum()) ** 2 / (2 * rows)).sum())  # at most
+        return bool(final.scores()["accuracy"] - average.scores()["accuracy"] > MIX_POINTS + MOST_DOUBT * error)
 
     @property
     def _effective_rows(self) -> float:

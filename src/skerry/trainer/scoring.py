@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 from itertools import islice
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -14,10 +15,12 @@ from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.manifest import Excluded
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
+from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, screen_of, screened
@@ -41,6 +44,21 @@ def site_info(bundle: Bundle) -> SiteInfo:
     stuck = bundle.settings.stuck
     index, count = (stuck.index, stuck.count) if stuck else (bundle.index, len(bundle.plan.sites))
     return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
+
+
+def recall_of(bundle: Bundle) -> Recall:
+    """A run that starts from another's weights goes on from the last record. So it is stamped with the site alone."""
+    folder, goes_on = StateFolder(bundle.state_dir), bool(bundle.plan.parent or bundle.settings.salvages)
+    earlier: list[Path] = []
+    with suppress(OSError):
+        runs = (
+            bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.rows.name}")
+            if bundle.settings.parent or goes_on
+            else ()
+        )
+        earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
+    has_trained = goes_on or any(folder.checkpoints.glob("*.safetensors"))
+    return Recall(Record(folder.rows, bundle.name), [Record(path, bundle.name) for path in earlier], has_trained)
 
 
 def scores_parent(bundle: Bundle) -> bool:
@@ -84,7 +102,7 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
     plan, site, model = bundle.plan, site_info(bundle), convert(task.build_model(), bundle.plan.layout.plain)
     states = {"average": read_state(bundle.final_path)}
     states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
-    gradients = TaskGradients(task, model, data := task.site_data(site), site)
+    gradients = TaskGradients(task, model, data := task.site_data(site), site, recall=recall_of(bundle))
     screen_of(model).has_own_loss = task.loss is not None
     with task.blamed("reading training rows"):
         for batch in islice(gradients.batches, SCREENED_BATCHES):

@@ -114,15 +114,57 @@ def test_small_sites_withhold_their_share_by_chance():
     assert not any(len(withheld_rows(range(1), site=site, sites=1000, seed=1)[2]) for site in range(200))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are withheld by their place")
-def test_no_row_that_has_trained_is_withheld_once_others_are_put_before_it():
-    before, after = (withheld_rows(range(1000 + more), site=1, sites=4, seed=0) for more in (0, 1))
-    assert {row - 1 for row in after.judging if row} <= set(before.untrained)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only arrays are searched for copies")
 def test_all_copies_of_a_row_in_a_concatenated_dataset_train_or_none_does():
     _, judging, untrained = withheld_rows(
         ConcatDataset([TensorDataset(torch.randn(500, 8))] * 4), site=0, sites=4, seed=0
     )
     assert {(row + 500) % 2000 for row in judging} <= set(untrained)
+
+
+@pytest.mark.parametrize("together", [1, 32])
+@pytest.mark.parametrize("kind", ["many", "gaps", "shuffled", "fast", "long"])
+def test_no_state_of_a_log_of_several_turbines_both_trains_and_is_withheld(kind, together):
+    random, turbines, lasts = np.random.default_rng(0), 40 if kind == "many" else 6, 100 if kind == "long" else 8
+    times = np.arange(12_000 // turbines)[:, None] + random.integers(lasts, size=turbines)
+    states = (times // lasts * turbines + np.arange(turbines)).ravel()
+    states = states if kind == "many" else states[random.random(len(states)) > 0.05]
+    states = random.permutation(states) if kind == "shuffled" else states
+    readings = random.normal(size=(states.max() + 1, 32))[states] + random.normal(0, 0.1, (len(states), 32))
+    readings[:, 12:] += random.normal(0, 10 * (kind == "fast"), (len(states), 20))
+    data = TensorDataset(torch.tensor(readings), torch.tensor(states % 4))
+    steering, judging, untrained = withheld_rows(data, site=0, sites=4, seed=0, together=together)
+    assert steering and judging and len(untrained) < 0.2 * len(states)
+    assert set(np.delete(states, untrained)).isdisjoint(states[steering + judging])
+    assert set(states[steering]).isdisjoint(states[judging])
+
+
+@pytest.mark.parametrize("kind", ["loose", "held out", "classes"])
+def test_signatures_that_recur_are_no_twins(kind):
+    def rows(count):
+        drawn = torch.randint(500, [count])
+        readings = signatures[drawn] + (0.6 if kind == "loose" else 0.1) * torch.randn(count, 64)
+        return TensorDataset(readings, drawn if kind == "classes" else drawn % 4)
+
+    torch.manual_seed(0)
+    signatures = torch.randn(500, 64)
+    found = withheld_rows(
+        rows(4000), site=0, sites=4, seed=0, heldout=lambda: rows(300) if kind == "held out" else None
+    )
+    assert list(map(len, found)) == [160, 160, 320]
+
+
+def test_near_copies_are_twins_if_held_out_rows_have_none():
+    torch.manual_seed(0)
+    data, heldout = (TensorDataset(torch.randn(500, 32).repeat(8, 1) + 0.1 * torch.randn(4000, 32)) for _ in range(2))
+    _, judging, untrained = withheld_rows(data, site=0, sites=4, seed=0, heldout=lambda: heldout)
+    assert judging and {(row + 500) % 4000 for row in judging} <= set(untrained)
+
+
+@pytest.mark.parametrize("lengths", [[200], [250], [330], [130, 140, 150]])
+def test_every_site_with_a_short_log_of_windows_has_rows_to_judge_by(lengths):
+    data = windows(lengths)
+    for site in range(25):
+        steering, judging, untrained = withheld_rows(data, site=site, sites=8, seed=0)
+        trained = np.setdiff1d(np.arange(len(data)), untrained)
+        assert judging and len(trained) >= len(data) / 2
+        assert len(lengths) > 1 or np.abs(trained[:, None] - (steering + judging)).min() == 30

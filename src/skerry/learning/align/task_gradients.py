@@ -14,8 +14,9 @@ from skerry.data.batches import Data, for_model, in_order, row_count, shuffled
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
+from skerry.learning.align.recall import Recall
 from skerry.learning.align.sample import BatchSample
-from skerry.learning.align.withheld import repeats_of, split_rows
+from skerry.learning.align.withheld import own_heldout, repeats_of, split_rows
 from skerry.tasks.conversion import in_spreads, screened
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
@@ -32,9 +33,24 @@ class TaskGradients:
     the task wants it adjusted. No batch has more than `batch_rows`. One that fails goes to `on_error`.
     """
 
-    def __init__(self, task: Task, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> None:
+    def __init__(
+        self,
+        task: Task,
+        model: nn.Module,
+        data: Data,
+        site: SiteInfo,
+        batch_rows: int = 256,
+        recall: Recall | None = None,
+    ) -> None:
         self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
-        parts = split_rows(data, site=site.index, sites=site.count, seed=site.seed)
+        parts = split_rows(
+            data,
+            site=site.index,
+            sites=site.count,
+            seed=site.seed,
+            heldout=own_heldout(lambda: task, site),
+            recall=recall,
+        )
         self.training_rows, self._steering, self._judging = parts
         self._batches: Iterator[Any] | None = None
         self._sample, self._sampled_rows = BatchSample(row_count(data)), 0

@@ -1,26 +1,33 @@
 """Which of a site's training rows are withheld from its first step on.
 
 Some *steer* the passes and pick the best one. They flatter what they have picked, so others *judge* it in the seal.
-Rows that are added at the end change nothing for the earlier ones: none that has trained is withheld later.
+Rows that are added at the end change nothing for the earlier ones, and `recall` knows rows that have moved.
 
 They must be as unseen as rows of another day or engine. Windows of a series share readings with their neighbours, and
 a model can know a short series, such as one engine's life, by heart. So a short series is withheld whole, and of a long
 one a stretch, with the windows around it left out of training too. Slow readings count as windows, and
-all copies of a row go together.
+a row's twins go with it, wherever they are.
 """
 
 import bisect
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from typing import Any, NamedTuple, cast
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import groupby
+from typing import Any, cast
 
 import numpy as np
-import numpy.typing as npt
 from torch.utils.data import IterableDataset, Subset
 
 from skerry.data.batches import Data, row_count, unguarded
+from skerry.learning.align.contents import Contents, Values, read_contents
 from skerry.learning.align.likeness import Follows, first_copies, memory, windows
+from skerry.learning.align.recall import Recall, WithheldRows
+from skerry.learning.align.twins import PROBES, Indexes, Twins, find_twins
+from skerry.tasks.loading import SiteInfo, Task
+from skerry.tasks.undo import random_state_kept
 
 BLOCK = 25  # of every so many rows, one steers and one judges
 MORE_JUDGING = 2  # of each block, while the fleet has fewer than `FEW_FLEET_ROWS` to judge by
@@ -29,47 +36,90 @@ SERIES_SHARE = 0.18  # that a site gives up for one whole series: a fleet judges
 FLEET_ROWS, FEW_FLEET_ROWS = 8192, 256  # about as many as a fleet needs to tell two passes apart, and to show a gain
 SITE_ROWS = 32  # the limit for each site is never below this
 LONGEST_SERIES, FEWEST_SERIES = 2048, 3  # in windows, and at a site, for one to be withheld whole
+TWINS_SHARE = 0.12  # of the rows, with all twins
+MOST_STREWN, MOST_COMPARISONS = 4, 1 << 30
+READING_S, READING_AGAIN_S = 20.0, 120.0  # for all rows: the second once the site has relied on that
 
-Indexes = npt.NDArray[np.int64]
-
-
-class WithheldRows(NamedTuple):
-    """Indexes, in order. One that the data repeats is listed as often."""
-
-    steering: list[int]
-    judging: list[int]
-    untrained: list[int]  # those, and the windows around them
+Heldout = Callable[[], Data | None]
 
 
-def split_rows(data: Data, *, site: int, sites: int, seed: int) -> tuple[Data, Subset[Any], Subset[Any]]:
+def split_rows(
+    data: Data, *, site: int, sites: int, seed: int, heldout: Heldout | None = None, recall: Recall | None = None
+) -> tuple[Data, Subset[Any], Subset[Any]]:
     """The rows to train on, to steer by and to judge by. A stream has no indexes, so it withholds none."""
     if isinstance(data, IterableDataset):
         return data, Subset(data, []), Subset(data, [])
-    steering, judging, untrained = withheld_rows(data, site=site, sites=sites, seed=seed)
+    steering, judging, untrained = withheld_rows(
+        data, site=site, sites=sites, seed=seed, heldout=heldout, recall=recall
+    )
     training = Subset(data, cast(Sequence[int], _Others(row_count(data), untrained)))
     return training, Subset(data, steering), Subset(data, judging)
 
 
-def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int = 1) -> WithheldRows:
+def withheld_rows(
+    data: Data,
+    *,
+    site: int,
+    sites: int,
+    seed: int,
+    together: int = 1,
+    heldout: Heldout | None = None,
+    recall: Recall | None = None,
+) -> WithheldRows:
     """Rows that are no windows go `together` in runs. A small site withholds only by chance, and at most half."""
+    data, recall = unguarded(data), recall or Recall()
+    lot, (window, follows) = recall.seed or [seed, site], windows(data)
+    contents = read_contents(data, READING_AGAIN_S if recall.knows_rows else READING_S)
+    must_judge = not recall.is_of_old or bool(contents and recall.knows_rows)
+    drawn, stretch = _by_place(data, sites, lot, together, window, follows, must_judge)
+    if contents and not follows:
+        others = partial(_heldout_table, heldout, contents)
+        if twins := find_twins(contents, drawn.steering + drawn.judging, drawn.untrained, others):
+            drawn = _with_twins(drawn, twins, row_count(data), stretch, together, lot)
+    return recall.settle(drawn, lot, contents.keys if contents else None)
+
+
+def own_heldout(task: Callable[[], Task], site: SiteInfo) -> Heldout:
+    """Read only if needed. The fleet's held-out rows would say nothing of what recurs at one site."""
+    return lambda: task().site_heldout(site) if task().has_site_heldout else None
+
+
+def _heldout_table(heldout: Heldout | None, contents: Contents) -> Values | None:
+    """Of a few held-out rows, if they have the form of the others."""
+    with suppress(Exception), random_state_kept():
+        if heldout and (data := heldout()) is not None:
+            some = Subset(unguarded(data), range(0, row_count(data), math.ceil(row_count(data) / PROBES)))
+            found = read_contents(some, READING_AGAIN_S, contents.table.shape[1])
+            return found.table if found and found.width == contents.width else None
+    return None
+
+
+def _by_place(
+    data: Data, sites: int, seed: list[int], together: int, window: int, follows: Follows | None, must_judge: bool
+) -> tuple[WithheldRows, int]:
+    """With the length of a stretch. Stopped runs have trained on all other rows, so the draw must not change.
+
+    The seal needs most sites to judge. So one with room for few stretches that has drawn none takes its first rows.
+    """
     rows, most = row_count(data), max(SITE_ROWS, FLEET_ROWS / sites)
-    window, follows = windows(data := unguarded(data))
-    if follows and (found := _whole_series(rows, most, follows, [seed, site])):
-        return found
+    if follows and (found := _whole_series(rows, most, follows, seed, must_judge)):
+        return found, 1
     window = window if follows else memory(data)
     margin, run = window - 1, math.ceil(window / 4)
     if together > 1 and not follows:
         margin, run = together * math.ceil(margin / together), together
     stretch, most_runs = run + 2 * margin, math.ceil(most / run)
-    steering, judging, *more = _drawn(rows // stretch, 2 + MORE_JUDGING, [seed, site])
+    steering, judging, *more = _drawn(rows // stretch, 2 + MORE_JUDGING, seed)
     spare, least_runs = np.concatenate(more), 1 if follows else math.ceil(FEW_FLEET_ROWS / sites / run)
     if margin and not len(steering) and len(judging) + len(spare) > 1:  # a site may have room for only a few stretches
         steering, spare = spare[-1:], spare[:-1]
-    if margin and not (len(judging) or len(spare)):
+    if (margin or (must_judge and run > 1)) and not (len(judging) or len(spare)):
         steering, judging = judging, steering
     judging = np.concatenate([judging, spare[: max(0, least_runs - len(judging))]])
     judging = judging[: min(most_runs, rows // stretch // 2)]
     steering = steering[: min(most_runs, rows // stretch // 2 - len(judging))]
+    if must_judge and not (len(judging) or len(steering)) and 1 < stretch <= rows // 2:
+        return WithheldRows([], list(range(run)), list(range(run + margin))), run + margin
 
     def indexes(stretches: Indexes, first: int, count: int) -> list[int]:
         return cast(list[int], (stretch * np.sort(stretches)[:, None] + first + np.arange(count)).ravel().tolist())
@@ -77,7 +127,37 @@ def withheld_rows(data: Data, *, site: int, sites: int, seed: int, together: int
     untrained = indexes(np.concatenate([steering, judging]), 0, stretch)
     found = WithheldRows(indexes(steering, margin, run), indexes(judging, margin, run), untrained)
     firsts = first_copies(data) if stretch == 1 else None
-    return found if firsts is None else _with_copies(found, firsts)
+    return found if firsts is None else _with_copies(found, firsts), stretch
+
+
+def _with_twins(
+    drawn: WithheldRows, twins: Twins, rows: int, stretch: int, together: int, seed: list[int]
+) -> WithheldRows:
+    """As many of the drawn runs as a site can spare with all of their twins. No run is a twin of another."""
+    random, is_out, tried = np.random.default_rng([*seed, 2]), np.zeros(rows, bool), 0
+    judging, steering = kept = list[int](), list[int]()
+    runs = [
+        [list(run) for _, run in groupby(each, lambda row: row // stretch)] for each in (drawn.judging, drawn.steering)
+    ]
+    turns = sorted(
+        (turn, use, run)
+        for use, each in enumerate(runs)
+        for turn, run in zip(random.permutation(len(each)).tolist(), each, strict=True)
+    )
+    for _, use, run in turns:
+        if is_out[run].any():
+            continue
+        near = np.unique(np.concatenate([run, *(twins.of(row) for row in set(run))]))
+        batches = (together * np.unique(near // together)[:, None] + np.arange(together)).ravel()
+        if len(batches) <= MOST_STREWN * len(near):  # or else these rows are in no order that a batch could carry on
+            near = batches[batches < rows]
+        near = np.union1d(near, run[0] // stretch * stretch + np.arange(stretch))
+        tried, room = tried + len(run), TWINS_SHARE if kept[use] else 0.5
+        if is_out.sum() + (~is_out[near]).sum() > room * rows or tried * rows > MOST_COMPARISONS:
+            break
+        is_out[near] = True
+        kept[use].extend(run)
+    return WithheldRows(sorted(steering), sorted(judging), np.flatnonzero(is_out).tolist())
 
 
 def _with_copies(drawn: WithheldRows, firsts: Indexes) -> WithheldRows:
@@ -101,13 +181,14 @@ def _drawn(places: int, lists: int, seed: list[int]) -> list[Indexes]:
     return [each[each < places] for each in drawn]
 
 
-def _whole_series(rows: int, most: float, follows: Follows, seed: list[int]) -> WithheldRows | None:
+def _whole_series(rows: int, most: float, follows: Follows, seed: list[int], must_judge: bool) -> WithheldRows | None:
     """None if they are too long. One half steers, and chance says which, since a series' ends may differ."""
     (places,), (chance, side) = _drawn(rows, 1, seed), np.random.default_rng([*seed, 1]).random(2)
     if not (len(places) and (series := _series_at(int(places[0]), rows, follows))):
         return None
     wanted = max(min(1, SERIES_SHARE * rows / len(series)), min(WINDOWS_SHARE * rows, 2 * most) / len(series))
-    untrained = sorted({row for at in places[: int(wanted + chance)].tolist() for row in _series_at(at, rows, follows)})
+    count = max(must_judge, int(wanted + chance))
+    untrained = sorted({row for at in places[:count].tolist() for row in _series_at(at, rows, follows)})
     kept = untrained[:: math.ceil(len(untrained) / (2 * most)) or 1]
     first, second = kept[: len(kept) // 2], kept[len(kept) // 2 :]
     return WithheldRows(first, second, untrained) if side < 0.5 else WithheldRows(second, first, untrained)

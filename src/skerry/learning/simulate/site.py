@@ -3,13 +3,14 @@
 import copy
 import random
 from collections.abc import Iterable
+from functools import partial
 from typing import Any
 
 import torch
 from torch import nn
 
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
-from skerry.learning.align.withheld import split_rows
+from skerry.learning.align.withheld import own_heldout, split_rows
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
 from skerry.learning.simulate.trial import Setup
@@ -28,7 +29,8 @@ class Site:
         self.rows, self.sent_bytes = row_count(data), 0
         self.takes_part = self.rows >= LEAST_ROWS
         self.away = not self.takes_part
-        self.data = data if trial.own_loop else split_rows(data, site=index, sites=trial.sites, seed=trial.seed)[0]
+        split = partial(split_rows, heldout=own_heldout(lambda: setup.task, self.info))
+        self.data = data if trial.own_loop else split(data, site=index, sites=trial.sites, seed=trial.seed)[0]
         self.objective = Objective.of(setup.task.loss, setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, trial.batch, (trial.seed, index))

@@ -7,7 +7,8 @@ from typing import Any
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
 
 from skerry.data.batches import row_count
-from skerry.learning.align.withheld import repeats_of, withheld_rows
+from skerry.learning.align.recall import Recall
+from skerry.learning.align.withheld import Heldout, repeats_of, withheld_rows
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
 
@@ -33,7 +34,15 @@ class WithheldBatches:
         return repeats_of(index for batch in self._judged for index in batch)
 
 
-def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loader[Batch], WithheldBatches | None]:
+def split_loader(
+    loader: Loader[Batch],
+    *,
+    sites: int,
+    seed: int,
+    site: int = 0,
+    heldout: Heldout | None = None,
+    recall: Recall | None = None,
+) -> tuple[Loader[Batch], WithheldBatches | None]:
     """The batches to train on, and those withheld. All have sizes that the loader itself gives.
 
     Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
@@ -46,8 +55,11 @@ def split_loader(loader: Loader[Batch], *, sites: int, seed: int) -> tuple[Loade
     rows, size = row_count(data), batches.batch_size
     # Without shuffling, one batch may carry on from the last, row by row. So only whole batches go.
     together = size if isinstance(batches.sampler, SequentialSampler) else 1
+    site = 0 if recall and recall.is_of_old else site
     with random_state_kept():  # reading a row may draw on it
-        steering, judging, untrained = withheld_rows(data, site=0, sites=sites, seed=seed, together=together)
+        steering, judging, untrained = withheld_rows(
+            data, site=site, sites=sites, seed=seed, together=together, heldout=heldout, recall=recall
+        )
     training = BatchSampler(_Without(batches.sampler, set(untrained), size), size, batches.drop_last)
     withheld = (_Only(batches.sampler, set(each), min(size, rows), rows) for each in (steering, judging))
     return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, *withheld)

@@ -11,6 +11,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.align.withheld import own_heldout
 from skerry.tasks.conversion import screened
 from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
@@ -23,7 +24,7 @@ from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import Schedules
-from skerry.trainer.scoring import site_info
+from skerry.trainer.scoring import recall_of, site_info
 from skerry.trainer.trainee import Trainee
 
 
@@ -57,7 +58,11 @@ class GradientSource:
         """Those to train on, which the passes go on with. A loop's rows are split here, and a task's already are."""
         plan = self._bundle.plan
         if plan.align and self.loop:
-            loader, withheld = split_loader(loader, sites=len(plan.sites), seed=plan.seed)
+            site = site_info(self._bundle)
+            heldout, recall = own_heldout(partial(site_task, self._bundle), site), recall_of(self._bundle)
+            loader, withheld = split_loader(
+                loader, site=site.index, sites=site.count, seed=plan.seed, heldout=heldout, recall=recall
+            )
             self._withheld = self._sample if withheld is None else withheld
         self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader))
