@@ -16,4 +16,4 @@ An independent test of the fix then gave it a log with six turbines in order of 
 
 **Cost.** Up to 640 more rows are read at each start, and arrays are compared once. A slow log gives a ninth as many rows to judge by.
 
-**Still open.** Copies in a Dataset that is not an array, such as a `ConcatDataset`, and a slow log that was shuffled beforehand, whose turbines do not take regular turns, or most of whose sensors are fast. Finding those takes reading every row in Python at each start.
+**Since then** twins are [found by their values](bug-log-of-turbines-seals-a-loss.md), in any order and any Dataset.

@@ -122,15 +122,15 @@ def test_all_copies_of_a_row_in_a_concatenated_dataset_train_or_none_does():
 
 
 @pytest.mark.parametrize("together", [1, 32])
-@pytest.mark.parametrize("kind", ["many", "gaps", "shuffled", "fast", "long"])
+@pytest.mark.parametrize("kind", ["many", "gaps", "shuffled", "fast", "shuffled fast", "long"])
 def test_no_state_of_a_log_of_several_turbines_both_trains_and_is_withheld(kind, together):
     random, turbines, lasts = np.random.default_rng(0), 40 if kind == "many" else 6, 100 if kind == "long" else 8
     times = np.arange(12_000 // turbines)[:, None] + random.integers(lasts, size=turbines)
     states = (times // lasts * turbines + np.arange(turbines)).ravel()
     states = states if kind == "many" else states[random.random(len(states)) > 0.05]
-    states = random.permutation(states) if kind == "shuffled" else states
+    states = random.permutation(states) if "shuffled" in kind else states
     readings = random.normal(size=(states.max() + 1, 32))[states] + random.normal(0, 0.1, (len(states), 32))
-    readings[:, 12:] += random.normal(0, 10 * (kind == "fast"), (len(states), 20))
+    readings[:, 12:] += random.normal(0, 10 * ("fast" in kind), (len(states), 20))
     data = TensorDataset(torch.tensor(readings), torch.tensor(states % 4))
     steering, judging, untrained = withheld_rows(data, site=0, sites=4, seed=0, together=together)
     assert steering and judging and len(untrained) < 0.2 * len(states)
@@ -151,6 +151,21 @@ def test_signatures_that_recur_are_no_twins(kind):
         rows(4000), site=0, sites=4, seed=0, heldout=lambda: rows(300) if kind == "held out" else None
     )
     assert list(map(len, found)) == [160, 160, 320]
+
+
+@pytest.mark.parametrize("columns", [1, 2, 5, 30])
+@pytest.mark.parametrize("categories", [0, 6])
+def test_independent_rows_have_no_twins(columns, categories):
+    torch.manual_seed(0)
+    readings = torch.cat([torch.randn(4000, columns).exp(), torch.randint(3, [4000, categories])], 1)
+    assert list(map(len, withheld_rows(TensorDataset(readings), site=0, sites=4, seed=0))) == [160, 160, 320]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so many rows are not compared")
+def test_copies_are_found_among_millions_of_rows():
+    data = TensorDataset(torch.randn(1_100_000, 2).repeat(2, 1))
+    _, judging, untrained = withheld_rows(data, site=0, sites=4, seed=0)
+    assert {(row + 1_100_000) % 2_200_000 for row in judging} <= set(untrained)
 
 
 def test_near_copies_are_twins_if_held_out_rows_have_none():

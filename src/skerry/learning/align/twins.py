@@ -20,14 +20,19 @@ GROUPS_A_SITE = 25  # at least
 OUTER = 4  # times as many neighbours show the growth
 UNLIKELY, LIKELY = 0.01, 1.0  # the neighbours that chance would put as near: to prove twins, and to be one of them
 NEAR_COPY = 0.1  # of the squared distance to the last neighbour that could be a twin
-PROBES, LEAST_COPIED, LEAST_IN_ORDER = 64, 0.1, 0.25  # and the shares of them that must have twins
+PROBES = 64
+LEAST_COPIED, LEAST_IN_ORDER, MOST_PROBES = 0.1, 0.25, 0.75  # the shares of those that must have twins, by their kind
 IN_ORDER = 0.1  # of the rows, the median way to a twin; chance gives 0.29
 MOST_OF_CLASS = 0.25  # a group with more of its class is what that class looks like
+CATEGORIES, LEAST_COLUMNS = 32, 3  # a column with no more values is no measurement; rows of one category are no twins
 FARTHEST = 4.0  # in spreads, so that no wild reading counts for more
 SAMPLED_ROWS, SLOW_ROWS, SLOW = 4096, 32_768, 6.0  # the last in standard errors of a correlation
+SEARCHES, SEARCHED = 10, 256  # rounds, and the rows whose nearest is looked for in each
+LEAST_SEARCHED_ROWS, MOST_SEARCHED_ROWS = 1000, 100_000
 ROUNDING = 1e-5
 
 Indexes = npt.NDArray[np.int64]
+Columns = npt.NDArray[np.bool_]
 
 
 class Twins:
@@ -47,6 +52,11 @@ class Twins:
             return np.zeros(0, np.int64)
         distances = np.maximum(self._squares + square - 2 * (self._table @ values), ROUNDING * (1 + square))
         nearest = np.sort(np.partition(distances, OUTER * many)[: OUTER * many + 1])
+
+        if not nearness:  # exact copies
+            found = np.flatnonzero(distances <= nearest[few])
+            found = found[(self._table[found] == values).all(1)]
+            return found if len(found) <= few else found[:0]
 
         def within(most: int) -> Indexes:
             edge, outer = nearest[most], nearest[OUTER * most]
@@ -77,7 +87,8 @@ def find_twins(
     """None unless withheld rows often have twins that train. It takes the table over."""
     table, probes = contents.table, withheld[:: math.ceil(len(withheld) / PROBES) or 1]
     classes = np.unique(table[:, -1], return_inverse=True)[1] if contents.has_classes else None
-    sample = np.ma.masked_invalid(table[:: math.ceil(len(table) / SAMPLED_ROWS)].astype(np.float64))
+    step = math.ceil(len(table) / SAMPLED_ROWS)
+    sample = np.ma.masked_invalid(table[::step].astype(np.float64))
     means, spreads = (each.filled(0).astype(np.float32) for each in (sample.mean(0), sample.std(0)))
 
     def standardized(values: Values) -> Values:
@@ -86,22 +97,52 @@ def find_twins(
             values /= spreads
         return np.clip(np.nan_to_num(values, copy=False), -FARTHEST, FARTHEST, out=values)
 
-    twins, is_slow = Twins(standardized(table), classes), _slow_columns(table)
-    slow = [Twins(table[:, is_slow], classes)] if 2 < is_slow.sum() < (spreads > 0).sum() else []
-    if ordered := next((each for each in (*slow, twins) if each.are_in_order(probes, untrained)), None):
-        return ordered
-    copied = sum(not np.isin(twins.of(row, UNLIKELY, NEAR_COPY), untrained).all() for row in probes)
-    if copied <= max(1, LEAST_COPIED * len(probes)):
+    def among(columns: Columns) -> Twins:
+        return whole if columns.all() else Twins(table[:, columns], classes)
+
+    def are_copies(columns: Columns, nearness: float, least_clear: float) -> bool:
+        """A few must be set off clearly from all other rows, since any dense spot has some near ones."""
+        twins = among(columns)
+        found = {row: near for row in probes if not np.isin(near := twins.of(row, UNLIKELY, nearness), untrained).all()}
+        clear = sum(len(twins.of(row, UNLIKELY)) <= len(near) + 1 for row, near in found.items())
+        if len(found) <= max(1, MOST_PROBES * len(set(probes))) and clear <= max(1, least_clear * len(probes)):
+            return False
+        if (others := heldout()) is None:
+            return True
+        recurring = [len(twins.near(each, UNLIKELY, nearness)) > 0 for each in standardized(others)[:, columns]]
+        return bool(np.mean(recurring) < len(found) / len(probes) / 2)
+
+    whole, every = Twins(standardized(table), classes), np.ones(table.shape[1], bool)
+    is_slow, is_measured = _slow_columns(table), (np.diff(np.sort(table[::step], 0), axis=0) > 0).sum(0) >= CATEGORIES
+    if is_slow.sum() >= LEAST_COLUMNS and (slow := among(is_slow)).are_in_order(probes, untrained):
+        return slow
+    if whole.are_in_order(probes, untrained) or are_copies(every, 0.0, LEAST_COPIED):
+        return whole
+    if is_measured.sum() < LEAST_COLUMNS:
         return None
-    if (others := heldout()) is None:
-        return twins
-    recurring = np.mean([len(twins.near(each, UNLIKELY, NEAR_COPY)) > 0 for each in standardized(others)])
-    return twins if recurring < copied / len(probes) / 2 else None
+    if are_copies(is_measured, NEAR_COPY, LEAST_COPIED):
+        return among(is_measured)
+    shared = _shared_columns(table, is_measured)
+    return among(shared) if shared.sum() >= LEAST_COLUMNS and are_copies(shared, NEAR_COPY, MOST_PROBES) else None
 
 
-def _slow_columns(table: Values) -> npt.NDArray[np.bool_]:
+def _slow_columns(table: Values) -> Columns:
     """Those that are like themselves some rows later, however many. Fast sensors would hide how alike twins are."""
     rows = min(len(table), SLOW_ROWS)
     powers = abs(np.fft.rfft(table[:rows] - table[:rows].mean(0), 2 * rows, axis=0)) ** 2
     likeness = np.fft.irfft(powers, axis=0)
     return np.asarray(likeness[1 : rows // 4].max(0, initial=0) > SLOW / math.sqrt(rows) * likeness[0])
+
+
+def _shared_columns(table: Values, is_measured: Columns) -> Columns:
+    """The same for rows in no order. Columns in which nearest rows agree count for more, and so find nearer rows."""
+    rows, random = len(table), np.random.default_rng(0)
+    if not LEAST_SEARCHED_ROWS <= rows <= MOST_SEARCHED_ROWS:
+        return np.zeros(table.shape[1], bool)
+    weights = is_measured.astype(np.float32)
+    for _ in range(SEARCHES):
+        some, weighted = random.choice(rows, SEARCHED, replace=False), table * np.sqrt(weights)
+        distances = np.einsum("ij,ij->i", weighted, weighted) - 2 * weighted[some] @ weighted.T
+        distances[np.arange(SEARCHED), some] = np.inf
+        weights = (weights > 0) / (np.square(table[some] - table[distances.argmin(1)]).mean(0) + np.float32(ROUNDING))
+    return np.asarray(weights > 1 / NEAR_COPY)
