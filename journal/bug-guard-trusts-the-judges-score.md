@@ -19,6 +19,8 @@ A fleet that seals passes which over a third of the weight has missed now says s
 **Tests.** In `test_judging.py`: `test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen_site`, `test_a_gain_of_one_point_does_not_make_up_for_an_unseen_quarter_of_a_large_fleet` and
 `test_a_large_fleet_seals_a_gain_unless_many_are_away_and_no_judge_has_some_class`. In the simulator: `test_absent_sites.py`, and `test_a_reason_is_named_if_three_sites_of_eight_miss_nearly_all_passes`.
 
+On four real nodes, a rebuilt case went from 37.5 to 33.9 on 3b4e7ea. It now keeps the 37.5, and says why.
+
 **Cost.** With one site gone for good, a fleet of 4 equal sites needs a gain of 33 points, one of 6 needs 16, and one of 16 needs 1.5. One of 600 with 5% gone needs nothing more than before, and with 20% gone 5 points.
 
 **What no seal can see.** Under a tenth of a large fleet, spread over its regions, may be alone in what it knows. The judges' sums are then those of a fleet that lost as many ordinary sites, which must seal.

@@ -22,6 +22,8 @@ Simulated with 4 sites, 512 steps and a budget of 5 models. Each cell has the av
 | 6, with 22 of 32 sensors fast | 41.2, 38.3 | 41.1, 41.1 | 41.2, 41.2 |
 | The same, shuffled | 41.6, 37.7 | 41.2, 41.2 | 41.6, 41.6 |
 
+On four real nodes with 40 turbines, 3b4e7ea went from 58.9 to 54.2 and reported 93.4. Now the fleet keeps its 57.9, and reports 55.2. Where each site has one class of such a log, it still seals the gain: 37.1 to 59.8, simulated.
+
 **Tries that failed.**
 
 - Long stretches with margins, in place of any search, were worked out and not built. With 40 turbines a margin is 280 lines, and 1,400 with 200, so every site would give up 14% or far more, twins or not. A stretch of data that is sorted

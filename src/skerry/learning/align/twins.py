@@ -54,9 +54,9 @@ class Twins:
         nearest = np.sort(np.partition(distances, OUTER * many)[: OUTER * many + 1])
 
         if not nearness:  # exact copies
-            found = np.flatnonzero(distances <= nearest[few])
-            found = found[(self._table[found] == values).all(1)]
-            return found if len(found) <= few else found[:0]
+            close = np.flatnonzero(distances <= nearest[few])
+            copies: Indexes = close[(self._table[close] == values).all(1)]
+            return copies if len(copies) <= few else copies[:0]
 
         def within(most: int) -> Indexes:
             edge, outer = nearest[most], nearest[OUTER * most]
