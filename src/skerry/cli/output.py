@@ -1,5 +1,6 @@
 """Printing that keeps users' text as text."""
 
+import sys
 from collections.abc import Iterable, Sequence
 
 import click
@@ -18,7 +19,11 @@ def console(*, stderr: bool = False) -> Console:
 
 def print_json(result: object) -> None:
     """Takes structs, dataclasses and plain values. Paths become strings."""
-    click.echo(msgspec.json.format(msgspec.json.encode(result, enc_hook=str)))
+    text, out = msgspec.json.format(msgspec.json.encode(result, enc_hook=str)) + b"\n", sys.stdout.buffer
+    sys.stdout.flush()
+    while text:  # unbuffered, as with PYTHONUNBUFFERED=1, a write to a pipe may take only a part
+        text = text[out.write(text) :]
+    out.flush()
 
 
 def print_table(rows: Iterable[Sequence[object]], header: Sequence[str] = ()) -> None:

@@ -39,7 +39,7 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
     if replace:
         click.echo(
             f"New keys for {', '.join(replace)}. A peer refuses the old key once it has met the new one, "
-            "or has restarted with its new bundle.",
+            f"or has restarted with its new bundle. Back up {authority_folder(fleet)} again.",
             err=True,
         )
 

@@ -36,12 +36,13 @@ from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
 from skerry.errors import EXCLUDED_STATUS, BadInput, shareable
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
 from skerry.formats.plan import OBSERVER
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
-from skerry.net.tls.generations import Generations
+from skerry.net.tls.generations import Generations, with_earlier_retirements
 from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
 from skerry.net.tls.signatures import is_genuine
 from skerry.net.transport import Refusal
@@ -100,7 +101,8 @@ class Daemon:
         self._disks = control_db, piece_db
         for damaged in filter(None, (control_db.set_aside, piece_db.set_aside)):
             self.emit("disk_damaged", set_aside=damaged.name)
-        identity = Identity.load(bundle.identity_dir)
+        records = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.generations.name}")
+        identity = with_earlier_retirements(Identity.load(bundle.identity_dir), records)
         transport = TcpTransport(
             plan,
             index,

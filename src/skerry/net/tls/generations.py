@@ -4,8 +4,9 @@ Every greeting between sites carries that knowledge, and news goes out on every 
 fleet, and a site that has lost it has it back before any peer's first call.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,16 @@ from skerry.formats.events import Emit
 from skerry.formats.plan import FIRST_STAMPED_VERSION, OBSERVER, Plan
 from skerry.net.tls.identity import FIRST_GENERATION, OBSERVER_NAME, Identity
 from skerry.storage.records import Record
+
+
+def with_earlier_retirements(identity: Identity, paths: Iterable[Path]) -> Identity:
+    """Adds what the records of earlier runs know. A later bundle may come from a backup of the authority."""
+    least = dict(identity.generations)
+    for path in paths:
+        with suppress(OSError, msgspec.ValidationError):
+            known = msgspec.convert(Record(path, identity.authority_pem).read(), dict[str, int])
+            least |= {name: max(number, least.get(name, FIRST_GENERATION)) for name, number in known.items()}
+    return replace(identity, generations=least)
 
 
 class Generations:
@@ -25,14 +36,16 @@ class Generations:
         self._on_news, self._least = on_news, dict(identity.generations)
         self._names = {OBSERVER: OBSERVER_NAME} | {index: site.name for index, site in enumerate(plan.sites)}
         stamp = identity.authority_pem if plan.version >= FIRST_STAMPED_VERSION else ""  # true in all of a fleet's runs
-        self._record, self._is_recorded = Record(path, stamp) if path else None, True
+        self._record, recorded = Record(path, stamp) if path else None, {}
         self.has_heard = False  # from a site, since this process started
         if self._record and self._record.path.exists():
             try:
-                self._raise(msgspec.convert(self._record.read(), dict[str, int]))
+                self._raise(recorded := msgspec.convert(self._record.read(), dict[str, int]))
             except (OSError, msgspec.ValidationError):
                 path = self._record.path
                 emit("disk_damaged", set_aside=path.replace(path.with_name(f"{path.name}.corrupt")).name)
+        self._is_recorded = recorded == self._least  # what the bundle knows must outlast the bundle
+        self._learn({})
 
     def least(self, name: str) -> int:
         return self._least.get(name, FIRST_GENERATION)

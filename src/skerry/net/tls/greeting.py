@@ -69,7 +69,8 @@ class Greeting(Struct, frozen=True, array_like=True):
             raise Malformed(f"a greeting that cannot be read ({error})") from None
         if theirs.retired:
             raise OwnKeyRetired(
-                "this site's key was retired when its machine was replaced or left the roster; use its newest bundle"
+                "this site's key was retired when its machine was replaced or left the roster; use its newest bundle. "
+                "If this is it, authority/ is from an older backup: `provision --replace` this machine again"
             )
         if theirs.model != self.model:
             raise Mismatch(f"it has another model or other initial weights{OTHER_RUN}")

@@ -1,0 +1,33 @@
+"""A backup of the authority does not know of the keys that were retired after it was made."""
+
+import shutil
+
+from tests.ops.projects import skerry
+from tests.ops.test_pinning import start_node
+
+
+def test_a_retired_key_stays_retired_in_the_next_run(project, tmp_path):
+    authority, machine = project.folder / "authority", tmp_path / "machine"
+
+    def roll_out():
+        shutil.copytree(project.site("north"), machine, dirs_exist_ok=True)
+        (machine / "status.json").unlink(missing_ok=True)
+        start_node(project, machine)
+
+    def status():
+        return " ".join(skerry("status", project.observer, status=None).split())
+
+    project.provision()
+    backup = shutil.copytree(authority, tmp_path / "backup")
+    assert "Back up" in project.provision("--replace", "observer")
+    roll_out()
+    project.stop("copy")
+    for lost in (project.out, authority):
+        shutil.rmtree(lost)
+    backup.rename(authority)
+    project.set(name="next")
+    project.provision()
+    roll_out()
+    assert "authority/ is from an older backup" in status()
+    project.provision("--replace", "observer")
+    assert "1 of 4 sites answered" in status()
