@@ -91,7 +91,6 @@ def train(bundle: Bundle, device: str) -> None:
                 if metric := headline(scores, plan.training.metric):
                     run.record_score(metric.of(scores), metric)
             run.record_problem(spotcheck.problem)
-            gradients.see(batch, plan.training.batch_size)
             loss = stepper.add(indexes, batch)
             run.record_skipped_rows(stepper.skipped)
             if loss is None:

@@ -52,15 +52,16 @@ class TaskGradients:
             recall=recall,
         )
         self.training_rows, self._steering, self._judging = parts
+        self.is_stream = isinstance(data, IterableDataset)
         self._batches: Iterator[Any] | None = None
-        self._sample, self._sampled_rows = BatchSample(row_count(data)), 0
+        self.sample, self._sampled_rows = BatchSample(row_count(data)), 0
         self._rows, self.shift = 0, ClassShift(lambda: task, model, site, data)
         self.on_error: Callable[[Exception | str], None] = lambda _: None
 
     def see(self, batch: Any, rows: int) -> None:
         """Each batch that trains. A stream withholds no rows, so a sample of these stands in."""
-        if isinstance(self._data, IterableDataset) and batch is not None:
-            self._sample.see(batch, rows)
+        if self.is_stream and batch is not None:
+            self.sample.see(batch, rows)
             self._sampled_rows = rows
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool] = lambda: True) -> None:
@@ -72,7 +73,7 @@ class TaskGradients:
         rows = self._sampled_rows or wanted // count
         if self._batches is None or self._rows != rows:
             self._rows, seed = rows, (self._site.seed, self._site.index, aligner.turn.number, aligner.round)
-            self._batches = self._sample.others() or shuffled(self.training_rows, rows, seed)
+            self._batches = self.sample.others() or shuffled(self.training_rows, rows, seed)
         self._model.zero_grad()
         for _ in range(count):
             try:
@@ -88,10 +89,10 @@ class TaskGradients:
 
     def withheld_loss(self) -> tuple[float, int]:
         """Summed over the rows that steer the passes, with their number."""
-        return self._any_loss(self._steering, self._sample.__iter__)
+        return self._any_loss(self._steering, self.sample.__iter__)
 
     def judging_loss(self) -> tuple[float, int]:
-        return self._any_loss(self._judging, self._sample.judging)
+        return self._any_loss(self._judging, self.sample.judging)
 
     def _any_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
         """Some losses work only in training mode, with gradients."""
@@ -122,7 +123,7 @@ class TaskGradients:
 
     @property
     def judging(self) -> Iterator[Any]:
-        return self._batches_of(self._judging, self._sample.judging)
+        return self._batches_of(self._judging, self.sample.judging)
 
     @property
     def batches(self) -> Iterator[Any]:

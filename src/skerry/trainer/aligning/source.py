@@ -9,7 +9,7 @@ from typing import Any
 from skerry.data.nested import rows_in
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.sample import BatchSample
+from skerry.learning.align.sample import JUDGING_SHARE, MOST_JUDGING, BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.align.withheld import own_heldout
 from skerry.tasks.conversion import screened
@@ -70,10 +70,10 @@ class GradientSource:
 
     def watching(self, batch: Any) -> AbstractContextManager[None]:
         """Around the loop's work on each batch that trains."""
-        if self._withheld is self._sample:
+        if self._samples:
             if not self._is_sampling:
                 self._is_sampling, self._sampled = True, self._trainee.feed.state_dict()
-            self._sample.see(batch, rows_in(batch))
+            self._see(batch)
         lacks_loss = self._bundle.plan.align and self.loop and not self.loop.loss
         return self._stand_in.comparing(batch) if lacks_loss else nullcontext()
 
@@ -97,12 +97,12 @@ class GradientSource:
         if not trainee.steps:
             self._intake.measure(self._batches)
         if (loop := self.loop) is None:
+            self._sample_again()
             return self._task_gradients
         loop.is_running = loop_is_running
         if not (loop_is_running or loop.loss or loop.watch.rivalry):
             loop.loss = self._stand_in.loss(self._batches)
-        if self._withheld is self._sample and not self._is_sampling:
-            self._sample_again()
+        self._sample_again()
         schedules = Schedules(trainee.schedulers(loop.watch.optimizers))
         shift = ClassShift(partial(site_task, bundle), trainee.model, site_info(bundle))
         gradients = LoopGradients(loop, self._batches, self._withheld, schedules, shift, reporter.note_pass_error)
@@ -110,16 +110,36 @@ class GradientSource:
             reporter.problem = reporter.problem or f"it takes no part in aligning: {gradients.absence}"
         return gradients
 
+    @property
+    def _samples(self) -> bool:
+        """Whether a sample of the batches that train stands in for withheld rows."""
+        return self._withheld is self._sample or bool(self._task_gradients and self._task_gradients.is_stream)
+
+    def _see(self, batch: Any) -> None:
+        if self._task_gradients:
+            self._task_gradients.see(batch[1], self._bundle.plan.training.batch_size)  # after the rows' indexes
+        else:
+            self._sample.see(batch, rows_in(batch))
+
     def _sample_again(self) -> None:
-        """From the same batches as before the restart, since earlier passes have trained on the others."""
-        self._is_sampling, feed, trained = True, Feed(exact=self._trainee.feed.exact), self._trainee.feed.drawn
-        if (first := self._sampled) is None:
+        """From the same batches as before the restart, since earlier passes have trained on the others.
+
+        A task that has lost its place with its disk takes its first batches.
+        """
+        if self._is_sampling or not self._samples:
             return
-        feed.load_state_dict(first | {"drawn": first["drawn"] - 1, "drawn_in_pass": first["drawn_in_pass"] - 1})
+        self._is_sampling, feed, end = True, Feed(exact=self._trainee.feed.exact), self._trainee.feed.drawn
+        if (first := self._sampled) is not None:
+            feed.load_state_dict(first | {"drawn": first["drawn"] - 1, "drawn_in_pass": first["drawn_in_pass"] - 1})
+        elif self.loop:
+            return
+        else:
+            end = max(end, round(MOST_JUDGING / JUDGING_SHARE))
         feed.on_replay = self._reporter.report_if_due
-        for batch in islice(feed.batches(self._loader), max(0, trained - feed.drawn)):
-            if self._sample.is_complete:
+        sample = self._task_gradients.sample if self._task_gradients else self._sample
+        for batch in islice(feed.batches(self._loader), max(0, end - feed.drawn)):
+            if sample.is_complete:
                 break
             self._reporter.report_if_due()
             if not isinstance(batch, Exception):
-                self._sample.see(screened(self._trainee.model, batch), rows_in(batch))
+                self._see(screened(self._trainee.model, batch))
