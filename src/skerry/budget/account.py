@@ -23,6 +23,7 @@ class Account:
         self._waiting_bytes = {True: 0, False: 0}  # by whether they are bulk
         self._asked_at: float | None = None  # for the next tranche
         self._unreviewed_bytes = 0
+        self._is_disk_failing = False
         self._due = Signal()
         self._asked = Signal()
         self._moved = Signal()
@@ -34,7 +35,7 @@ class Account:
 
     async def spend(self, amount: int, purpose: Purpose, *, bulk: bool) -> None:
         needs_cell = bulk and purpose is not Purpose.EARLIER_RUN  # one site must be enough to serve that
-        while self.affords(amount, purpose, bulk=bulk):
+        while self.ledger.affords(amount, purpose, bulk=bulk):
             if self.ledger.covers(amount, bulk=needs_cell):
                 return self.record(amount, purpose)
             await self._wait_for_a_mark(amount, bulk=needs_cell)
@@ -49,7 +50,11 @@ class Account:
                 self._due.fire()
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
-        return self.ledger.affords(amount, purpose, bulk=bulk)
+        return self.ledger.affords(amount, purpose, bulk=bulk) and not self.cannot_count()
+
+    def cannot_count(self) -> bool:
+        """Whether the site must be silent until its disk takes a mark. Its kernel would answer callers uncounted."""
+        return self._is_disk_failing and self.ledger.has_outrun_its_marks
 
     def spares(self, amount: int, purpose: Purpose) -> bool:
         return self.ledger.spares(amount, purpose)
@@ -100,8 +105,10 @@ class Account:
             try:
                 await self._control_db.put({KEY: msgspec.msgpack.encode((mark, dict(self.ledger.by_purpose())))})
             except OSError:
+                self._is_disk_failing = True
                 await retries.sleep()
             else:
+                self._is_disk_failing = False
                 retries.reset()
                 self.ledger.reserved = mark
                 self.report()

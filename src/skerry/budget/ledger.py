@@ -40,6 +40,7 @@ class Ledger:
         self._merging = self._aligning = self._finished = False
         self._earlier_traffic_bytes = 0  # of this incarnation, before it finished
         self.spent = self.reserved = self.witnessed = 0
+        self.excess_bytes = 0  # what the finished sum costs to send beyond the plan's figure: uneven weights add some
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
         self.this_incarnation: Counter[Purpose] = Counter()
 
@@ -97,10 +98,15 @@ class Ledger:
         return self._bulk_limit - (self.used if self._finished else self.spent)
 
     @property
+    def seal_bytes(self) -> int:
+        """Enough for the seal, or else to give a latecomer both files."""
+        return self._plan.seal_bytes and self._plan.seal_bytes + self.excess_bytes
+
+    @property
     def align_room(self) -> int:
         """What the site can spend without touching the seal's bytes, the observer's, or those of a commit to come."""
         commit_bytes = 0 if self._aligning else self._plan.merge_bytes
-        return self.bulk_room - self._plan.seal_bytes - max(0, self._unused(Purpose.OBSERVER)) - commit_bytes
+        return self.bulk_room - self.seal_bytes - max(0, self._unused(Purpose.OBSERVER)) - commit_bytes
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)
@@ -112,12 +118,17 @@ class Ledger:
             return amount <= (
                 min(self.bulk_room, self._unused(purpose)) if is_observer else self._room(Purpose.GOSSIP, False)
             )
-        result_bytes = self._plan.seal_bytes + int(RESULT_SHARE * self._plan.merge_bytes)
+        result_bytes = self.seal_bytes + int(RESULT_SHARE * self._plan.merge_bytes)
         return amount <= max(self.bulk_room - self.prepaid - result_bytes, self._unused(purpose) if is_observer else 0)
 
     def covers(self, amount: int, *, bulk: bool) -> bool:
         """Whether a later incarnation would count these bytes, were the site to crash right after sending them."""
         return self.spent + amount <= (self.witnessed if bulk else max(self.reserved, self.witnessed))
+
+    @property
+    def has_outrun_its_marks(self) -> bool:
+        """An incarnation that has had a tranche may be about to hear of the next, so it may go a little further."""
+        return not self.covers(-self._plan.margin_bytes // 2 if self.witnessed else 1, bulk=False)
 
     @property
     def is_bulk_recorded(self) -> bool:
@@ -209,7 +220,7 @@ class Ledger:
             case Purpose.OBSERVER if self._finished:
                 return bulk_room
             case Purpose.OBSERVER if self._aligning:  # for `fetch` of the average; mere looks must pause
-                return bulk_room - self._plan.seal_bytes
+                return bulk_room - self.seal_bytes
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled
                 return min(bulk_room, self._unused(purpose) - self._plan.observer_bytes // 4)
             case _:

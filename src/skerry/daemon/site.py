@@ -171,8 +171,7 @@ class Site:
     @property
     def _download_bytes(self) -> int:
         sum_bytes = round(ONE_DOWNLOAD * billed_bytes(self.plan, self.plan.merge.total_bytes))
-        excess_bytes = max(0, self._merge.total_bytes - self.plan.merge.total_bytes)  # uneven weights add some
-        return max(sum_bytes, self.plan.budget.seal_bytes) + round(billed_bytes(self.plan, excess_bytes))
+        return max(sum_bytes, self.plan.budget.seal_bytes) + self.account.ledger.excess_bytes
 
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.
@@ -225,6 +224,8 @@ class Site:
     def _waiting(self) -> tuple[Waiting, ...]:
         if self.peers.standing.sealed:
             return self._linger.waiting()
+        if self.account.cannot_count():
+            return (Waiting("its own disk, to count what it sends", ()),)
         if not self._voter.incarnation or not self._context.reaches_quorum():
             if not self.account.affords(self._context.plan.budget.margin_bytes // 2, Purpose.UPKEEP, bulk=False):
                 return (Waiting("a new run, as its budget is spent", ()),)

@@ -13,6 +13,7 @@ from skerry.formats.messages import Announce
 from skerry.formats.status import Phase, Waiting
 from skerry.merge.decide import Decide
 from skerry.merge.keeping.copies import Copies
+from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.learner import Learner, NothingToContribute, Offload
 from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
@@ -69,6 +70,8 @@ class Commit:
         await context.until_settled()
         totals = await fetcher.obtain(range(context.plan.merge.pieces))
         self._piece_store.remember(fetcher.series, totals)
+        excess_bytes = max(0, sum(map(len, totals)) - context.plan.merge.total_bytes)
+        context.account.ledger.excess_bytes = round(billed_bytes(context.plan, excess_bytes))
         roll_calls.cancel()
         for cell_sums in self.sum.by_cell.values():
             cell_sums.close()

@@ -91,7 +91,7 @@ class Sender:
         if not (context.plan.align and is_past_the_spread) or any(map(peers.is_up, rivals)):
             return True
         first, served_at = self._latecomer
-        is_short = context.account.ledger.bulk_room < 2 * context.plan.budget.seal_bytes
+        is_short = context.account.ledger.bulk_room < 2 * context.account.ledger.seal_bytes
         if is_short and first != peer and peers.is_up(first) and now() < served_at + context.stalled_s:
             return False
         self._latecomer = peer, now()
@@ -103,8 +103,9 @@ class Sender:
             averaged = sum(member in context.peers.averaged for member in context.members) + 1
             downloads = LATE_DOWNLOADS * (len(context.members) - averaged + 1) / averaged
             is_shared = context.peers.standing.sealed and any(map(context.peers.is_up, context.peers.sealed))
-            seal_bytes = 0 if is_shared else context.plan.budget.seal_bytes
-            return max(min(downloads, LATE_DOWNLOADS) * self._sum_bytes, seal_bytes) if purpose is Purpose.STORE else 0
+            seal_bytes = 0 if is_shared else context.account.ledger.seal_bytes
+            sum_bytes = self._sum_bytes + context.account.ledger.excess_bytes
+            return max(min(downloads, LATE_DOWNLOADS) * sum_bytes, seal_bytes) if purpose is Purpose.STORE else 0
         if context.has_ample_bytes():
             return 0
         claim = self._claim(peer, copy, pieces, purpose)

@@ -1,0 +1,41 @@
+"""What a restart can forget of the bytes that a site has sent. The story's checker holds that to the margin."""
+
+import pytest
+
+from simulator.checks import Checks
+from simulator.faults import Trouble
+from simulator.fleet import simulate
+from simulator.plans import HOUR_S, Setting
+from skerry.formats.status import Waiting
+from tests.simulator.telling import DAY_S, status
+
+
+@pytest.mark.parametrize("sound_s", [0, 60])
+def test_a_site_whose_disk_stays_full_through_restarts_answers_no_call_that_it_cannot_count(sound_s):
+    with simulate(Setting(7, packet_overhead_bytes=60, linger_s=10 * DAY_S).plan(), seed=1) as fleet:
+        checks, trouble = Checks(fleet), Trouble(fleet)
+        fleet.run_for(sound_s)
+        restart = trouble.crash(0)
+        make_room = trouble.fill_disk(0)
+        for _ in range(6):
+            restart()
+            fleet.run_for(HOUR_S)
+            waiting = status(fleet, 0).waiting
+            restart = trouble.crash(0)
+        make_room()
+        restart()
+        assert fleet.finish(within_s=DAY_S)
+        checks.safety(trouble.harmed)
+        assert waiting == (Waiting("its own disk, to count what it sends", ()),)
+
+
+def test_a_site_that_went_silent_on_a_full_disk_takes_part_once_there_is_room():
+    with simulate(Setting(7, linger_s=10 * DAY_S).plan(), seed=1) as fleet:
+        checks, trouble = Checks(fleet), Trouble(fleet)
+        make_room = trouble.fill_disk(0)
+        fleet.run_for(600)
+        assert not fleet.network.sent_bytes[0].total()
+        make_room()
+        assert fleet.finish(within_s=DAY_S)
+        checks.safety(trouble.harmed)
+        assert len(fleet.finals[0].manifest.contributors) == 7
