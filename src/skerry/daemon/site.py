@@ -176,20 +176,24 @@ class Site:
     async def _watch_own_link(self) -> None:
         """A slow site says so, and its peers then hand its share of the merge's work to others.
 
-        So does one whose disk fails, or that has long been unable to reach what its share needs.
+        So does one whose disk fails, or that has long been unable to reach what its share needs. A downlink that crawls
+        strains no connection, and shows only in pieces that are late from most members at once.
         """
         await self._commit.begun.wait()
-        checks, able_at = self._context.backoff(0.125, growth=1.05), now()
+        checks, able_at, abreast_at = self._context.backoff(0.125, growth=1.05), now(), now()
         while self.peers.standing.late or not self.peers.standing.slow:
             await checks.sleep()
             if self.peers.standing.averaged:
                 return
             if self._context.reaches_quorum() and not any(item.sites for item in self._commit.out_of_reach()):
                 able_at = now()
+            if not self._commit.sum.is_behind_most():
+                abreast_at = now()
             if (
                 self._commit.has_disk_failed()
                 or self._host.transport.is_slow(0.5 if self._context.has_ample_bytes() else CRAWLING_SHARE)
                 or now() - able_at > self.plan.merge.grace_s
+                or now() - abreast_at > self._context.stalled_s
             ):
                 self._host.emit("slow")
                 self.peers.hand_off_work()

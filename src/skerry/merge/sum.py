@@ -108,6 +108,11 @@ class Sum:
                 return [member for member in context.members if owed[member] > slice_pieces]
             await looks.sleep()
 
+    def is_behind_most(self) -> bool:
+        """Whether the cell has decided, and this site's pieces are still on their way from most other members."""
+        sources = set().union(*(copy.sum_fetcher.flowing_from() for copy in self._prefetched))
+        return self._cell in self.by_cell and 2 * len(sources) >= len(self._context.members)
+
     def _start(self, cell: int, pieces: list[int]) -> None:
         """Make our own cell's sums of these pieces; of another cell's, fetch those whose home is here."""
         self._begun.update(pieces)

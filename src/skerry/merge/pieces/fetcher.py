@@ -134,6 +134,10 @@ class PieceFetcher:
         """The source of each piece that is still missing."""
         return [self._placed(piece)[0] for piece in self._wanted if piece not in self._held]
 
+    def flowing_from(self) -> set[int]:
+        """The peers that are being pulled from, and have not turned us down or kept us waiting."""
+        return {transfer.source for transfer in self._transfers} - self._idle - {self._context.me}
+
     def move_from(self, sources: Container[int]) -> None:
         """Call this when routes have changed so as to spare these sites."""
         for transfer in self._transfers:
