@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -92,3 +93,38 @@ def test_spare_bytes_end_where_those_of_aligning_latecomers_and_fetch_begin():
     ledger.prepay(30_000)
     take_spare(Purpose.OBSERVER)
     assert ledger.bulk_room >= 30_000 + plan.seal_bytes + plan.merge_bytes // 4
+
+
+@pytest.mark.parametrize("seal_bytes", [0, 30_000])
+def test_an_earlier_runs_model_leaves_a_finished_site_one_download_of_its_own(seal_bytes):
+    ledger = Ledger(replace(PLAN, seal_bytes=seal_bytes), BUDGET)
+    ledger.finish()
+    ledger.prepay(ledger.bulk_room // 2)
+    while ledger.affords(10, Purpose.EARLIER_RUN, bulk=True):
+        ledger.charge(10, Purpose.EARLIER_RUN)
+    assert ledger.bulk_room == pytest.approx(max(seal_bytes, PLAN.merge_bytes // 4), abs=10)
+
+
+def test_repeated_downloads_by_the_observer_leave_the_bytes_of_aligning_and_of_a_latecomer():
+    def download_all():
+        before_bytes = ledger.spent
+        while ledger.affords(10, Purpose.OBSERVER, bulk=True):
+            ledger.charge(10, Purpose.OBSERVER)
+        return ledger.spent - before_bytes
+
+    plan = replace(PLAN, merge_bytes=20_000, seal_bytes=8000)
+    ledger = Ledger(plan, BUDGET)
+    ledger.start_aligning()
+    assert download_all() == plan.observer_bytes + plan.seal_bytes
+    ledger.charge(ledger.align_room - 12_000, Purpose.PASSES)
+    ledger.finish()
+    assert download_all() == 12_000 and ledger.bulk_room == plan.seal_bytes
+
+
+def test_the_observers_first_download_of_the_final_model_may_take_a_sites_last_bytes():
+    ledger = Ledger(plan := replace(PLAN, merge_bytes=20_000, seal_bytes=8000), BUDGET)
+    ledger.start_aligning()
+    ledger.charge(plan.observer_bytes + plan.seal_bytes, Purpose.OBSERVER)
+    ledger.charge(ledger.align_room, Purpose.PASSES)
+    ledger.finish()
+    assert ledger.affords(plan.seal_bytes, Purpose.OBSERVER, bulk=True)

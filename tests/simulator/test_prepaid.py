@@ -1,6 +1,13 @@
 """What a finished site sets aside, so that it can serve the result alone."""
 
-from tests.simulator.telling import DAY_S, story
+from msgspec.structs import replace
+
+from simulator.faults import Trouble
+from simulator.fleet import simulate
+from simulator.plans import HOUR_S, Setting
+from simulator.stand_ins import SizeOnlyCodec
+from skerry.budget.meter import Purpose
+from tests.simulator.telling import DAY_S, run_to, story
 from tests.simulator.test_running_low import SMALL
 
 
@@ -11,3 +18,27 @@ def test_once_the_fleet_has_left_any_one_site_can_serve_both_files_of_a_small_mo
         assert all(
             fleet.events("prepaid", site)[-1].fields["bytes"] >= fleet.plan.budget.seal_bytes for site in range(4)
         )
+
+
+class UnevenCodec(SizeOnlyCodec):
+    """Its finished sum is larger than planned by as much as uneven weights can add."""
+
+    def add_sums(self, piece, sums, total_weight):
+        return bytes(round(self._total_bytes + self.sizes.uneven_bytes() / self.pieces))
+
+
+def test_aligning_leaves_a_lone_site_the_bytes_for_a_sum_that_uneven_weights_have_made_larger():
+    plan = Setting(5, passes=16, precision=4.0, linger_s=10 * DAY_S).plan()
+    plan = replace(plan, budget=replace(plan.budget, observer_bytes=20_000))
+    with simulate(plan, seed=1, codec_type=UnevenCodec) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(10)
+        return_late = trouble.crash(4)
+        run_to(fleet, "sealing", site=0)
+        ledger = fleet.machines[0].incarnation.site.account.ledger
+        ledger.charge(ledger.align_room, Purpose.PASSES)
+        run_to(fleet, "prepaid", site=0)
+        for site in 1, 2, 3:
+            trouble.crash(site)
+        return_late()
+        assert fleet.run_until(lambda: fleet.events("finished", 4), within_s=HOUR_S)

@@ -300,3 +300,12 @@ def test_keepers_that_were_catching_up_for_hours_are_asked_again_once_the_cell_d
         assert not fleet.events("decided")
         restart()
         assert contributors(fleet) == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("moment", ["manifest", "finished"])
+def test_a_site_in_a_crash_loop_with_every_kind_of_bad_disk_gets_the_model(moment):
+    with story(13, cell_size=6, rate_bytes_s=125_000, round_trip_s=0.05, passes=16) as (fleet, trouble):
+        run_to(fleet, moment, site=10)
+        for disk in "corrupt", "empty", "intact", "intact", "old", "empty", "intact", "empty":
+            trouble.crash(10, disk=disk, power_loss=True)()
+            fleet.run_for(4)

@@ -1,8 +1,10 @@
 """Stories of pulls that lead nowhere: from a relay that gets nothing, and for work that is done or under way."""
 
+import pytest
+
 from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
-from tests.simulator.telling import contributors, run_to, story
+from tests.simulator.telling import contributors, holders, run_to, story
 
 
 def test_a_keeper_whose_downlink_crawls_gets_no_sound_site_excluded():
@@ -33,3 +35,27 @@ def test_a_site_that_returns_to_a_finished_fleet_takes_up_no_sums():
         restart()
         contributors(fleet)
         assert fleet.network.sent_bytes[0][Purpose.SUM] == before_bytes
+
+
+@pytest.mark.parametrize(("sites", "moment"), [(4, "cutoff"), (8, "cutoff"), (8, "stored")])
+def test_one_crawling_downlink_does_not_make_the_others_miss_the_deadline(sites, moment):
+    with story(sites) as (fleet, trouble):
+        run_to(fleet, moment)
+        trouble.harmed.add(0)
+        fleet.machines[0].link.down_bytes_s /= 30
+        fleet.run_for(fleet.plan.duration_s - fleet.now_s)
+        assert {final.site for final in fleet.finals} >= set(range(1, sites))
+        assert [event.site for event in fleet.events("slow")] == [0]
+
+
+@pytest.mark.parametrize("passes", [0, 16])
+def test_two_last_holders_in_one_cell_send_each_other_their_copies(passes):
+    with story(8, round_trip_s=0.6, passes=passes) as (fleet, trouble):
+        run_to(fleet, "manifest")
+        last, other, *rest = fleet.topology.members(0)
+        assert {*holders(fleet, last), *holders(fleet, other)} == set(range(8))
+        for site in rest:
+            trouble.rot_pieces(site, 1, checkpoint=True)
+        for site in fleet.topology.keepers(last)[:2]:
+            trouble.crash(site, power_loss=True)
+        assert contributors(fleet) == set(range(8))

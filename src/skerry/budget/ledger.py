@@ -39,6 +39,7 @@ class Ledger:
         self._least_tranche = self._step = int(plan.tranche_bytes * SMALLEST_TRANCHE_SHARE)
         self._merging = self._aligning = self._finished = False
         self._earlier_traffic_bytes = 0  # of this incarnation, before it finished
+        self._forgiven_bytes = 0  # that the observer had beyond its allowance, before the newest file
         self.spent = self.reserved = self.witnessed = 0
         self.excess_bytes = 0  # what the finished sum costs to send beyond the plan's figure: uneven weights add some
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
@@ -143,10 +144,12 @@ class Ledger:
     def start_aligning(self) -> None:
         """The site has the average."""
         self._merging = self._aligning = True
+        self._forgiven_bytes = max(0, -self._unused(Purpose.OBSERVER))
 
     def finish(self) -> None:
         """Tranches start small again, since little may follow."""
         self._merging, self._aligning, self._finished = True, False, True
+        self._forgiven_bytes = max(0, -self._unused(Purpose.OBSERVER))
         self._least_tranche, self._earlier_traffic_bytes = self._step, self.this_incarnation.total()
 
     def prepay(self, amount: int) -> None:
@@ -215,16 +218,28 @@ class Ledger:
                 return self.align_room - self._plan.align_bytes + lent_bytes
             case Purpose.PASSES | Purpose.HANDOVER:
                 return self.align_room
+            case Purpose.EARLIER_RUN if bulk and self._finished:  # one download of this run's result comes first
+                return bulk_room - self._download_bytes
             case Purpose.EARLIER_RUN:
-                return self.align_room if bulk and not self._finished else bulk_room
-            case Purpose.OBSERVER if self._finished:
-                return bulk_room
-            case Purpose.OBSERVER if self._aligning:  # for `fetch` of the average; mere looks must pause
-                return bulk_room - self.seal_bytes
+                return self.align_room if bulk else bulk_room
+            case Purpose.OBSERVER if self._finished:  # only its first download may take a latecomer's bytes
+                first_bytes = self._first_download_bytes() if bulk else bulk_room
+                return max(bulk_room - self._download_bytes, min(bulk_room, first_bytes))
+            case Purpose.OBSERVER if self._aligning:  # for one `fetch` of the average; mere looks must pause
+                return min(bulk_room - self.seal_bytes, self._first_download_bytes() if bulk else bulk_room)
             case Purpose.OBSERVER if not self._merging:  # keep some for asking why a merge has stalled
                 return min(bulk_room, self._unused(purpose) - self._plan.observer_bytes // 4)
             case _:
                 return min(bulk_room, self._unused(purpose))
+
+    @property
+    def _download_bytes(self) -> int:
+        """Ample for sending the result once."""
+        return max(self.seal_bytes, int(RESULT_SHARE * self._plan.merge_bytes))
+
+    def _first_download_bytes(self) -> int:
+        """What the observer has left of its allowance and one download, counted from when there was a new file."""
+        return self._unused(Purpose.OBSERVER) + self._forgiven_bytes + self._download_bytes
 
     def _unused(self, purpose: Purpose) -> int:
         cap = self._plan.observer_bytes if purpose is Purpose.OBSERVER else self._strangers_cap

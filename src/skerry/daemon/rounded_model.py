@@ -50,9 +50,11 @@ def affordable_bits(plan: Plan, ledger: Ledger) -> float:
     def cost_bytes(bits: float) -> int:
         return round(packets.sent_bytes(Sizes(plan.layout, bits, _pieces(plan)).contribution_bytes) / ROOM_SHARE)
 
-    count = bisect.bisect(
-        BITS, False, key=lambda bits: not ledger.affords(cost_bytes(bits), Purpose.OBSERVER, bulk=True)
-    )
+    def is_too_much(bits: float) -> bool:
+        amount = cost_bytes(bits)
+        return not (ledger.affords(amount, Purpose.OBSERVER, bulk=True) and ledger.spares(amount, Purpose.OBSERVER))
+
+    count = bisect.bisect(BITS, False, key=is_too_much)
     if not count:
         raise Refusal(f"less is left of the observer's allowance than the {format_bytes(cost_bytes(BITS[0]))} it takes")
     return BITS[count - 1]

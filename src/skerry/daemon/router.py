@@ -19,6 +19,7 @@ from skerry.formats.plan import OBSERVER
 from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
 from skerry.merge import chunks
 from skerry.merge.align import stage
+from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.merge import Merge
 from skerry.merge.serve import purpose_of
 from skerry.net.transport import Parcel, Refusal
@@ -122,9 +123,17 @@ class Router:
                 return await self._merge.chunks.answer(request)
             case m.Pull():
                 return await self._merge.commit.server.answer(peer, request)
+            case m.PullParent() if not self._affords_part_of_parent():
+                return None
             case m.Gossip() | m.Inspect() | m.PullParent() if type(request) in self._routes:
                 return await self._routes[type(request)](peer, request)
         return None
+
+    def _affords_part_of_parent(self) -> bool:
+        """A part that is cut off is wasted."""
+        plan = self._context.plan
+        part_bytes = billed_bytes(plan, min(plan.merge.batch_bytes, plan.layout.model_bytes))
+        return self._context.account.affords(round(part_bytes), Purpose.EARLIER_RUN, bulk=True)
 
 
 def _is_for_seal(request: m.Request) -> bool:
