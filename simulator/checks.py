@@ -233,7 +233,7 @@ class Checks:
         budget, sent = self._plan.budget, self._fleet.network.sent_bytes[site]
         aligning_bytes = sent[Purpose.PASSES] + sent[Purpose.HANDOVER]
         earlier_bytes, other_bytes, over_bytes = self._sent_before.get(site, (0, 0, 0))
-        held_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.seal_bytes
+        held_bytes = budget.untouched_bytes + budget.last_reserve_bytes + budget.seal_bytes
         room_bytes = self._plan.sites[site].budget_bytes - held_bytes - other_bytes
         over_bytes += max(0, aligning_bytes - max(earlier_bytes, room_bytes))
         self._sent_before[site] = aligning_bytes, sent.total() - aligning_bytes, over_bytes

@@ -1,8 +1,10 @@
 import pytest
 
 from skerry.budget.ledger import Ledger
+from skerry.budget.meter import Purpose
 from skerry.daemon.rounded_model import affordable_bits
 from skerry.fleet.config import load_fleet
+from skerry.net.transport import Refusal
 from skerry.ops.pinning import pinned
 from tests.fleets import write_fleet
 from tests.ops.projects import skerry, skerry_json
@@ -44,3 +46,13 @@ def test_the_observers_allowance_pays_for_a_snapshot(tmp_path, core):
     tables = {"run": {"task": "skerry.tasks.turbine", "budget": "5 models"}, "link": {"packet_overhead": "80 B"}}
     plan = pinned(load_fleet(write_fleet(tmp_path, 96, "6h", gossip={"core": core}, **tables)), tmp_path).plan
     assert affordable_bits(plan, Ledger(plan.budget, plan.sites[0].budget_bytes)) >= 1.75
+
+
+def test_snapshots_stay_within_the_allowance_once_the_site_has_the_average(tmp_path):
+    plan = pinned(load_fleet(fleet(tmp_path)), tmp_path).plan
+    ledger = Ledger(plan.budget, BUDGET_BYTES)
+    ledger.start_aligning()
+    assert affordable_bits(plan, ledger)
+    ledger.charge(plan.budget.observer_bytes, Purpose.OBSERVER)
+    with pytest.raises(Refusal, match="allowance"):
+        affordable_bits(plan, ledger)

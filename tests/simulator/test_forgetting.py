@@ -6,8 +6,10 @@ from simulator.checks import Checks
 from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
+from skerry.budget.meter import Purpose
 from skerry.formats.status import Waiting
 from tests.simulator.telling import DAY_S, status
+from tests.simulator.test_running_low import spend
 
 
 @pytest.mark.parametrize("sound_s", [0, 60])
@@ -39,3 +41,15 @@ def test_a_site_that_went_silent_on_a_full_disk_takes_part_once_there_is_room():
         assert fleet.finish(within_s=DAY_S)
         checks.safety(trouble.harmed)
         assert len(fleet.finals[0].manifest.contributors) == 7
+
+
+def test_a_large_budget_pays_for_many_wipes_of_a_spent_site_and_for_the_checks_that_it_has_forgotten():
+    with simulate(Setting(4, budget_models=30).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.network.sent_bytes[0][Purpose.UPKEEP] += 8 * 3 * 6000  # eight runs of `doctor`, with three peers
+        fleet.run_for(10)
+        spend(fleet, 0, leaving_bytes=0)
+        for _ in range(64):
+            trouble.crash(0, disk="empty")()
+            fleet.run_for(30)
+        assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes

@@ -23,7 +23,7 @@ SMALL = {"parameters": 200_000, "rate_bytes_s": 125_000, "round_trip_s": 1.2, "p
 def spend(fleet, site, leaving_bytes):
     """As if the site had sent all but this much of what it may send, a little at a time."""
     budget, incarnation = fleet.plan.budget, fleet.machines[site].incarnation
-    limit_bytes = fleet.plan.sites[site].budget_bytes - budget.margin_bytes - leaving_bytes
+    limit_bytes = fleet.plan.sites[site].budget_bytes - budget.untouched_bytes - leaving_bytes
     while (left_bytes := limit_bytes - incarnation.site.account.ledger.spent) > 0:
         amount = min(left_bytes, max(left_bytes // 4, 2000))
         fleet.network.sent_bytes[site][Purpose.UPKEEP] += amount

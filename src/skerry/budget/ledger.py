@@ -31,7 +31,7 @@ class Ledger:
         """`lead_bytes` is what the site can send while it waits for its next tranche."""
         self._plan, self._lead_bytes = plan, lead_bytes
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
-        self._control_limit = budget_bytes - plan.margin_bytes
+        self._control_limit = budget_bytes - plan.untouched_bytes
         self._bulk_limit = self._control_limit - plan.last_reserve_bytes
         self._overshoot_bytes = max(plan.margin_bytes, min(plan.last_reserve_bytes, plan.tranche_bytes // 2))
         self._inherited = 0  # the part of `spent` that earlier incarnations account for

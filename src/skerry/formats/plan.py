@@ -3,7 +3,7 @@
 from typing import Literal
 
 from blake3 import blake3
-from msgspec import Struct, json
+from msgspec import UNSET, Struct, UnsetType, json
 
 from skerry.formats.align import AlignPlan
 from skerry.formats.gossip import GossipPlan
@@ -103,6 +103,12 @@ class BudgetPlan(Struct, frozen=True):
     tranche_bytes: int
     align_bytes: int = 0  # out of gossip's reach too; aligning also gets what the commit leaves of its slack
     seal_bytes: int = 0  # below the last reserve, and out of aligning's reach
+    wipes_bytes: int | UnsetType = UNSET  # above the margin: for starts and runs of `doctor` that no disk remembers
+
+    @property
+    def untouched_bytes(self) -> int:
+        """The top of the budget, which nothing is charged to."""
+        return self.margin_bytes + (self.wipes_bytes or 0)
 
 
 class Plan(Struct, frozen=True):

@@ -27,7 +27,7 @@ class DoctorLimit:
         """The bytes, or why there are none. The first few runs may use aligning's, in case the plan has no gossip."""
         bundle, held, snapshot = self._bundle, self._bundle.plan.budget, own_snapshot(self._bundle)
         spent_bytes = max(self._heard["spent_bytes"], snapshot.site.bytes_spent if snapshot else 0) + self._owed_bytes
-        held_bytes = held.margin_bytes + held.last_reserve_bytes + held.merge_bytes
+        held_bytes = held.untouched_bytes + held.last_reserve_bytes + held.merge_bytes
         room_bytes = bundle.plan.sites[bundle.index].budget_bytes - held_bytes
         spare_bytes = room_bytes - held.seal_bytes - held.observer_bytes - held.align_bytes
         limit_bytes = min(wanted_bytes, max(spare_bytes, min(room_bytes, wanted_bytes)) - spent_bytes)

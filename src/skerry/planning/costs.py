@@ -68,6 +68,11 @@ class Costs:
         return self.neighbours * self.handshake_bytes + (self.members - 1) * self.call_bytes
 
     @property
+    def doctor_bytes(self) -> int:
+        """One run of `doctor`, which calls every neighbour and may be called by each."""
+        return 2 * self.neighbours * (self.handshake_bytes + self.call_bytes)
+
+    @property
     def witness_bytes(self) -> int:
         """What it costs to have one tranche recorded."""
         return min(self.members - 1, majority(self.members) + 2) * self.call_bytes

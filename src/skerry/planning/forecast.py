@@ -63,7 +63,7 @@ def forecast(plan: Plan) -> Forecast:
     upkeep_bytes = costs.upkeep_bytes(gossiped_bytes + merge_bytes, plan.budget.tranche_bytes)
     by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **merge, **aligning}
     budget_bytes = min(site.budget_bytes for site in plan.sites)
-    reserve_bytes = plan.budget.margin_bytes + plan.budget.last_reserve_bytes + plan.budget.observer_bytes
+    reserve_bytes = plan.budget.untouched_bytes + plan.budget.last_reserve_bytes + plan.budget.observer_bytes
     floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
     commit_window_s = costs.window_s(floor_s, plan.merge.pieces)
     held_bytes = plan.budget.merge_bytes + plan.budget.align_bytes + plan.budget.seal_bytes

@@ -29,6 +29,8 @@ GOSSIP_OVER_MERGE = 0.85  # sites that die gossip but never merge, and passes ma
 MOST_WAITING_SHARE = 0.05  # of the duration: what may be set aside for a site that is slow to store
 RESTARTS = 4  # of a site inside the commit, that its slack pays for
 MOST_RESTARTS_SHARE = 0.06  # of the bytes that would otherwise go to learning
+WIPES, FORGOTTEN_CHECKS = 64, 8  # empty disks at a site that is spent, and runs of `doctor` that were lost with one
+MOST_WIPES_SHARE = 0.005  # of the budget; a smaller one leaves both to the margin
 SNAPSHOT_BITS = 2  # a site's model loses 0.2 points at this precision, and 4 at 1 bit
 SNAPSHOT_ALLOWANCE = 1.8  # times its payload: for headers, for `status`, and the quarter that is kept for the merge
 LEAST_LEARNING_MODELS = 0.25  # for gossip and aligning: with less, a core learns little (journal/least-budget.md)
@@ -97,8 +99,8 @@ class Options:
         merge, closing_s = self._closing(self._merge(bits, sizes), window_s)
         commit_s = request.duration_s - closing_s
 
-        held_back_bytes = budget.margin_bytes + budget.last_reserve_bytes + budget.merge_bytes + budget.observer_bytes
-        held_back_bytes += budget.seal_bytes
+        held_back_bytes = budget.untouched_bytes + budget.last_reserve_bytes + budget.merge_bytes
+        held_back_bytes += budget.observer_bytes + budget.seal_bytes
         upkeep_bytes = costs.upkeep_bytes(self._budget_bytes, budget.tranche_bytes)
         left_bytes = self._budget_bytes - held_back_bytes - upkeep_bytes
         budget, extra_bytes = self._with_extras(budget, layout, sizes, left_bytes - (request.gossip_bytes or 0))
@@ -198,6 +200,7 @@ class Options:
         queued_bytes = min(round(costs.rate_bytes_s * (costs.round_trip_s + 1)), tranche_bytes)
         result_bytes = sizes.total_bytes(costs.sites) + (self._align.final_bytes if aligning else 0)
         finishing_bytes = 2 * costs.download_bytes(result_bytes) + 2 * redial_bytes
+        wipes_bytes = WIPES * (costs.handshake_bytes + costs.call_bytes) + FORGOTTEN_CHECKS * costs.doctor_bytes
         return BudgetPlan(
             margin_bytes=margin_bytes,
             last_reserve_bytes=max(finishing_bytes, costs.resent_bytes(bulk=True) + queued_bytes - margin_bytes),
@@ -205,6 +208,7 @@ class Options:
             observer_bytes=max(20_000, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
             seal_bytes=self._align.seal_bytes(sizes.total_bytes(costs.sites)) if aligning else 0,
+            wipes_bytes=wipes_bytes if wipes_bytes <= MOST_WIPES_SHARE * self._budget_bytes else msgspec.UNSET,
         )
 
     def _merge(self, bits: float | None, sizes: Sizes) -> MergePlan:
