@@ -8,7 +8,7 @@ import pytest
 from skerry.budget.meter import Purpose
 from skerry.formats.messages import ORDERER
 from skerry.formats.plan import OBSERVER
-from skerry.net.sockets.pauses import LEAST_LOOKS, LEAST_VISITS, VISIT_BYTES, Pauses
+from skerry.net.sockets.pauses import KNOCK_BYTES, LEAST_LOOKS, LEAST_VISITS, VISIT_BYTES, Pauses
 from tests.net.harness import Site, fleet_of, on_loop, until
 from tests.net.test_refusals import STRANGERS_CAP
 
@@ -110,7 +110,6 @@ async def test_port_checks_that_queue_up_while_the_node_stands_still_stay_within
         assert a.meter.spent[Purpose.STRANGERS] <= STRANGERS_CAP
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a SYN without its payload does not show who is calling")
 @on_loop
 async def test_an_order_gets_in_while_looks_must_pause_on_a_path_without_fast_open(tmp_path, monkeypatch):
     monkeypatch.setattr("skerry.net.sockets.metered_socket.dial", plain_dial)
@@ -120,3 +119,24 @@ async def test_an_order_gets_in_while_looks_must_pause_on_a_path_without_fast_op
         await visit(fleet, OBSERVER, only_looks=True)
         await until(lambda: not a.transport._connector._unproven)
         assert await visit(fleet, ORDERER)
+
+
+@on_loop
+async def test_looks_without_fast_open_are_turned_away_cheaply_and_only_so_often(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.net.sockets.metered_socket.dial", plain_dial)
+    monkeypatch.setattr("skerry.net.sockets.pauses.SHARE", 1e-12)
+    async with fleet_of(tmp_path) as fleet:
+        a = await fleet.start(0)
+        a.meter.caps[Purpose.OBSERVER] = 0
+        connector, costs = a.transport._connector, []
+        await visit(fleet, OBSERVER, only_looks=True)
+        await until(lambda: not connector._unproven)
+        paused = connector._pauses.in_force(0)
+        monkeypatch.setattr(connector._pauses, "in_force", lambda _: paused)
+        for _ in range(LEAST_VISITS + 1):
+            before_bytes = a.meter.spent.total()
+            assert not await visit(fleet, OBSERVER, only_looks=True)
+            await until(lambda: not connector._unproven)
+            costs.append(a.meter.spent.total() - before_bytes)
+        assert all(0 < cost <= KNOCK_BYTES for cost in costs[:-1]) and not costs[-1], costs
+        assert not a.meter.spent[Purpose.STRANGERS]

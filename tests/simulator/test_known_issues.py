@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulator.broken import Broken
 from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
@@ -9,8 +10,8 @@ from tests.simulator.telling import DAY_S, contributors, run_to, status, story
 from tests.simulator.test_running_low import SMALL, spend
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def known(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
 @known("restarts use up the bytes that the merge needs")
@@ -66,3 +67,15 @@ def test_a_finished_site_whose_disk_is_rolled_back_does_not_spend_its_prepaid_by
             fleet.start(latecomer)
             fleet.run_for(HOUR_S)
         assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes
+
+
+@known("while no member of its cell hears it, only a site's own disk counts its calls", Broken)
+def test_a_site_that_keeps_restarting_while_cut_off_and_is_then_wiped_forgets_no_more_than_the_margin():
+    with story(7, **SMALL) as (fleet, trouble):
+        heal = trouble.isolate([0])
+        for _ in range(40):
+            trouble.crash(0)()
+            fleet.run_for(HOUR_S)
+        restart = trouble.crash(0, disk="empty")
+        heal()
+        restart()

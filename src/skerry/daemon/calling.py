@@ -21,6 +21,7 @@ from skerry.net.tls.identity import Identity
 from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachable
 
 CALL_BACK = Inspect("call_back")
+HUNG_UP = "it hung up, as a site does once it has sent the observer all that the plan allows"
 T = TypeVar("T")
 Answers = tuple[dict[str, Snapshot], dict[str, str]]  # by name: the snapshots, and why the other sites gave none
 
@@ -41,7 +42,7 @@ class Caller:
         except Unreachable as error:
             reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
             if self._purpose is Purpose.OBSERVER and reason == os.strerror(errno.ECONNRESET):
-                reason = "it hung up, as a site does once it has sent the observer all that the plan allows"
+                reason = HUNG_UP
             elif self._purpose is Purpose.OBSERVER and reason in ("no reply", os.strerror(errno.ETIMEDOUT)):
                 reason = "no reply: it is down or cut off, or has sent the observer all that the plan allows for now"
             raise Unreachable(reason) from None

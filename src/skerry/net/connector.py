@@ -25,7 +25,7 @@ from skerry.net.rpc.tasks import Tasks
 from skerry.net.sockets.kernel import Address, new_socket
 from skerry.net.sockets.listener import Listener
 from skerry.net.sockets.pauses import Pauses
-from skerry.net.sockets.steering import VISITING, Caller
+from skerry.net.sockets.steering import VISITING, Caller, is_visiting
 from skerry.net.tls.greeting import Mismatch
 from skerry.net.tls.handshake import Handshakes, PeerInfo
 from skerry.net.tls.stream import Stream
@@ -134,9 +134,11 @@ class Connector:
         try:
             async with asyncio.timeout(_ACCEPTING_HANDSHAKES * handshake_s(self._link_state.patience.usual_s)):
                 claim = await self._handshakes.read_preamble(stream)
-                peer = claim - VISITING if claim >= VISITING // 2 else claim
+                peer = claim - VISITING if is_visiting(claim) else claim
                 if peer in OBSERVERS or 0 <= peer < len(self._plan.sites):
                     name = self._handshakes.name_of(peer)
+                if is_visiting(claim) and (host, claim) in self._pauses.in_force(time.monotonic()):
+                    return self._turn_away(stream)
                 purpose = Purpose.OBSERVER if peer == OBSERVER else Purpose.UPKEEP
                 stream.meter.move(Purpose.STRANGERS, purpose)
                 if peer in self._dialling and self._handshakes.index < peer and await self._is_proved_soon(peer):
@@ -156,6 +158,12 @@ class Connector:
             self._accepting.discard(peer)
         self._note_visit((host, claim), peer, purpose, info)
         self._prove(stream, peer, info)
+
+    def _turn_away(self, stream: Stream) -> None:
+        self._pauses.knocks_left -= 1
+        stream.meter.move(Purpose.STRANGERS, Purpose.UPKEEP)
+        stream.close("it must pause")
+        self._review()
 
     def _note_failure(self, stream: Stream, caller: Caller, purpose: Purpose, error: BaseException) -> None:
         if purpose is Purpose.STRANGERS:

@@ -1,6 +1,7 @@
 """The observer, which asks sites questions without taking part in the run."""
 
 import multiprocessing
+import time
 from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
@@ -10,7 +11,7 @@ from pathlib import Path
 import uvloop
 
 from skerry import linux
-from skerry.daemon.calling import Answers, Caller, calling
+from skerry.daemon.calling import HUNG_UP, Answers, Caller, calling
 from skerry.daemon.inspection import STATUS
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
@@ -18,6 +19,7 @@ from skerry.formats.messages import ORDERER, Inspect
 from skerry.formats.plan import OBSERVER
 from skerry.net.tcp import Unmetered
 from skerry.net.tls.greeting import OTHER_RUN
+from skerry.ops.hang_ups import HangUps
 
 SITES_A_SHARE = 128
 
@@ -33,11 +35,19 @@ async def observing(bundle: Bundle, *, ordering: bool = False, only_looks: bool 
 
 
 def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
+    hang_ups = HangUps(bundle, time.time())
+    spared = {site.name: HUNG_UP for site in bundle.plan.sites if hang_ups.spares(site)}
+    sites = [index for index, site in enumerate(bundle.plan.sites) if site.name not in spared]
+    snapshots, unreachable = _inspect(bundle, question, sites)
+    hang_ups.note(snapshots, [name for name, reason in unreachable.items() if reason == HUNG_UP])
+    return snapshots, unreachable | spared
+
+
+def _inspect(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
     """A thousand handshakes take seconds of one core, so a large fleet is shared out among processes."""
-    sites = range(len(bundle.plan.sites))
-    shares = [sites[first : first + SITES_A_SHARE] for first in sites[::SITES_A_SHARE]]
+    shares = [sites[first : first + SITES_A_SHARE] for first in range(0, len(sites), SITES_A_SHARE)]
     inspect = partial(_inspect_share, bundle.path, question)
-    if len(shares) == 1:
+    if len(shares) <= 1:
         return inspect(sites)
     with ProcessPoolExecutor(len(shares), multiprocessing.get_context("fork")) as pool:
         snapshots, unreachable = zip(*pool.map(inspect, shares), strict=True)

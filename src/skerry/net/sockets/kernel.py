@@ -17,6 +17,7 @@ _UNSENT_BYTES = 4096  # the most that waits in the kernel, ahead of the next con
 _LEAST_GIVE_UP_S = 10
 _TCP_INFO = struct.Struct("=2xB13xI36xI40xI16xQ8xI4xI4xI44xQQ8xI")
 _TCP_NOTSENT_LOWAT = 25  # which some builds of Python do not name
+TCP_SAVE_SYN, _TCP_SAVED_SYN = 27, 28
 _TCP_FASTOPEN_NO_COOKIE = 34
 _SO_MAX_PACING_RATE = 47
 
@@ -103,6 +104,13 @@ def dial(sock: socket.socket, address: Address, first_bytes: bytes) -> int:
                 raise
         sock.connect(address)
     return 0
+
+
+def syn_had_payload(sock: socket.socket) -> bool:
+    """For a socket whose listener has `TCP_SAVE_SYN`. The kernel keeps the headers, which give the packet's length."""
+    headers = sock.getsockopt(socket.IPPROTO_TCP, _TCP_SAVED_SYN, 512)
+    is_ipv6 = bool(headers) and headers[0] >> 4 == 6
+    return (int.from_bytes(headers[4:6]) + 40 if is_ipv6 else int.from_bytes(headers[2:4])) > len(headers)
 
 
 def acknowledge_lazily(sock: socket.socket) -> None:

@@ -24,9 +24,9 @@ from blake3 import blake3
 from skerry.budget.meter import Meter, Purpose
 from skerry.errors import RunFailed
 from skerry.formats.plan import LinkPlan
-from skerry.net.sockets.kernel import Address, new_socket, plain_address
+from skerry.net.sockets.kernel import TCP_SAVE_SYN, Address, new_socket, plain_address, syn_had_payload
 from skerry.net.sockets.pauses import VISIT_BYTES, Pauses
-from skerry.net.sockets.steering import TOKEN_BYTES, Door, Instruction, always, sorting, steer
+from skerry.net.sockets.steering import TOKEN_BYTES, Door, Instruction, always, is_visiting, sorting, steer
 
 _BACKLOG = 128
 _MOST_MET = 64
@@ -57,6 +57,7 @@ class Listener:
         self._nowhere: socket.socket | None = None
         self._neighbours = dict.fromkeys(filter(None, map(_in_digits, neighbours)))
         self._met: dict[str, None] = {}  # addresses from which a caller has proved its key, oldest first
+        self._unstripped: dict[str, None] = {}  # and those from which a SYN has come with its payload
         self._program: list[Instruction] = []
         self._sorted_by: object = None
         self._timer: asyncio.TimerHandle | None = None
@@ -65,9 +66,7 @@ class Listener:
 
     def note_proof(self, host: str) -> None:
         """Such a caller still gets in once strangers do not, even on a path that strips a SYN's payload."""
-        self._met[str(plain_address(host))] = None
-        if len(self._met) > _MOST_MET:
-            del self._met[next(iter(self._met))]
+        _remember(self._met, str(plain_address(host)))
 
     def note_stranger(self, host: str) -> None:
         for known in (self._neighbours, self._met):
@@ -79,9 +78,10 @@ class Listener:
             return
         is_spent = not self._meter.affords(VISIT_BYTES, Purpose.UPKEEP, bulk=False)
         visits = bisect.bisect(range(1, _BACKLOG + 1), False, key=lambda count: not self._affords_strangers(count))
-        paused = self._pauses.in_force(time.monotonic())
+        in_force = self._pauses.in_force(time.monotonic())
+        paused = [(host, claim) for host, claim in in_force if not self._may_knock(host, claim)]
         known = [*self._neighbours, *(() if visits else self._met)]
-        drops_some = is_spent or not visits or bool(paused)
+        drops_some = is_spent or not visits or bool(in_force)
         if self._sorted_by != (is_spent, visits, paused, known):
             self._sorted_by = is_spent, visits, paused, known
             if drops_some and self._nowhere is None:
@@ -104,6 +104,9 @@ class Listener:
             self._loop.remove_reader(sock.fileno())
         for sock in filter(None, (self._nowhere, self._others, self._fleet)):
             sock.close()
+
+    def _may_knock(self, host: str, claim: int | None) -> bool:
+        return is_visiting(claim) and host not in self._unstripped and self._pauses.knocks_left > 0
 
     def _affords_strangers(self, visits: int) -> bool:
         return self._meter.affords(visits * VISIT_BYTES, Purpose.STRANGERS, bulk=False)
@@ -140,8 +143,16 @@ class Listener:
                     self._loop.call_later(_REST_S, self._watch)
                 return
             sock.setblocking(False)
+            if syn_had_payload(sock):
+                _remember(self._unstripped, host)
             self._admit(sock, host)
             self.review()
+
+
+def _remember(hosts: dict[str, None], host: str) -> None:
+    hosts[host] = None
+    if len(hosts) > _MOST_MET:
+        del hosts[next(iter(hosts))]
 
 
 def _in_digits(host: str) -> str | None:
@@ -152,6 +163,7 @@ def _in_digits(host: str) -> str | None:
 
 def _socket(family: int, link: LinkPlan) -> socket.socket:
     sock = new_socket(family, link)
+    sock.setsockopt(socket.IPPROTO_TCP, TCP_SAVE_SYN, 1)
     if family == socket.AF_INET6:
         sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
     return sock

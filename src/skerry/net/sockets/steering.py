@@ -39,6 +39,10 @@ def always(door: Door) -> list[Instruction]:
     return [(_RETURN, 0, 0, door)]
 
 
+def is_visiting(claim: int | None) -> bool:
+    return claim is not None and claim >= VISITING // 2
+
+
 def sorting(token: bytes, paused: Iterable[Caller], known: Iterable[str], others: Door) -> list[Instruction]:
     """A paused caller goes nowhere, nor does a SYN from its address without the token, which may be the same one's."""
     program = [*_source_to_memory(), *_claim_to_x(token)]
