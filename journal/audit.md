@@ -31,7 +31,7 @@ sites in 1 to 3 cells.
 | 2. What a keeper holds outlasts a power loss | `held_is_durable` | separate machines only |
 | 2. Without its holders the merge waits, and names them | | `holders-cut-off` |
 | 2. If they are gone for good, a salvage merges the others' work | | `salvage` |
-| 3. A restart resumes, and steps count once | `resumed`, `steps_count_once` | `killed-in-training`, against an undisturbed twin |
+| 3. A restart resumes, and steps count once | `resumed`, `steps_count_once` | `killed-in-training`, against an undisturbed twin; `wiped-in-training` |
 | 3. A site that lost its disk catches up first | `catches_up_first` | `empty-disks`, `old-disks`, `damaged-disks` |
 | 3. A rotten `occupant.json` or `generations.json` costs at most a lost disk | | `damaged-labels` |
 | 3. Bad user code stays local, and shows in `status` | finite weights, `no_crashes` | `bad-user-code` |

@@ -178,14 +178,27 @@ def resumed(record):
                     reported = event["steps"]
 
 
+def ticks_after_fetching(record, site, steps):
+    """What the site's counter must be after so many steps of its own, for each model that it has fetched."""
+    given = {ticks for machine in record.machines if machine.site != site for ticks in machine.ticks}
+    for machine in record.machines_of(site):
+        jumps = {ticks - 1 for before, ticks in itertools.pairwise([0, *machine.ticks]) if ticks != before + 1}
+        for event in machine.events("up_to_date"):
+            since = steps - event["steps"]
+            yield from (inherited + since for inherited in (given & jumps if since else given))
+
+
 def steps_count_once(record):
-    """The task counts its own steps in a buffer, so a contribution shows how many it really holds."""
+    """The task counts its own steps in a buffer, so a contribution shows how many it really holds.
+
+    A site that fetches a peer's model gives up its own, and holds that peer's steps and those that it takes afterwards.
+    """
     for site, entry in record.contributors.items():
         if entry["steps"] > record.plan["training"]["steps"]:
             yield f"{site} claims {entry['steps']} steps"
         if pieces := record.contribution(site):
             held = arithmetic.average(record.plan, record.initial, [[(entry["weight"], pieces)]])
-            if held["ticks"][0] != entry["steps"]:
+            if held["ticks"][0] not in [entry["steps"], *ticks_after_fetching(record, site, entry["steps"])]:
                 yield f"{site} claims {entry['steps']} steps, and its weights hold {held['ticks'][0]}"
 
 

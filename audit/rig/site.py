@@ -17,8 +17,9 @@ DISK = ("state", "status.json", "average.safetensors", "final.safetensors")
 
 
 def gradient_log(bundle, folder):
-    """The environment in which the task notes, in that folder, each gradient that it takes after the average."""
-    return {"AUDIT_AVERAGE": str(bundle / "average.safetensors"), "AUDIT_GRADIENTS": str(folder / "gradients.jsonl")}
+    """The environment in which the task notes, in that folder, its steps, and its gradients after the average."""
+    logs = {"AUDIT_STEPS": str(folder / "steps.jsonl"), "AUDIT_GRADIENTS": str(folder / "gradients.jsonl")}
+    return {"AUDIT_AVERAGE": str(bundle / "average.safetensors"), **logs}
 
 
 def rot(path, draw):
@@ -39,7 +40,7 @@ class Site:
         self.disk = "new"
         self.command = SKERRY, "node"
         self.environment, self.clock_offset_s = {}, 0
-        self.capabilities = "-all,+net_admin"  # as under the unit of an earlier release
+        self.capabilities = "-all"
 
     def __repr__(self):
         return self.name

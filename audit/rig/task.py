@@ -56,10 +56,18 @@ def loss(model, batch):
             misbehave(model, features, sabotage["kind"])
     if model.training:
         model.ticks += 1
+        note_step(model)
     result = nn.functional.cross_entropy(model(features), labels)
     if result.requires_grad and "AUDIT_AVERAGE" in os.environ and Path(os.environ["AUDIT_AVERAGE"]).exists():
         note_gradient(model, result)
     return result
+
+
+def note_step(model):
+    """The audit's own evidence of which counts of steps a site's model has had."""
+    if "AUDIT_STEPS" in os.environ and not Path(os.environ["AUDIT_AVERAGE"]).exists():
+        with Path(os.environ["AUDIT_STEPS"]).open("a") as file:
+            print(int(model.ticks), file=file)
 
 
 def note_gradient(model, result):

@@ -66,7 +66,6 @@ def blackout(stage):
     fleet.start()
     fleet.at(1)
     fleet.first_event("manifest")
-    time.sleep(stage.random.uniform(0, 1))
     fleet.power_cut(fleet.sites)
     fleet.claim("the blackout came before the average", not any(site.averaged for site in fleet.sites))
     fleet.start()

@@ -108,11 +108,11 @@ def siege(stage):
     fleet.claim("memory is bounded", growth < MEMORY_GROWTH_BYTES, f"{growth} bytes more, {connections} connections")
 
 
-def knock(stage, capabilities=None):
+def knock(stage, capabilities):
     fleet = stage.fleet(sites=4, budget="5 models", precision="6 bits", duration_s=100)
     outside = stage.network.add_host(100_000)
     target = stage.random.choice(fleet.sites)
-    target.capabilities = capabilities or target.capabilities
+    target.capabilities = capabilities
     fleet.start()
     fleet.until_event(target, "caught_up")
     with ThreadPoolExecutor(8) as pool:
@@ -122,7 +122,7 @@ def knock(stage, capabilities=None):
 
 def knocking(stage):
     """A stranger connects for a minute, up to 20,000 times. The site still contributes, within its budget."""
-    knock(stage)
+    knock(stage, "-all,+net_admin")  # as under the unit of an earlier release
 
 
 def knocking_bare(stage):

@@ -22,6 +22,17 @@ def killed_in_training(stage):
     fleet.claim("its weights equal those of an uninterrupted run", ours["digest"] == theirs["digest"], (ours, theirs))
 
 
+def wiped_in_training(stage):
+    """A site loses its disk halfway through training, and goes on from a model that it fetches from its peers."""
+    fleet = stage.fleet(sites=4, budget="20 models", duration_s=150)
+    victim = stage.random.choice(fleet.sites)
+    fleet.start()
+    fleet.at(0.5)
+    victim.restart_without_disk()
+    fleet.until_event(victim, "up_to_date")
+    fleet.until_event(victim, "frozen")
+
+
 def bad_user_code(stage):
     """At four of six sites the user's code raises, hangs, makes NaN or explodes. All go on keeping and voting."""
     fleet = stage.fleet(sites=6, sabotage=SABOTAGE, duration_s=100, steps=100)
@@ -44,4 +55,4 @@ def bad_user_code(stage):
         fleet.claim("it contributes its last sound checkpoint", frozen and 0 < frozen[0]["steps"] <= 20, (site, frozen))
 
 
-SCENARIOS = [killed_in_training, bad_user_code]
+SCENARIOS = [killed_in_training, wiped_in_training, bad_user_code]

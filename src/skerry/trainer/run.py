@@ -400,6 +400,7 @@ class Run(Recording):
         with self._trainee.soundness.gossiping():
             said = self._exchanges.take_turn(self._trainee.mixer, turn)
         if was_behind and not self._trainee.mixer.behind:
+            self._link.emit("up_to_date", steps=self.steps)
             self._checkpoint()  # or a crash or a rollback would make peers pay for it again
         self._follow_mixer()
         return said
