@@ -16,17 +16,23 @@
    were at pass 18, each with a root that had four sites of eight. By reading, three members of one cell counted as absent, and such members relay for nobody.
    The simulator stalls from that state.
 
-**Fix, of the second only.** A root without a majority also polls four absent members at a time, at the usual growing intervals. A poll brings
-the total or shows a fork, and tells a member that is behind where to catch up.
+**Fixes.**
 
-**Still open.** The first costs time. The third costs the passes, in the simulator all of them: members that see no log grow for at least three minutes leave for the seal, and say that aligning was cut short.
-That end was seen only in the simulator. Sending through an absent member would mend it, but such a member sends to any head if its own is dead, so it can make a cycle. That was not tried.
-`two-copies` still fails.
+1. A site whose round is overdue asks one member whether a newer life of itself has joined. One that has been superseded keeps asking, at growing intervals.
+   So the copies' contest no longer waits for their next bytes: in the simulator one stops after 12 s, where it took 45 s, and a stalled turn no longer hides them.
+2. A root without a majority also polls four absent members at a time, at the usual growing intervals. A poll brings
+   the total or shows a fork, and tells a member that is behind where to catch up.
+3. Sums [go round broken links](bug-broken-links-stop-the-passes.md).
 
-**Tests.** In `tests/simulator/test_aligning.py`: `test_a_root_without_a_majority_finds_the_members_that_its_log_calls_absent`, and, expected to fail,
-`test_the_passes_go_round_a_broken_link_to_the_only_member_of_a_cell_that_counts_as_present`.
+`two-copies` now passes on seed 11327.
 
-**Cost.** A few more polls for each slice while a turn lacks a majority.
+**Tests.** `test_absences.py::test_of_two_copies_of_a_site_in_a_turn_one_soon_stops`, and
+`test_aligning.py::test_a_root_without_a_majority_finds_the_members_that_its_log_calls_absent`.
+
+**Cost.** A few more polls for each slice while a turn lacks a majority, and one small call in each round that is overdue by a patience.
 
 **The audit's own mistake.** Both runs also failed `steps_count_once`: a contribution of 60 steps held a counter of 66, and of 68. The copy had fetched
-a peer's model, which brings the peer's small buffers, and so its counter. The check does not allow for that, and is unchanged.
+a peer's model. That replaces its own, counter included, so it holds the peer's steps and its own later ones, each once. The check was wrong to expect 60.
+The audit's task now notes every count that a model has had, and a site logs `up_to_date` with its step. The counter must be a count that a peer
+really had and to which the site's own jumped, plus exactly the steps since. The new scenario `wiped-in-training` shows it: a site took a peer's model
+of 35 steps, made 54, and held 89. The old check fails on that record.

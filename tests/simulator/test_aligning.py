@@ -24,6 +24,7 @@ from tests.simulator.turns import (
     log_of,
     root_of,
     run_to_pass,
+    run_until_absent,
     sealed,
 )
 
@@ -363,14 +364,6 @@ def test_late_answers_do_not_move_a_right_clock():
         assert max(errors_s) < 0.1
 
 
-def run_until_absent(fleet, sites):
-    """In the log of site 0."""
-    deadline_s = fleet.now_s + HOUR_S
-    while log_of(fleet, 0).end.absent != set(sites):
-        fleet.run_for(0.1)
-        assert fleet.now_s < deadline_s
-
-
 def test_a_root_without_a_majority_finds_the_members_that_its_log_calls_absent():
     with aligning(8) as (fleet, trouble):
         first, second, ahead, behind = 0, 1, [2, 3, 4], [5, 6, 7]
@@ -390,7 +383,6 @@ def test_a_root_without_a_majority_finds_the_members_that_its_log_calls_absent()
         assert has_all_passes(fleet)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="members that count as absent relay for nobody")
 def test_the_passes_go_round_a_broken_link_to_the_only_member_of_a_cell_that_counts_as_present():
     with aligning(8, cell_size=4, width=2) as (fleet, trouble):
         (head, *_), (other, *returning) = fleet.plan.cells

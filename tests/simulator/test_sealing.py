@@ -162,6 +162,23 @@ def test_trainers_that_take_minutes_to_restart_after_a_power_cut_forfeit_nothing
         assert sealed_passes(fleet) == [1000] and final(fleet).withheld.sites == 12
 
 
+@pytest.mark.parametrize("cause", ["trainers", "aligning"])
+def test_while_the_seal_waits_for_sites_that_are_up_every_site_names_whom_it_waits_for(cause):
+    with sealing() as (fleet, trouble):
+        late = [*fleet.plan.cells[0][1:], *fleet.plan.cells[1][1:], *fleet.plan.cells[2][1:]]
+        fleet.aligning_s = lambda site: ALIGNING_S + 500 * (cause == "aligning" and site in late)
+        until_all(fleet, "averaged")
+        for site in late:
+            fleet.record(fleet.machines[site], "FAULT late")
+            fleet.machines[site].trainer_start_s = 500
+        restart(trouble, late if cause == "trainers" else ())
+        fleet.run_for(300)
+        waits = [wait for site in range(12) if site not in late for wait in status(fleet, site).waiting]
+        assert len(waits) == 3 and all(wait.sites for wait in waits)
+        assert {name for wait in waits for name in wait.sites} & {f"site-{site}" for site in late}
+        assert sealed_passes(fleet) == [1000]
+
+
 @pytest.mark.parametrize("quick", [False, True])
 def test_bytes_that_no_trainer_scores_do_not_ship(quick):
     with sealing() as (fleet, trouble):

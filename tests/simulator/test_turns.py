@@ -290,7 +290,6 @@ def test_a_small_gain_does_not_ship_while_a_site_that_missed_the_passes_has_not_
         assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else UNCOVERED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the closing's cells are fixed when it begins")
 def test_a_cell_that_is_back_as_the_closing_begins_takes_part_in_it():
     with in_turns() as (fleet, trouble):
         run_to_turn(fleet, 0)

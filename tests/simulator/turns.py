@@ -1,5 +1,6 @@
 """What stories of aligning are told with."""
 
+from simulator.plans import HOUR_S
 from skerry.fleet.cells import Topology
 from skerry.merge.align.tree import Tree
 from tests.simulator.telling import DAY_S, contributors, story
@@ -68,3 +69,11 @@ def has_all_passes(fleet, but=3):
 
 def duration_s(fleet):
     return fleet.events("aligned")[0].time_s - fleet.events("averaged")[0].time_s
+
+
+def run_until_absent(fleet, sites):
+    """In the log of site 0."""
+    deadline_s = fleet.now_s + HOUR_S
+    while log_of(fleet, 0).end.absent != set(sites):
+        fleet.run_for(0.1)
+        assert fleet.now_s < deadline_s

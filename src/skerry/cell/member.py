@@ -4,7 +4,7 @@ A site cannot tell an empty or old disk from a sound one, so it catches up at ev
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
@@ -15,8 +15,8 @@ from skerry.cell.timekeeping import keep_clock_right
 from skerry.cell.voter import Voter, VoteRequest
 from skerry.errors import RunFailed
 from skerry.formats.manifest import SEAL_SLOT, Decision, Seal
-from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Witness
-from skerry.waiting import now, until
+from skerry.formats.messages import Accept, Ballot, Incarnation, Join, Learn, Prepare, Vote, Witness
+from skerry.waiting import now, race, until
 
 # A stray message of a dead incarnation can supersede a site too, but not again and again.
 INCARNATIONS_BEFORE_YIELDING = 3
@@ -44,11 +44,31 @@ class Member:
         self._context.peers.may_call_others.set()
         self._context.tasks.spawn(self._keep_members_informed())
         self._context.tasks.spawn(self._keep_clock_right())
-        for _ in range(INCARNATIONS_BEFORE_YIELDING):
+        for lost in range(INCARNATIONS_BEFORE_YIELDING):
             await self._catch_up(incarnation)
-            await until(lambda: not self._voter.incarnation, self._voter.changed)
+            superseded = until(lambda: not self._voter.incarnation, self._voter.changed)
+            await (race(superseded, self._keep_looking_for_copy()) if lost else superseded)
             incarnation = self._next_incarnation()
         raise RunFailed("another copy of this site is running, so this one has stopped")
+
+    async def look_for_copy(self) -> None:
+        """Two copies that have nothing to poll their cell about would both go on, and share their peers' calls."""
+        context, incarnation = self._context, self._voter.incarnation
+        if fellows := [site for site in context.members if site != context.me and context.peers.is_up(site)]:
+            vote = await context.peers.try_ask(context.random.choice(fellows), Witness(0), Vote, Purpose.UPKEEP)
+            self._note_newest(incarnation, vote.restarts if vote else {})
+
+    async def _keep_looking_for_copy(self) -> None:
+        looks = self._context.backoff(0.25, growth=1.5)
+        while True:
+            await looks.sleep()
+            await self.look_for_copy()
+
+    def _note_newest(self, incarnation: int, newest: Mapping[int, int]) -> None:
+        if 0 < incarnation == self._voter.incarnation < newest.get(self._context.me, 1):
+            self._context.emit("superseded", life=incarnation)
+            self._voter.incarnation = 0
+            self._voter.changed.fire()
 
     async def witness(self, ceiling_bytes: Callable[[], int]) -> int:
         """Have a majority record how many bytes this site may have sent. Also checks the run's clock."""
@@ -118,10 +138,7 @@ class Member:
         poll = Poll(self._context, request, purpose)
 
         def has_majority() -> bool:
-            if self._voter.incarnation == incarnation < poll.tally.newest.get(self._context.me, 1):
-                self._context.emit("superseded", life=incarnation)
-                self._voter.incarnation = 0
-                self._voter.changed.fire()
+            self._note_newest(incarnation, poll.tally.newest)
             return poll.tally.has_majority()
 
         await poll.run(has_majority, narrow=narrow)

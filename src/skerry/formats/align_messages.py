@@ -131,6 +131,7 @@ class AlignReply(Message, frozen=True):
     forked: bool = False  # its log has another lineage
     lineage: bytes = b""  # of its whole log, if forked
     lacks_addend: bool = False  # of the asker
+    is_stranded: bool = False  # it is the slice's root, and has no majority
 
 
 AlignRequest = Look | AskHeld | Addend | PollTotal

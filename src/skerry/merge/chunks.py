@@ -166,7 +166,7 @@ class Chunks:
         place = chain.index(own) if own in chain else len(chain)
         before = chain[place % len(holders) : place : len(holders)][::-1] if holders else []
         upstream = [cells[cell][seat] for cell in before if seat < len(cells[cell])]
-        if maker is not None and own in holders:
+        if maker is not None and own in (*holders, context.topology.cell_of(maker)):
             upstream = _towards(context.topology, context.me, maker)
         fellows = rotated(context.members, seat)[1:]
         column = [site for site in context.topology.neighbours(context.me) if site not in context.members]

@@ -52,7 +52,7 @@ class Merge:
         self.commit = Commit(context, voter, member, clock, store, self._codec, learner, offload)
         self.chunks = chunks = Chunks(context, store, offload)
         schedule = context.plan.align
-        self.align = Align(context, schedule, store, chunks, learner, offload) if schedule else None
+        self.align = Align(context, schedule, store, chunks, learner, offload, member) if schedule else None
         self._assessor = Assessor(context, store, chunks, learner)
         self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set)
         self.average: Manifest | None = None  # once it is on disk

@@ -47,7 +47,7 @@ class Part:
         owed_bytes = schedule.pass_bytes // 16  # for acknowledging the totals that it has asked for already
         self._ledger, self._overdraft_bytes = context.account.ledger, context.plan.budget.margin_bytes - owed_bytes
         self._least_room_bytes, self.began_at = 0, -math.inf
-        self._context = context
+        self._context, self._schedule = context, schedule
         self._excluded: Container[int] = ()
         self.has_average = self.is_leaving = False
         self.is_closing = False  # by the observer's order
@@ -58,12 +58,17 @@ class Part:
         self._least_room_bytes = min(0, self._ledger.align_room) - self._overdraft_bytes
         self.changed.fire()
 
-    def missed_since(self, site: int) -> float:
-        """A restart forgets who was heard. But a site that is not in the average was gone before aligning began."""
-        heard_at = self._context.peers.heard_at(site, -math.inf)
-        if site not in self._excluded:
-            return max(heard_at, self.began_at)
-        return heard_at if heard_at == -math.inf else max(heard_at, self._context.health.down_since.get(site, heard_at))
+    def awaited_until(self, site: int) -> float:
+        """A restart forgets who was heard. But a site that is not in the average was gone before aligning began.
+
+        It has had one wait, so a second takes only time that the plan has to spare.
+        """
+        schedule, heard_at = self._schedule, self._context.peers.heard_at(site, -math.inf)
+        if site not in self._excluded or heard_at > self.began_at:
+            return max(heard_at, self.began_at) + min(REBOOT_S, 2 * schedule.duration_s)
+        if heard_at > -math.inf:
+            heard_at = max(heard_at, self._context.health.down_since.get(site, heard_at))
+        return heard_at + min(REBOOT_S, schedule.duration_s - schedule.expected_s)
 
     def leave(self) -> None:
         """For lack of bytes."""
@@ -129,6 +134,11 @@ class Attendance:
         return self.pacing.overdue_s() * (1 + waits_for_slow) + (self._roll_call_s() if end.is_roll_call else 0)
 
     async def addends(self, names: list[SliceName]) -> list[Addend]:
+        """A member of a cell that was dark can neither shorten the closing nor make it wait."""
+        addends, is_lit = await self._addends(names), self._context.me in self._log.lit
+        return addends if is_lit else [replace(each, short=0, left=0, coming=0) for each in addends]
+
+    async def _addends(self, names: list[SliceName]) -> list[Addend]:
         me, end = self._context.me, self._log.end
         if end.is_roll_call:
             return [await self._answer_roll_call(names[0])]
@@ -179,10 +189,7 @@ class Attendance:
 
     def _wait_for_many_s(self) -> float:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
-        if not self._log.has_many_absent(end := self._log.end):
-            return 0
-        missed_at = max(map(self._part.missed_since, end.absent - end.spent))
-        return max(0, missed_at + min(REBOOT_S, 2 * self._schedule.duration_s) - now())
+        return max(0, max(map(self._part.awaited_until, self._log.missed(self._log.end)), default=-math.inf) - now())
 
     def _roll_call_s(self) -> float:
         has_handover = self._turn.number > 0 and self._log.end.progress < 1

@@ -14,6 +14,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align_messages import Baton, Handover, Look, Rank, Sight
+from skerry.merge.align.steering import open_to
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, until
 
@@ -95,7 +96,7 @@ class Batons:
             return
         context, self.current, self.rank = self._context, baton, rank
         self.changed.fire()
-        if baton.turn is None or context.topology.cell_of(context.me) in baton.turn.cells:
+        if baton.turn is None or context.topology.cell_of(context.me) in open_to(baton):
             self.look_at_fellows(FELLOWS_TOLD)
 
     async def _tell(self, peers: Iterable[int], count: int, *, lacks_ours: bool = True) -> None:

@@ -8,6 +8,8 @@ A round's totals depend on who answered in time, so they cannot be redone, only 
 by its *lineage*, a chained digest of its bytes. Sites add their addends only under one lineage, so they never add
 sketches of different bases. The log also says who is absent or slow, so sites of one lineage lay out the same trees.
 
+The closing is also open to the members of dark cells. They begin as absent, and no majority counts them.
+
 Rounds reach the disk in the background. A site that loses some in a crash fetches them again.
 """
 
@@ -57,11 +59,12 @@ class Position:
 
 
 class Log:
-    def __init__(self, store: PieceStore, tag: int, sites: int) -> None:
-        self._store, self._sites, self.series = store, sites, f"{LOGS_PREFIX}/{tag}"
+    def __init__(self, store: PieceStore, tag: int, lit: frozenset[int], dark: frozenset[int]) -> None:
+        """`lit` are the members of the turn's cells, and `dark` the others that may join it."""
+        self._store, self.lit, self.series = store, lit, f"{LOGS_PREFIX}/{tag}"
         self._recent: dict[bytes, list[Total]] = {}  # by the lineage after them
         self._unsaved: dict[int, bytes] = {}
-        self.positions = [Position()]  # before each round, and after the last
+        self.positions = [Position(absent=dark)]  # before each round, and after the last
         self.pass_rounds: list[int] = []
         self.changed = Signal()
 
@@ -78,8 +81,10 @@ class Log:
     def has_applied(self, passes: int, lineage: bytes) -> bool:
         return not passes or (passes <= self.end.passes and self.has_lineage(self.pass_rounds[passes - 1] + 1, lineage))
 
-    def has_many_absent(self, position: Position) -> bool:
-        return len(position.absent - position.spent) > max(1, MANY_SHARE * self._sites)
+    def missed(self, position: Position) -> frozenset[int]:
+        """The absent sites that are worth a wait, if there are many."""
+        missed = (position.absent - position.spent) & self.lit
+        return missed if len(missed) > max(1, MANY_SHARE * len(self.lit)) else frozenset()
 
     async def open(self) -> None:
         while (entry := await self._entry(len(self))) is not None:
@@ -122,7 +127,7 @@ class Log:
         return totals
 
     def _advance(self, entry: bytes, totals: list[Total]) -> None:
-        end, lineage = self.end, _lineage_after(entry)
+        end, lineage, lit = self.end, _lineage_after(entry), self.lit
         absent = _changed(end.absent, [each.back for each in totals], [each.missing + each.leaving for each in totals])
         toggled = {site for each in totals for site in each.slow}
         slow = end.slow ^ toggled if toggled else end.slow
@@ -131,17 +136,15 @@ class Log:
         end = replace(
             end,
             lineage=lineage,
-            absent=absent
-            if self._sites - len(absent) >= majority(self._sites)
-            else frozenset(),  # or none could finish
-            slow=slow if len(slow) <= MOST_SLOW_SHARE * self._sites else frozenset(),
+            absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
+            slow=slow if len(slow & lit) <= MOST_SLOW_SHARE * len(lit) else slow - lit,
             spent=_changed(end.spent, [], [each.leaving for each in totals]),
             adders=end.adders if adders == end.adders else adders,
         )
         end = _after_roll_call(end, totals[0]) if end.is_roll_call else _after_pass(end, totals)
-        if self.has_many_absent(end) and not self.has_many_absent(self.end):
+        if self.missed(end) and not self.missed(self.end):
             end = replace(end, is_roll_call=True)
-        if len(end.spent) >= SHORT_SHARE * self._sites:
+        if len(end.spent & lit) >= SHORT_SHARE * len(lit):
             end = replace(end, is_roll_call=True, progress=1.0)
         if end.passes > len(self.pass_rounds):
             self.pass_rounds.append(len(self))

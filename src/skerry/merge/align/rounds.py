@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from functools import partial
 
@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
-from skerry.fleet.cells import Topology, majority, rotated
+from skerry.cell.member import Member
+from skerry.fleet.cells import Topology, rotated
 from skerry.formats.align import Turn
 from skerry.formats.align_messages import Addend, AlignReply, Baton, PollTotal, Result, SliceName, Total
 from skerry.formats.messages import Hello
@@ -35,6 +36,7 @@ STALLED_PATIENCES = 4
 class Setting:
     context: Context
     schedule: AlignSchedule
+    member: Member
     offload: Offload
     part: Part
     left: Container[int]  # peers that take no more part
@@ -42,10 +44,13 @@ class Setting:
 
 
 class Rounds:
-    def __init__(self, setting: Setting, tag: int, turn: Turn, log: Log, attendance: Attendance) -> None:
+    def __init__(
+        self, setting: Setting, tag: int, turn: Turn, cells: Iterable[int], log: Log, attendance: Attendance
+    ) -> None:
+        """`cells` are those that the turn is open to."""
         self._setting, self._context, self._size = setting, setting.context, setting.schedule.sums.each_pass
         self.tag, self.turn, self.log, self.attendance = tag, turn, log, attendance
-        self._topology = Topology(tuple(self._context.topology.cells[cell] for cell in turn.cells))
+        self._topology = Topology(tuple(self._context.topology.cells[cell] for cell in cells))
         self._sites = frozenset(site for cell in self._topology.cells for site in cell)
         self._catch_up = CatchUp(self._context, log, tag, self._size.slices, self._ask)
         self._sums: list[SliceSum] = []  # of the round at the log's end
@@ -91,6 +96,10 @@ class Rounds:
         """None unless the round is overdue."""
         awaited = {site for each in self._sums if not each.total for site in each.awaited()}
         return sorted(awaited) if now() > self._overdue_at else None
+
+    def unheard(self) -> list[int]:
+        """The members that are missing from a slice that has no total."""
+        return sorted({site for each in self._sums if not each.total for site in self.log.lit - each.included})
 
     async def answer(self, peer: int, request: Addend | PollTotal) -> AlignReply:
         name, log = request.name, self.log
@@ -145,7 +154,8 @@ class Rounds:
         forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
         lacks_addend = not each or each.lacks(peer, sites)
-        return AlignReply(len(log), None, working, forked, log.end.lineage if forked else b"", lacks_addend)
+        lineage, is_stranded = log.end.lineage if forked else b"", bool(each and each.lacks_quorum)
+        return AlignReply(len(log), None, working, forked, lineage, lacks_addend, is_stranded)
 
     def _sum_of(self, name: SliceName) -> SliceSum | None:
         is_current = (name.round, name.lineage) == (len(self.log), self.log.end.lineage)
@@ -162,7 +172,7 @@ class Rounds:
         self._doubted.clear()
         self._early = {key: addend for key, addend in self._early.items() if addend.name.round >= round}
         finish = partial(self._finish, end, guests)
-        shared = Round(context, self._ask, self._add, finish, majority(len(self._sites)), self._ahead)
+        shared = Round(context, self._ask, self._add, finish, log.lit, self._ahead)
         names = [SliceName(self.tag, round, slice, end.lineage) for slice in range(slices)]
         sums = self._sums = [SliceSum(name, self._tree(guests, round, name.slice, slices), shared) for name in names]
         self._changed.fire()
@@ -170,14 +180,22 @@ class Rounds:
         overdue_s = attendance.overdue_s()
         self._overdue_at = now() + overdue_s
         contributing = context.tasks.spawn(self._contribute(names, sums))
+        doubting = context.tasks.spawn(self._look_for_copy(overdue_s + context.patience_s))
         try:
             totals = await asyncio.gather(*(each.run(overdue_s) for each in sums))
         finally:
             contributing.cancel()
+            doubting.cancel()
         if not end.is_roll_call and context.me not in end.absent and any(total.payload for total in totals):
             attendance.pacing.note(end.tries, now() - self._catch_up.round_began, context.account.ledger.align_room)
         self._sums = []
         log.append(totals)
+
+    async def _look_for_copy(self, delay_s: float) -> None:
+        """A second copy of this site would hold up every round: one gets the addends, and the other is waited for."""
+        await asyncio.sleep(delay_s)
+        if self._setting.part.purpose_of(b"") is Purpose.PASSES:  # so it does not take the seal's bytes
+            await self._setting.member.look_for_copy()
 
     def _tree(self, guests: frozenset[int], round: int, slice: int, slices: int) -> Tree:
         return Tree(self._topology, guests, self.log.end.slow, round, slice, slices, self._size.fan_in)

@@ -11,7 +11,8 @@ A broken connection loses only what was in the air: the parent keeps the addend 
 It first asks a member that may have the total, and lets a parent with a lower index dial first.
 
 A root makes a total only from a majority of the turn's members. The smaller side of a partition therefore waits.
-Meanwhile it polls members that its log calls absent: they may have gone on, and call it absent in turn.
+Meanwhile it polls members that its log calls absent: they may have gone on, and call it absent in turn. And its
+children try the sites above it, since only its own links to those may be broken.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from itertools import islice, takewhile
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.fleet.cells import majority
 from skerry.formats.align_messages import Addend, AlignReply, PollTotal, SliceName, Total
 from skerry.merge.align.tree import Tree
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
@@ -42,7 +44,7 @@ class Round:
     ask: Callable[[int, Addend | PollTotal], Awaitable[AlignReply | None]]  # a held call may raise `Interrupted`
     add: Callable[[SliceName, list[Addend], bool], Awaitable[Addend]]  # the flag says that the sum is the total
     finish: Callable[[Addend], Total]
-    quorum: int
+    lit: frozenset[int]  # the sites of which a total needs a majority
     ahead: list[int]  # the peer that was last seen in a later round, or with one of this round's totals
 
 
@@ -55,12 +57,14 @@ class SliceSum:
         self._name, self._tree, self._round = name, tree, round
         self._me, self._peers = round.context.me, round.context.peers
         self._addends: dict[int, Addend] = {}  # by sender, this site included
+        self.included: set[int] = set()  # the sites in those
         self._unwilling: set[int] = set()  # peers that are up, but do not work on this slice with us
         self._calls: dict[int, object] = {}  # the latest of each sender
         self._lagging, self._polling = set[int](), set[int]()
+        self._is_stranded: dict[int, bool] = {}  # for each peer that a poll has found at work on this slice
         self._has_news = self._resend = self._is_lost = False
         self._sent_to: int | None = None
-        self._lacks_quorum = False  # as the root
+        self.lacks_quorum = False  # as the root
         self._changed = Signal()
         self._signals = self._changed, self._peers.changed
         self.total: Total | None = None
@@ -74,6 +78,7 @@ class SliceSum:
     def receive(self, sender: int, addend: Addend) -> None:
         """A sender's later addend replaces its earlier one. Nobody waits for the ancestors that it passed over."""
         self._addends[sender], self._has_news = addend, True
+        self.included.update(addend.adders, addend.idle)
         if sender != self._me and self._me in (ancestors := list(self._tree.ancestors(sender))):
             self._unwilling.update(ancestors[: ancestors.index(self._me)])
         self._unwilling.discard(sender)
@@ -103,11 +108,11 @@ class SliceSum:
 
     def awaited(self) -> list[int]:
         """The peers that this site is waiting for."""
-        parent = self._tree.parent(self._me, self._is_usable)
+        parent = self._parent()
         return self._awaited_children() or ([] if parent is None else [parent])
 
     async def run(self, overdue_s: float) -> Total:
-        await race(until(lambda: self.total, self.settled), self._climb(), self._poll_when_overdue(overdue_s))
+        await race(until(lambda: self.total, self.settled), self._climb(), self._mend_when_overdue(overdue_s))
         assert self.total
         return self.total
 
@@ -116,32 +121,43 @@ class SliceSum:
         await asyncio.sleep(self._round.context.patience_s / 2)
         if self._calls[sender] is call and sender in self._addends:
             del self._addends[sender]
+            self.included = {site for addend in self._addends.values() for site in addend.adders + addend.idle}
             self._unwilling.add(sender)
             self._changed.fire()
 
     async def _climb(self) -> None:
-        context, signals, was_stalled = self._round.context, self._signals, False
+        context, lit, signals, stalled_at = self._round.context, self._round.lit, self._signals, math.inf
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
-            self._has_news = self._resend = self._is_lost = self._lacks_quorum = False
-            parent = self._sent_to = self._tree.parent(self._me, self._is_usable)
+            self._has_news = self._resend = self._is_lost = self.lacks_quorum = False
+            parent = self._sent_to = self._parent()
             addend = await self._round.add(self._name, self._distinct(), parent is None)
             if parent is not None:
                 await race(self._send(parent, addend), until(partial(self._must_send_again, parent), *signals))
-            elif _sites_in(addend) < self._round.quorum:
-                was_stalled = self._lacks_quorum = True
+            elif len(lit.intersection(addend.adders + addend.idle)) < majority(len(lit)):
+                stalled_at, self.lacks_quorum = min(stalled_at, now()), True
                 self._changed.fire()
                 if not self._has_news:
                     await change(*signals)
-            elif was_stalled:  # each side of a healed partition has a root, and both may gain a majority at once
-                was_stalled = False
+            elif now() > stalled_at + context.patience_s:  # a shorter lack was only a guest's delay
+                stalled_at = math.inf  # each side of a healed partition has a root, and both may gain a majority now
                 await asyncio.sleep(context.patience_s)
             else:
                 self._settle(self._round.finish(addend))
             if self.total:
                 return
 
+    def _parent(self) -> int | None:
+        parent = self._tree.parent(self._me, self._is_usable)
+        while higher := [site for site in self._above_stranded(parent) if site in self._is_stranded]:
+            parent = higher[0]
+        return parent
+
+    def _above_stranded(self, site: int | None) -> Iterator[int]:
+        if site is not None and self._is_stranded.get(site):
+            yield from filter(self._is_usable, self._tree.candidates(site))
+
     def _must_send_again(self, parent: int) -> bool:
-        return self._resend or self._tree.parent(self._me, self._is_usable) != parent
+        return self._resend or self._parent() != parent
 
     async def _send(self, parent: int, addend: Addend) -> None:
         """A held call cannot judge the parent. One that is silent between two breaks gets a plain poll, which does."""
@@ -171,17 +187,21 @@ class SliceSum:
             self._unwilling.add(parent)
 
     def _distinct(self) -> list[Addend]:
-        """A site whose parent died before answering sends again, though the parent may have passed its addend on."""
+        """A site whose parent died before answering sends again, though the parent may have passed its addend on.
+
+        Of two sums that overlap, the smaller is left out. Its other sites still count as heard, and so for a majority.
+        """
         heard, distinct = set[int](), []
         for addend in sorted(self._addends.values(), key=_sites_in, reverse=True):
             if heard.isdisjoint(sites := addend.adders + addend.idle):
                 heard.update(sites)
                 distinct.append(addend)
-        return distinct
+        left_out = tuple(sorted(self.included - heard))
+        return [*distinct, Addend(self._name, b"", (), left_out)] if left_out else distinct
 
     def _awaited_children(self) -> list[int]:
         below = self._tree.below(self._me, self._is_heard)
-        return [site for site in below if site not in self._addends and self._is_usable(site)]
+        return [site for site in below if site not in self.included and self._is_usable(site)]
 
     def _is_usable(self, site: int) -> bool:
         return self._peers.is_up(site) and site not in self._unwilling
@@ -189,12 +209,22 @@ class SliceSum:
     def _is_heard(self, site: int) -> bool:
         return site in self._addends or self._is_usable(site)
 
-    async def _poll_when_overdue(self, overdue_s: float) -> None:
+    async def _mend_when_overdue(self, overdue_s: float) -> None:
+        await asyncio.sleep(overdue_s)
+        await race(self._keep_polling(overdue_s), self._pass_on_late_addends())
+
+    async def _pass_on_late_addends(self) -> None:
+        """They have gone round a broken link, so the root is waiting for them. Others may be close behind."""
+        while await until(lambda: self._has_news and not self._resend, self._changed):
+            await asyncio.sleep(self._round.context.patience_s / 2)
+            self._resend = self._has_news
+            self._changed.fire()
+
+    async def _keep_polling(self, overdue_s: float) -> None:
         """Peers are polled again ever less often. One that is newly waited for is polled at once."""
         context = self._round.context
-        give_up_at = now() + 2 * overdue_s
+        give_up_at = now() + overdue_s
         waits = Backoff(overdue_s, context.random)
-        await asyncio.sleep(overdue_s)
         polled, again_at = set[int](), now() + waits.delay_s()
         while True:
             await until(context.reaches_quorum, self._peers.changed)
@@ -224,7 +254,8 @@ class SliceSum:
         peers = {*self.awaited(), *self._unwilling, *self._round.ahead}
         if not all(map(self._is_usable, islice(self._tree.ancestors(self._me), 1))):
             peers.update(islice(filter(self._is_usable, self._tree.candidates(self._me)), CANDIDATES_POLLED))
-        if self._lacks_quorum:
+        peers.update(islice(self._above_stranded(self._parent()), CANDIDATES_POLLED))
+        if self.lacks_quorum:
             peers.update(islice(filter(self._is_usable, self._tree.guests()), CANDIDATES_POLLED))
         return set(filter(self._peers.is_up, peers - polled))
 
@@ -234,6 +265,7 @@ class SliceSum:
             self._settle(reply.total)
         elif reply and reply.working and reply.rounds == self._name.round:
             self._unwilling.discard(peer)
+            self._is_stranded[peer] = reply.is_stranded
             self._is_lost = reply.lacks_addend if peer == self._sent_to else self._is_lost
         elif reply and reply.working and peer not in self._lagging:  # our poll shows it where to catch up
             self._lagging.add(peer)

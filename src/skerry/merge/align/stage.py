@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.cell.member import Member
 from skerry.formats.align import AlignStatus, Outcome, Turn
 from skerry.formats.align_messages import (
     Addend,
@@ -62,6 +63,7 @@ class Align:
         chunks: Chunks,
         trainer: Learner,
         offload: Offload,
+        member: Member,
     ) -> None:
         self._context, self._schedule, self._store, self._chunks = context, schedule, store, chunks
         self._plan, self._cells = schedule.sums, len(context.topology.cells)
@@ -69,7 +71,7 @@ class Align:
         self._part = Part(context, schedule)
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
         self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
-        self._setting = Setting(context, schedule, offload, self._part, self.batons.left, self._next_baton)
+        self._setting = Setting(context, schedule, member, offload, self._part, self.batons.left, self._next_baton)
         self._watch = Watch(context, self.batons, self._part, lambda: self._blockers() is not None)
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None
@@ -136,14 +138,15 @@ class Align:
         if (blockers := self._blockers()) is not None:
             waiting.append(Waiting(f"the hand-over for {what}", context.names(blockers)))
         if own.is_behind():
-            waiting.append(Waiting(f"a member that has the passes of {what} that it missed", ()))
+            fellows = context.names(site for site in context.members if site != context.me)
+            waiting.append(Waiting(f"a member that has the passes of {what} that it missed", fellows))
         if (awaited := own.awaited()) is not None:
             what = f"pass {end.tries + 1} of {what}" if not end.is_roll_call else f"the roll call of {what}"
-            waiting.append(Waiting(what if awaited else f"a majority of members, for {what}", context.names(awaited)))
+            what = what if awaited else f"a majority of members, for {what}"
+            waiting.append(Waiting(what, context.names(awaited or own.unheard())))
         elif end.waits > 1:
-            waiting.append(
-                Waiting(f"more members to be there and ready, for {what}", context.names(sorted(end.absent)))
-            )
+            unready = context.names(sorted(own.log.lit - end.adders))
+            waiting.append(Waiting(f"more members to be there and ready, for {what}", unready))
         return waiting
 
     async def answer(self, peer: int, request: AlignRequest) -> object:
@@ -202,7 +205,7 @@ class Align:
         while True:
             baton, tag, began = self.batons.current, self.batons.rank.tag, now()
             earlier, own = self.rounds, None
-            if baton.turn and self._cell in baton.turn.cells:
+            if baton.turn and self._cell in steering.open_to(baton):
                 own = self.rounds = await self._open_rounds(baton, tag, baton.turn)
             self._followed = baton
             self._changed.fire()
@@ -220,7 +223,11 @@ class Align:
 
     async def _open_rounds(self, baton: Baton, tag: int, turn: Turn) -> Rounds:
         context, plan = self._context, self._plan
-        log = Log(self._store, tag, sum(len(context.topology.cells[cell]) for cell in turn.cells))
+        cells = steering.open_to(baton)
+        lit, welcome = (
+            frozenset(s for cell in some for s in context.topology.cells[cell]) for some in (turn.cells, cells)
+        )
+        log = Log(self._store, tag, lit, welcome - lit)
         await log.open()
         owed = passes_left(plan, baton.handover.course, self._cell) - plan.handover_passes
         pacing = Pacing(self._schedule, turn, lambda: context.patience_s, self._slowness)
@@ -228,12 +235,19 @@ class Align:
         attendance = Attendance(context, self._schedule, turn, owed, log, self.trainer, pacing, self._part)
         attendance.is_fetching = True
         context.emit("turn", number=turn.number, cells=turn.cells, passes=turn.passes, rounds=len(log))
-        return Rounds(self._setting, tag, turn, log, attendance)
+        return Rounds(self._setting, tag, turn, cells, log, attendance)
 
     async def _take_turn(self, own: Rounds) -> None:
         for cell in self.batons.current.dark:  # so that the turn's last root knows whether it is back
             self._context.tasks.spawn(self.batons.look(self._counterpart(cell)))
-        await own.run()
+        await race(own.run(), *(map(self._call_back, self.batons.current.dark) if own.turn.is_closing else ()))
+
+    async def _call_back(self, cell: int) -> None:
+        """Runs until cancelled. A cell that has long been dark looks for news only rarely."""
+        peers, site = self._context.peers, self._counterpart(cell)
+        while await until(lambda: not peers.is_up(site), peers.changed):
+            await until(lambda: peers.is_up(site), peers.changed)
+            await self.batons.look(site)
 
     async def _prepare(self, baton: Baton, earlier: Rounds | None, own: Rounds | None) -> None:
         """Runs until cancelled. A member of the turn before has the hand-over already, or all but a few chunks."""
@@ -277,7 +291,9 @@ class Align:
 
     async def _keep_watch(self, baton: Baton, own: Rounds | None) -> None:
         await until(lambda: self._part.has_average, self._part.changed)
-        finding = await self._watch.run(baton, own, self._usual_turn_s())
+        finding = await self._watch.run(
+            baton, own if own and self._cell in own.turn.cells else None, self._usual_turn_s()
+        )
         if finding.is_hopeless:
             if own and own.turn.is_closing:
                 await self.trainer.hand_over()

@@ -20,6 +20,12 @@ def first_baton(plan: AlignPlan, cells: int) -> Baton:
     return Baton(0, Handover(), rules.next_turn(plan, Handover().course, cells))
 
 
+def open_to(baton: Baton) -> tuple[int, ...]:
+    """The cells that may take the turn. The closing is the last chance of those that were dark when it began."""
+    turn = baton.turn
+    return () if turn is None else (*turn.cells, *baton.dark) if turn.is_closing else turn.cells
+
+
 def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: Addend) -> tuple[Handover, str | None]:
     """From the sum of a turn's last roll call. A turn that came to nothing hands on what it was given."""
     turn, before, result, trouble = baton.turn, baton.handover, next(iter(whole.results), None), baton.trouble

@@ -105,18 +105,18 @@ class Watch:
             self.waiting = Waiting("a quorum of its cell", context.names_down(context.members))
             return None
         if not self._batons.can_work():
-            self.waiting = Waiting("members that still have bytes for aligning", context.names_down(context.members))
+            self.waiting = Waiting("members that still have bytes for aligning", self._unable(self._cell))
             return Finding((self._cell,), baton.handover, is_hopeless=True)
         others = [cell for cell in range(self._cells) if cell != self._cell]
         sights = dict(zip(others, await asyncio.gather(*map(self._sight, others)), strict=True))
         dark = tuple(cell for cell in others if not sights[cell])
-        silent = context.names_down(site for cell in dark for site in context.topology.cells[cell])
+        silent = self._unable(*dark)
         if self._cells - len(dark) < majority(self._cells):
             self.waiting = Waiting("a majority of the cells", silent)
             silent_cells = sum(self._batons.left.isdisjoint(context.topology.cells[cell]) for cell in dark)
             is_hopeless = self._cells - silent_cells >= majority(self._cells)
             return Finding(dark, baton.handover, is_hopeless) if is_hopeless else None
-        self.waiting = Waiting(f"turn {baton.turn.number + 1}", silent)
+        self.waiting = Waiting(f"turn {baton.turn.number + 1}", silent or self._unable(*cells))
         if is_lost and rounds and not rounds.log.end.passes:
             handover = await self._furthest_held(fellows, dark)
             if handover.course.passes < baton.handover.course.passes:
@@ -141,6 +141,13 @@ class Watch:
             if able := [sight for sight in sights if sight and sight.is_able]:
                 return able[0]
         return None
+
+    def _unable(self, *cells: int) -> tuple[str, ...]:
+        """Those of their members that are down or have left; or else the ones that say that their cell cannot go on."""
+        context = self._context
+        sites = [site for cell in cells for site in context.topology.cells[cell]]
+        gone = [site for site in sites if site in self._batons.left or not context.peers.is_up(site)]
+        return context.names(gone or (self._witnesses(cell)[0] for cell in cells))
 
     def _witnesses(self, cell: int) -> list[int]:
         context = self._context

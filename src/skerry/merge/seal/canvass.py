@@ -89,6 +89,7 @@ class Relayer:
         self._assessments: dict[object, dict[int, Assessment]] = defaultdict(dict)  # by what was asked, and by member
         self._asking: set[tuple[object, int]] = set()
         self._answered = Signal()
+        self.awaited: list[int] = []  # the members that had more to add, or gave no answer, when it last asked
 
     async def answer(self, relay: Relay) -> Relayed:
         match request := relay.request:
@@ -136,6 +137,8 @@ class Relayer:
                 self._asking.add((topic, member))
                 context.tasks.spawn(ask(member))
         await until(is_done, self._answered, peers.changed, timeout_s=deadline - now())
+        if topic is not Survey or sum(each.ready for each in present()) < self._quorum:
+            self.awaited = [member for member in context.members if member not in known or known[member].pending]
         return Relayed(len(present()) >= self._quorum, assessment=added(present()))
 
 

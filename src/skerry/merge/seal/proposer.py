@@ -52,6 +52,7 @@ class Proposer:
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
         self.awaited: str | None = None
+        self.whole_cells: set[int] = set()  # whose members have all given their last answer
 
     async def attempt(self, hold_s: float) -> Seal:
         """Raises `NoQuorum`."""
@@ -163,7 +164,10 @@ class Proposer:
     async def _assess(self, request: Survey | Assess, spare_s: float) -> dict[int, Assessment]:
         """A relay waits a little longer than it lets its members."""
         answers = await self._ask(Relay(request, request.hold_s + self._context.patience_s / 2), spare_s)
-        return {cell: answer.assessment for cell, answer in answers.items()}
+        by_cell, cells = {cell: answer.assessment for cell, answer in answers.items()}, self._context.topology.cells
+        if isinstance(request, Assess):
+            self.whole_cells = {n for n, each in by_cell.items() if each.ready == len(cells[n]) and not each.pending}
+        return by_cell
 
     async def _ask(self, request: Relay, spare_s: float = 0) -> dict[int, Relayed]:
         answers = await canvass(self._context, request, spare_s=spare_s)

@@ -108,9 +108,20 @@ class Sealing:
             return [Waiting(AWAITS_CANDIDATE, context.names(blockers))]
         if self._assessor.awaits_trainer:
             return [Waiting("its trainer to score the correction", context.names([context.me]))]
-        if self._proposer and self._proposer.awaited:
-            return [Waiting(f"{self._proposer.awaited} the correction", down)]
-        return [Waiting("a majority of cells to judge the correction and vote", down)]
+        what = self._proposer and self._proposer.awaited
+        what = f"{what} the correction" if what else "a majority of cells to judge the correction and vote"
+        return [Waiting(what, tuple(dict.fromkeys((*context.names(self._awaited()), *down))))]
+
+    def _awaited(self) -> list[int]:
+        """A proposer waits for relays, a relay for members, and any other site for the proposer."""
+        context, ballot = self._context, self._voter.memory.slot(SEAL_SLOT).promised
+        proposer = ballot.site if ballot else next(filter(context.peers.is_up, proposers(context.plan)))
+        if proposer != context.me:
+            return self._relayer.awaited or [proposer]
+        whole = self._proposer.whole_cells if self._proposer else set()
+        column = (site for site in context.topology.neighbours(context.me) if site not in context.members)
+        relays = [site for site in column if context.topology.cell_of(site) not in whole]
+        return [*self._relayer.awaited, *relays] or [site for site in context.members if site != context.me]
 
     async def _learn(self) -> None:
         """From a vote, a notice, the cell's memory, or any neighbour that has finished."""
