@@ -36,7 +36,7 @@ On four real nodes with 40 turbines, 3b4e7ea went from 58.9 to 54.2 and reported
 
 **Tests.** In `test_withheld.py`: `test_no_state_of_a_log_of_several_turbines_both_trains_and_is_withheld`, `test_all_copies_of_a_row_in_a_concatenated_dataset_train_or_none_does`, `test_signatures_that_recur_are_no_twins` and `test_independent_rows_have_no_twins`.
 
-**Cost.** Each start reads all rows once: 0.3 s for 12,000, and 10 s for 2 million. A Dataset that would take over 20 s is given up after 2. A site with twins trains on 88% of its rows and has fewer to judge by, so it can seal a loss of half a point by chance.
+**Cost.** Each start reads all rows once: 0.3 s for 12,000, and 10 s for 2 million. A Dataset that would take over 20 s is given up after 2. A site with twins trains on 88% of its rows, or down to 60% if it has room for only a few groups, and has fewer to judge by, so it can seal a loss of half a point by chance.
 The synthetic workloads, and two real turbines' logs, withhold the same rows as before. `digits`, `places` and `provinces` were not tried.
 
 **Still open.** Sites with over 2 million rows or a slow Dataset (`test_copies_are_found_among_millions_of_rows`), and twins that are at two sites, which neither can see.

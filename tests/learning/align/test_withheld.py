@@ -183,3 +183,13 @@ def test_every_site_with_a_short_log_of_windows_has_rows_to_judge_by(lengths):
         trained = np.setdiff1d(np.arange(len(data)), untrained)
         assert judging and len(trained) >= len(data) / 2
         assert len(lengths) > 1 or np.abs(trained[:, None] - (steering + judging)).min() == 30
+
+
+def test_a_small_log_that_is_read_in_order_still_has_rows_to_steer_and_to_judge_by():
+    torch.manual_seed(0)
+    states = torch.arange(1600) // 320 * 40 + torch.arange(1600) % 40
+    data = TensorDataset(torch.randn(200, 32)[states] + 0.1 * torch.randn(1600, 32))
+    for site in range(4):
+        steering, judging, untrained = withheld_rows(data, site=site, sites=4, seed=0, together=32)
+        assert steering and judging and len(untrained) < 800
+        assert set(np.delete(states.numpy(), untrained)).isdisjoint(states[steering + judging].tolist())

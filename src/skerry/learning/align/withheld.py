@@ -37,6 +37,7 @@ FLEET_ROWS, FEW_FLEET_ROWS = 8192, 256  # about as many as a fleet needs to tell
 SITE_ROWS = 32  # the limit for each site is never below this
 LONGEST_SERIES, FEWEST_SERIES = 2048, 3  # in windows, and at a site, for one to be withheld whole
 TWINS_SHARE = 0.12  # of the rows, with all twins
+FIRST_SHARES = 0.3, 0.4  # for the first run that judges, and with the first that steers
 MOST_STREWN, MOST_COMPARISONS = 4, 1 << 30
 READING_S, READING_AGAIN_S = 20.0, 120.0  # for all rows: the second once the site has relied on that
 
@@ -144,19 +145,28 @@ def _with_twins(
         for use, each in enumerate(runs)
         for turn, run in zip(random.permutation(len(each)).tolist(), each, strict=True)
     )
-    for _, use, run in turns:
-        if is_out[run].any():
-            continue
+
+    def taken(run: list[int], together: int, share: float) -> bool:
         near = np.unique(np.concatenate([run, *(twins.of(row) for row in set(run))]))
         batches = (together * np.unique(near // together)[:, None] + np.arange(together)).ravel()
         if len(batches) <= MOST_STREWN * len(near):  # or else these rows are in no order that a batch could carry on
             near = batches[batches < rows]
         near = np.union1d(near, run[0] // stretch * stretch + np.arange(stretch))
-        tried, room = tried + len(run), TWINS_SHARE if kept[use] else 0.5
-        if is_out.sum() + (~is_out[near]).sum() > room * rows or tried * rows > MOST_COMPARISONS:
+        if fits := is_out.sum() + (~is_out[near]).sum() <= share * rows:
+            is_out[near] = True
+        return bool(fits)
+
+    for _, use, whole in turns:
+        if not (run := [row for row in whole if not is_out[row]]):
+            continue
+        tried += len(run)
+        if not kept[use]:  # a small site gives up more for its first, or makes do with a part of it
+            parts = (run, together), (run[: math.ceil(len(run) / MOST_STREWN)], 1)
+            kept[use].extend(next((part for part, size in parts if taken(part, size, FIRST_SHARES[use])), ()))
+        elif tried * rows <= MOST_COMPARISONS and taken(run, together, TWINS_SHARE):
+            kept[use].extend(run)
+        elif all(kept):
             break
-        is_out[near] = True
-        kept[use].extend(run)
     return WithheldRows(sorted(steering), sorted(judging), np.flatnonzero(is_out).tolist())
 
 
