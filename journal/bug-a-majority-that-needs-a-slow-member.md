@@ -9,6 +9,6 @@ patience, as it does when a split has healed and a second root may exist.
 
 **Fix.** It sleeps only if it has lacked a majority for longer than a patience, which is what a split takes to be noticed.
 
-**Test.** `test_absences.py::test_a_majority_that_needs_its_slow_member_goes_at_the_pace_of_that_member`. A pass takes 2.1 s there, and took 6.1 s.
+**Test.** `test_absences.py::test_a_majority_that_needs_its_slow_member_goes_at_the_pace_of_that_member`. A pass takes 2.1 s there, and took 6.1 s. The case on real nodes now takes 33 s.
 
 **Cost.** None was seen. Two totals for one slice remain possible, and the longer log wins as before.

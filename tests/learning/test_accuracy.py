@@ -13,6 +13,7 @@ from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Aligning, Trial
 
 FOLDER = Path(__file__).with_name("workloads")
+DIGITS = Path(__file__).parents[2] / "experiments" / "workloads" / "figures_shallow.py"
 
 
 def trial(task, models, passes, **settings):
@@ -46,8 +47,13 @@ def test_a_loop_with_adamw_on_five_models_ends_within_two_points():
     assert found["accuracy"] > 87.43 - 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ends 37 to 44 points below the baseline")
+def test_small_digits_on_five_models_end_within_two_points():
+    pytest.importorskip("mlxtend")
+    assert run(Trial(str(DIGITS), sites=8, seed=1, steps=512, budget=5))["accuracy"] > 96.71 - 2
+
+
 def test_small_digits_which_miss_the_two_points_get_no_worse():
     """One class a site, with BatchNorm. Runs score 94.0 to 95.3, and the baseline 96.71: see journal/rules.md."""
     pytest.importorskip("mlxtend")
-    shallow = Path(__file__).parents[2] / "experiments" / "workloads" / "figures_shallow.py"
-    assert run(trial(shallow, 8, 48, sites=8, seed=1, steps=512))["accuracy"] > 93.5
+    assert run(trial(DIGITS, 8, 48, sites=8, seed=1, steps=512))["accuracy"] > 93.5

@@ -122,8 +122,9 @@ def test_connections_that_break_all_through_the_merge_waste_little():
         assert contributors(fleet) == set(range(8))
 
 
-def test_the_last_of_a_group_rescues_its_dead_mates_and_still_places_its_own():
-    with story(11, rate_bytes_s=125_000, round_trip_s=0.05, precision=12.4) as (fleet, trouble):
+@pytest.mark.parametrize("precision", [None, 12.4])
+def test_the_last_of_a_group_rescues_its_dead_mates_and_still_places_its_own(precision):
+    with story(11, rate_bytes_s=125_000, round_trip_s=0.05, precision=precision) as (fleet, trouble):
         first = fleet.topology.keepers(0)[0]  # all of its holders will die, so it must not get decided
         assert fleet.run_until(
             lambda: len(fleet.events("holding", 0)) == 2 or fleet.events("stored", first), within_s=HOUR_S
@@ -152,8 +153,12 @@ def test_restarts_do_not_hide_a_slow_keeper():
         assert contributors(fleet) >= set(range(1, 7))
 
 
-def test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_end():
-    with story(12, cell_size=4, precision=12.4) as (fleet, _):
+REDONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="sums are made again while bytes are held back")
+
+
+@pytest.mark.parametrize("precision", [pytest.param(None, marks=REDONE), 12.4])
+def test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_end(precision):
+    with story(12, cell_size=4, precision=precision) as (fleet, _):
         run_to(fleet, "cutoff")
         assert fleet.run_until(lambda: len(fleet.events("stored")) == 12, within_s=HOUR_S)
         merge = fleet.plan.merge
@@ -226,8 +231,9 @@ def test_a_flickering_cell_does_not_wait_again_for_a_member_that_it_has_excluded
 
 
 @pytest.mark.parametrize("flickering", [(), (6, 7, 10), (4, 4, 4)])
-def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went(flickering):
-    with story(12, rate_bytes_s=250_000, round_trip_s=1.2, precision=12.1) as (fleet, trouble):
+@pytest.mark.parametrize("precision", [None, 12.1])
+def test_a_flickering_cell_names_the_contributor_that_it_waits_for_and_counts_from_when_it_went(flickering, precision):
+    with story(12, rate_bytes_s=250_000, round_trip_s=1.2, precision=precision) as (fleet, trouble):
         run_to(fleet, "cutoff")
         heal = trouble.slow_down(7, 0.05)  # so that the manifest comes well after the death
         run_to(fleet, "stored", site=0)

@@ -43,8 +43,10 @@ def test_a_site_that_dies_once_its_thirds_are_out_is_still_counted():
         assert 0 in contributors(fleet)
 
 
-def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates():
-    with story(12, precision=12.1) as (fleet, trouble):
+@pytest.mark.parametrize(("precision", "most_copies"), [(None, 4.0), (12.1, 3.9)])
+def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most_copies):
+    """Without the fault a site sends 3.2 copies. One that restored its own alone would send 4.3."""
+    with story(12, precision=precision) as (fleet, trouble):
         run_to(fleet, "frozen", site=0)
         fleet.run_for(0.8 * fleet.plan.merge.store_s)
         trouble.crash(0)
@@ -53,7 +55,7 @@ def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_m
         fleet.run_for(HOUR_S)
         for mate in holders(fleet, 0)[1:]:
             assert fleet.events("saved", mate)
-            assert fleet.network.sent_bytes[mate][Purpose.STORE] < 3.9 * fleet.plan.merge.contribution_bytes
+            assert fleet.network.sent_bytes[mate][Purpose.STORE] < most_copies * fleet.plan.merge.contribution_bytes
         heal()
 
 
