@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from skerry.daemon.calling import Answers, Caller
+from skerry.daemon.calling import Caller
 from skerry.daemon.inspection import SUMMARY
 from skerry.daemon.snapshot import Snapshot
 from skerry.errors import BadInput, RunFailed
@@ -64,11 +64,12 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
     async with observing(bundle, only_looks=bool(manifest) and not audit) as observer:
         if wait and not manifest:
             await _await_merge(bundle, observer)
-        fresh, unreachable = await _gather_summaries(observer, wait)
-        if manifest and any(each.site.model_digest not in (None, manifest.model_digest) for each in fresh.values()):
-            _check_one_model(fresh, unreachable, has_waited=wait)
-            raise RunFailed(f"{out.final_path} is not the model that the sites hold; fetch again, into a new folder")
-        if not manifest:
+        fresh, unreachable = await observer.inspect(SUMMARY, range(len(plan.sites)))
+        if wait:
+            fresh = await _ask_again(observer, fresh, lambda each: each.site.model_digest, enough=len(fresh) // 2 + 1)
+        if manifest:
+            _check_sites_hold(manifest, out, fresh)
+        else:
             _check_one_model(fresh, unreachable, has_waited=wait)
         write_atomically(out.plan_path, msgspec.json.encode(plan))
         summaries = {name: kept for name, kept in out.summaries().items() if kept.site.model_digest} | fresh
@@ -80,6 +81,10 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
 
             manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
+        if wait and manifest.stage == "final":  # last, since the sites that serve the model may leave meanwhile
+            fresh = await _ask_again(observer, fresh, lambda each: each.score, enough=len(fresh))
+            write_atomically(out.summaries_path, msgspec.json.encode(summaries := summaries | fresh))
+            _check_sites_hold(manifest, out, fresh)
     if manifest.stage == "final":  # until then, the finished sum is kept for the final model
         shutil.rmtree(out.download_path.parent)
     return Fetched(manifest, summaries, unreachable, missing)
@@ -128,16 +133,17 @@ async def _await_merge(bundle: Bundle, observer: Caller) -> None:
         pause_s *= 1.2
 
 
-async def _gather_summaries(observer: Caller, wait: bool) -> Answers:
-    """Sites finish a little apart, and then take a moment to score the model. `wait` gives them a grace period."""
+async def _ask_again(
+    observer: Caller, snapshots: dict[str, Snapshot], has: Callable[[Snapshot], object], enough: int
+) -> dict[str, Snapshot]:
+    """Sites finish a little apart, and then take a moment to score the model. They get a grace period."""
     plan = observer.plan
-    snapshots, unreachable = await observer.inspect(SUMMARY, range(len(plan.sites)))
-    for share in (1 / 16, 1 / 16, 1 / 8, 1 / 4, 1 / 2) if wait else ():
-        late = [i for i, site in enumerate(plan.sites) if site.name in snapshots and not snapshots[site.name].score]
-        if late:
+    for share in (1 / 16, 1 / 16, 1 / 8, 1 / 4, 1 / 2):
+        late = [i for i, site in enumerate(plan.sites) if site.name in snapshots and not has(snapshots[site.name])]
+        if late and len(snapshots) - len(late) < enough:
             await asyncio.sleep(share * plan.merge.grace_s)
-            snapshots |= (await observer.inspect(SUMMARY, late))[0]
-    return snapshots, unreachable
+            snapshots = snapshots | (await observer.inspect(SUMMARY, late))[0]
+    return snapshots
 
 
 async def _fetch_model(
@@ -189,6 +195,12 @@ async def _fetch_model(
     manifest = final_manifest(plan, manifest, seal, digest)
     write_state(out.final_path, plan.layout, state, manifest)
     return manifest
+
+
+def _check_sites_hold(final: Manifest, out: FetchedFolder, snapshots: dict[str, Snapshot]) -> None:
+    if any(each.site.model_digest not in (None, final.model_digest) for each in snapshots.values()):
+        _check_one_model(snapshots, {}, has_waited=True)
+        raise RunFailed(f"{out.final_path} is not the model that the sites hold; fetch again, into a new folder")
 
 
 def _check_one_model(snapshots: dict[str, Snapshot], unreachable: dict[str, str], *, has_waited: bool) -> None:
