@@ -8,8 +8,10 @@ from torch.utils.data import Subset
 from skerry.data.batches import Data, in_order, row_count, shuffled, skipped_rows
 from skerry.data.nested import rows_in
 from skerry.data.skipping import Guarded
+from skerry.errors import RunFailed
 
 TRIED_ROWS = 512
+WATCHED_ROWS, WATCHED_PASSES = 1024, 4  # over which rows must be missing: of a Dataset, and of a stream
 
 
 def counted(data: Data, size: int) -> Iterator[tuple[int, Any]]:
@@ -24,6 +26,35 @@ def usable_rows(data: Data) -> int:
         return row_count(data)
     next(shuffled(data, min(TRIED_ROWS, row_count(data)), [0]))
     return sum(rows for rows, _ in counted(data, TRIED_ROWS)) if skipped_rows(data).count else row_count(data)
+
+
+class RowWatch:
+    """Raises `RunFailed` once under half of the `rows` that `usable_rows` found can still be read."""
+
+    def __init__(self, data: Data, rows: int) -> None:
+        self._guard, self._rows = _guard(data), rows
+        self._expected = self._found = 0.0
+        self._short_passes = 0
+
+    def after_batch(self, batch: Any, size: int) -> None:
+        """Of rows that were drawn at random."""
+        if self._guard is None:
+            return
+        self._expected += size * self._rows / len(self._guard)
+        self._found += 0 if batch is None else self._guard.last_rows
+        if self._expected >= WATCHED_ROWS:
+            self._check(2 * self._found >= self._expected)
+            self._expected = self._found = 0.0
+
+    def after_pass(self, found: int) -> None:
+        """Of a stream, which may also just be shorter than it says."""
+        has_failed = self._guard is not None and 2 * (len(self._guard) - self._guard.skipped.count) < self._rows
+        self._short_passes = self._short_passes + 1 if has_failed and 2 * found < self._rows else 0
+        self._check(self._short_passes < WATCHED_PASSES)
+
+    def _check(self, has_most: bool) -> None:
+        if not has_most:
+            raise RunFailed(f"most of its {self._rows:,} rows can no longer be read")
 
 
 def _guard(data: Data) -> Guarded | None:

@@ -85,7 +85,8 @@ def train(bundle: Bundle, device: str) -> None:
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.intake.take_task(objective, unscaled=unscaled)
-        for indexes, batch in run.batches(partial(task_batches, data, plan.training.batch_size, seed, run.show_life)):
+        loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
+        for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
                 if metric := headline(scores, plan.training.metric):

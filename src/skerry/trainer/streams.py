@@ -7,6 +7,8 @@ import torch
 
 from skerry.data.batches import Data, shuffled_with_indexes
 from skerry.data.skipping import GuardedStream
+from skerry.data.usable import RowWatch
+from skerry.errors import RunFailed
 from skerry.tasks.undo import random_state, random_state_kept, seed_random_state, set_random_state
 
 Item = TypeVar("Item")
@@ -45,22 +47,31 @@ class OwnRandom:
 
 
 def task_batches(
-    data: Data, size: int, seed: Sequence[int], on_row: Callable[[], None], start: int
+    data: Data, rows: int, size: int, seed: Sequence[int], on_row: Callable[[], None], start: int
 ) -> Iterator[tuple[torch.Tensor | None, Any]]:
-    """`shuffled_with_indexes`, with each pass over a stream under a seed of its own."""
+    """`shuffled_with_indexes`, with each pass over a stream under a seed of its own.
+
+    `rows` could be read at the start. If most of them go, so does the trainer: the next opens and counts them anew.
+    """
+    watch = RowWatch(data, rows)
 
     def read_pass(number: int) -> Iterator[Any]:
         seed_random_state([*seed, number])
+        found = 0
         for row in cast(GuardedStream, data):
             on_row()
+            found += not isinstance(row.row, Exception)
             yield row
+        watch.after_pass(found)
 
     batches, was_unusable = shuffled_with_indexes(data, size, seed, start, read_pass), False
     try:
         for indexes, batch in OwnRandom(random_state()).read(batches) if isinstance(data, GuardedStream) else batches:
             was_unusable = batch is None
+            if indexes is not None:
+                watch.after_batch(batch, size)
             yield indexes, batch
     except Exception as error:
-        if was_unusable:
+        if was_unusable or isinstance(error, RunFailed):
             raise DataGone(error) from None
         raise

@@ -1,0 +1,80 @@
+"""A trainer that loses most of its rows fails, so that the next one opens them anew and counts them."""
+
+import pytest
+import torch
+
+from skerry.errors import RunFailed
+from skerry.trainer import jobs
+from skerry.trainer.daemon_link import Stopped
+from tests.trainer.lone_site import LoneSite
+
+TASK = """
+import os, random
+import torch
+from torch import nn
+
+X = torch.randn(1000, 4, generator=torch.Generator().manual_seed(0))
+luck = random.Random(0)
+
+def row(index):
+    is_late = bool(os.environ.get("IS_LATE"))
+    if {fails}:
+        raise OSError("stale file handle")
+    return X[index], (X[index, 0] > 0).long()
+
+class Indexed(torch.utils.data.Dataset):
+    __len__ = lambda self: len(X)
+    __getitem__ = lambda self, index: row(index)
+
+class Stream(torch.utils.data.IterableDataset):
+    __len__ = lambda self: len(X)
+    __iter__ = lambda self: (row(index) for index in range(len(X)))
+
+def build_model():
+    return nn.Sequential(nn.Linear(4, 16), nn.ReLU(), nn.Linear(16, 2))
+
+def site_data(site):
+    return {kind}()
+"""
+
+
+def lone(folder, monkeypatch, kind, fails):
+    """It is late from the twentieth step on."""
+    (folder / "task.py").write_text(TASK.format(kind=kind, fails=fails))
+    site, add, steps = LoneSite(folder, monkeypatch, folder / "task.py", steps=400), jobs.Stepper.add, []
+
+    def add_and_count(*arguments):
+        steps.append(None)
+        monkeypatch.setenv("IS_LATE", "yes" * (len(steps) >= 20))
+        return add(*arguments)
+
+    monkeypatch.setattr(jobs.Stepper, "add", add_and_count)
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    site.stop_at = 300
+    return site
+
+
+@pytest.mark.parametrize("kind", ["Indexed", "Stream"])
+def test_rows_that_become_unreadable_stop_counting(tmp_path, monkeypatch, kind):
+    site = lone(tmp_path, monkeypatch, kind, "is_late and index >= 40")
+    with pytest.raises(RunFailed, match="most of its 1,000 rows"):
+        jobs.train(site.bundle, "cpu")
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert site.last().label.weight == 40
+
+
+@pytest.mark.parametrize(
+    ("kind", "fails"),
+    [
+        ("Indexed", "index >= 200"),
+        ("Stream", "index >= 200"),
+        ("Indexed", "is_late and luck.random() < 0.3"),
+        ("Stream", "is_late and index >= 800"),
+    ],
+)
+def test_rows_that_were_never_readable_or_are_few_stop_nothing(tmp_path, monkeypatch, kind, fails):
+    site = lone(tmp_path, monkeypatch, kind, fails)
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert site.last().label.steps > 250
