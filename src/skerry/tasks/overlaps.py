@@ -10,9 +10,10 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
 
 from skerry.errors import BadInput
+from skerry.formats.layout import Layout
 
 
 def check_no_overlaps(tensors: Mapping[str, Tensor]) -> None:
@@ -31,6 +32,13 @@ def check_no_overlaps(tensors: Mapping[str, Tensor]) -> None:
                     "averaged. Keep one parameter and use it twice, as in F.linear(x, self.encoder.weight.t()), "
                     "or give each its own memory with .clone()."
                 )
+
+
+def check_no_new_ties(model: nn.Module, planned: Layout) -> None:
+    """A forward pass or a loop may tie trained weights that the plan holds apart."""
+    tensors = model.state_dict()
+    trained = (spec.name for spec in planned.own_tensors if spec.trainable and spec.name in tensors)
+    check_no_overlaps({name: tensors[name].detach().requires_grad_() for name in trained})
 
 
 def _places(tensor: Tensor) -> NDArray[Any]:

@@ -11,6 +11,7 @@ from skerry.fleet.units import format_bytes
 from skerry.formats.plan import Plan
 from skerry.planning.forecast import forecast
 from skerry.tasks.model import to_numpy
+from skerry.tasks.overlaps import check_no_new_ties
 from skerry.tensors.fidelity import UNPLANNED_STEP
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
 from skerry.tensors.state import State
@@ -23,6 +24,7 @@ TIMES_SENT = 5  # to three keepers, into the sum, and in the result
 
 def check_buffers(plan: Plan, model: nn.Module, initial: Callable[[], State]) -> None:
     """Raises `BadInput` now, rather than let the merge run dry at the end of the run."""
+    check_no_new_ties(model, plan.layout)
     large = [spec for spec in plan.layout.tensors if not spec.moving and spec.size > LARGEST_EXACT_BUFFER]
     if not large:
         return
