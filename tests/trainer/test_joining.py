@@ -10,7 +10,7 @@ from skerry.trainer.trainee import Trainee
 from tests.learning.fleet import plan_for
 from tests.trainer import task
 from tests.trainer.loops import Wrapper
-from tests.trainer.sites import running_fleet, still_fleet
+from tests.trainer.sites import daemon_alone, running_fleet, still_fleet
 
 
 @pytest.fixture(scope="module")
@@ -99,3 +99,30 @@ def test_a_loop_hears_that_there_is_no_model_while_its_daemon_stays_for_a_lateco
     finally:
         for site in sites:
             site.clean_up()
+
+
+def join_with_another_model(path):
+    model = nn.Linear(16, 4)
+    with skerry.join(path, model, torch.optim.SGD(model.parameters()), rows=100):
+        pass
+
+
+def join_with_a_wrong_extra(path):
+    model = task.build_model()
+    optimizer = torch.optim.SGD(model.parameters())
+    with skerry.join(path, model, optimizer, rows=100, extra=5):
+        pass
+
+
+@pytest.mark.parametrize("program", [join_with_another_model, join_with_a_wrong_extra])
+def test_a_running_daemon_hears_that_a_loop_failed_to_join(tmp_path, program):
+    site = still_fleet(tmp_path, steps_due=1)[0]
+    site.fork(daemon_alone)
+    try:
+        site.wait_for("started")
+        with pytest.raises((BadInput, TypeError)):
+            program(site.bundle.path)
+        assert site.wait_for("trainer_failed")["problem"]
+        site.wait_for_trainer(state="failed")
+    finally:
+        site.clean_up()

@@ -3,21 +3,24 @@
 import os
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from numbers import Integral
 from pathlib import Path
 from typing import cast
 
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.optim import Optimizer
 
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.parent import lacks_parent
+from skerry.daemon.snapshot import TrainerStatus, read_snapshot
+from skerry.daemon.trainer_messages import Report
 from skerry.data import agreement
-from skerry.errors import BadInput
+from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
 from skerry.tasks.failures import describe_error
@@ -25,6 +28,7 @@ from skerry.tasks.model import restore
 from skerry.tasks.objective import Loss
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights
+from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
 from skerry.trainer.signals import on_sigterm
 from skerry.trainer.trainee import Stateful, Trainee
@@ -53,22 +57,26 @@ def join(
     """
     is_supervised = isinstance(bundle, Bundle) or REHEARSED_BUNDLE in os.environ  # so its daemon came first
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
-    model = _named_as_planned(model, bundle.plan.layout)
-    _check_arguments(model, optimizer, rows, loss)
-    agreement.check_reads(bundle.name, bundle.settings.columns)
-    while lacks_parent(bundle):  # the daemon gets it from the site's neighbours, and says in its status if it cannot
-        DaemonLink(bundle, starts=not is_supervised).close()
-        time.sleep(LOOK_EVERY_S)
-    adopt(bundle, model)
-    with closing(DaemonLink(bundle, starts=not is_supervised)) as link, link.attached(), on_sigterm(link.interrupt):
-        initial = partial(initial_weights, bundle)
-        trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, initial, bundle.index)
-        if stuck := bundle.salvaged_state_dir:
-            checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
-            if last := checkpoints.last_patiently(weights_only=True):
-                trainee.resume(last)  # a site that was refused then must not align now
-        run = Run(bundle, trainee, link, loss)
-        StateFolder(bundle.state_dir).joined.touch()
+    with ExitStack() as held:
+        with _failure_reported(bundle, held):
+            model = _named_as_planned(model, bundle.plan.layout)
+            _check_arguments(model, optimizer, rows, loss)
+            agreement.check_reads(bundle.name, bundle.settings.columns)
+            while lacks_parent(bundle):  # the daemon gets it from its neighbours, and says in its status if it cannot
+                DaemonLink(bundle, starts=not is_supervised).close()
+                time.sleep(LOOK_EVERY_S)
+            adopt(bundle, model)
+            link = held.enter_context(closing(DaemonLink(bundle, starts=not is_supervised)))
+            held.enter_context(link.attached())
+            held.enter_context(on_sigterm(link.interrupt))
+            initial = partial(initial_weights, bundle)
+            trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, initial, bundle.index)
+            if stuck := bundle.salvaged_state_dir:
+                checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
+                if last := checkpoints.last_patiently(weights_only=True):
+                    trainee.resume(last)  # a site that was refused then must not align now
+            run = Run(bundle, trainee, link, loss)
+            StateFolder(bundle.state_dir).joined.touch()
         try:
             with run.watching():
                 yield run
@@ -83,6 +91,21 @@ def join(
         finally:
             trainee.mixer.stop()
             restore(model)
+
+
+@contextmanager
+def _failure_reported(bundle: Bundle, held: ExitStack) -> Iterator[None]:
+    """To a daemon that is running and has no other trainer, once what is `held` has been let go."""
+    try:
+        yield
+    except Exception as error:
+        held.close()
+        snapshot = read_snapshot(bundle.status_path)
+        last = snapshot.trainer if snapshot else TrainerStatus()
+        with suppress(Stopped, RunFailed, OSError), closing(DaemonLink(bundle, starts=False)) as link, link.attached():
+            if last.state != "done":
+                link.send(Report(replace(last, state="failed", problem=printable(describe_error(error)))))
+        raise
 
 
 def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:
