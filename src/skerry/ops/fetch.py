@@ -6,6 +6,7 @@ all the sites that hold them, and the files come out identical. Before the seal 
 """
 
 import asyncio
+import logging
 import random
 import shutil
 import time
@@ -42,6 +43,12 @@ from skerry.verify.models import open_model
 
 ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
 SEAL_BYTES = 2000  # a guess
+NEEDS_SEED = (
+    "%s: build_model() draws random values that are not in the model's state dict, and so not in its file. The file "
+    "fits only a model that is built right after torch, numpy.random and random have been seeded with %d."
+)
+
+log = logging.getLogger(__name__)
 
 Progress = Callable[[str, int], Callable[[], None]]  # takes what is pulled and how many pieces; gives a counter
 
@@ -234,9 +241,12 @@ def _initial_weights(bundle: Bundle, path: Path) -> State:
 def planned_weights(bundle: Bundle) -> State:
     """The weights that the run started from, built from the task."""
     from skerry.tasks.model import state_of
-    from skerry.trainer.initial import planned_model, site_task
+    from skerry.trainer.initial import needs_the_seed, planned_model, site_task
 
-    return state_of(planned_model(bundle, site_task(bundle)))
+    state = state_of(planned_model(bundle, task := site_task(bundle)))
+    if needs_the_seed(bundle, task, state):
+        log.warning(NEEDS_SEED, task.name, bundle.plan.seed)
+    return state
 
 
 async def _fetch_audit(

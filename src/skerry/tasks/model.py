@@ -49,7 +49,7 @@ def initial_model(
     """The same weights at every site, traced and ready to train in a fleet. Tracing may look at the rows of `site`."""
     model, site = unconverted_model(task, seed), site or SiteInfo(0, 1, "site-0", "", seed)
     sources = partial(task.heldout, FleetInfo(site.count, seed)), partial(task.site_data, site)
-    twin, parent = _build_seeded(task, seed + 1), parent_of(model, init_from)
+    twin, parent = build_seeded(task, seed + 1), parent_of(model, init_from)
     loaded = _loaded_weights(model, twin)
     if parent:
         load_state(model, parent.state(layout_of(model)))
@@ -89,10 +89,10 @@ def restore(model: nn.Module) -> None:
 def unconverted_model(task: Task, seed: int) -> nn.Module:
     """The user's own model, with the weights that the seed gives."""
     # Only the state comes from the portable build, so that tensors kept outside it are what plain PyTorch gives.
-    model = _build_seeded(task, seed)
+    model = build_seeded(task, seed)
     layout_of(model)
     with PortableArithmetic(seed):
-        state = _build_seeded(task, seed).state_dict()
+        state = build_seeded(task, seed).state_dict()
     model.load_state_dict(state)
     return model
 
@@ -230,7 +230,7 @@ def _first_batch(read: Callable[[], Data | None]) -> object:
     return None if (data := read()) is None else next(shuffled(data, ROWS, [0]))
 
 
-def _build_seeded(task: Task, seed: int) -> nn.Module:
+def build_seeded(task: Task, seed: int) -> nn.Module:
     with _seeding:
         random.seed(seed)
         np.random.seed(seed % 2**32)

@@ -65,6 +65,15 @@ def planned_model(bundle: Bundle, task: Task) -> nn.Module:
     return model
 
 
+def needs_the_seed(bundle: Bundle, task: Task, initial: State) -> bool:
+    """Whether the model uses random values from outside its state dict, as plans before version 3 allowed."""
+    if bundle.plan.version > 2 or not (probe := bundle.plan.layout.probe):
+        return False
+    model = convert(unconverted_model(task, bundle.plan.seed + 1), bundle.plan.layout)
+    load_state(model, initial)
+    return difference(model, task.loss, probe) is not None
+
+
 def adopt(bundle: Bundle, model: nn.Module) -> None:
     """Check the model of a user's own loop against the plan, and convert it. One from `build_model` needs neither."""
     if converted_for(model) == bundle.plan.layout:

@@ -26,7 +26,7 @@ from skerry.storage.records import Record
 from skerry.tasks.conversion import convert, screen_of, screened
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
-from skerry.tasks.model import load_state
+from skerry.tasks.model import build_seeded, load_state
 from skerry.tasks.scoring import Scores, checked_headline, score
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
@@ -82,10 +82,16 @@ def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
         not (task.has_site_heldout and _is_too_small(bundle))
         and (rows := task.site_heldout(site_info(bundle))) is not None
     ):
-        model = task.build_model()
+        model = _as_trained(bundle, task)
         load_state(model, read_state(bundle.final_path))
         scores = _shareable(score(task, model, rows), task, bundle.plan.training.least_rows)
     Record(folder.score, bundle.stamp).write(scores or {})
+
+
+def _as_trained(bundle: Bundle, task: Task) -> nn.Module:
+    """With the run's seed, for whatever the model draws outside its state dict."""
+    with random_state_kept():
+        return build_seeded(task, bundle.plan.seed)
 
 
 def _is_too_small(bundle: Bundle) -> bool:
@@ -99,7 +105,7 @@ def _shareable(scores: Scores, task: Task, least_rows: int) -> Scores | None:
 
 
 def _judged(bundle: Bundle, task: Task) -> Withheld:
-    plan, site, model = bundle.plan, site_info(bundle), convert(task.build_model(), bundle.plan.layout.plain)
+    plan, site, model = bundle.plan, site_info(bundle), convert(_as_trained(bundle, task), bundle.plan.layout.plain)
     states = {"average": read_state(bundle.final_path)}
     states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
     gradients = TaskGradients(task, model, data := task.site_data(site), site, recall=recall_of(bundle))
