@@ -22,5 +22,7 @@ Allowing the steps of 5 bits with no other limit passed a table with errors of 0
 **Cost.** A second try encodes again. Evening out is biased: it moves a value outside the core by up to a quarter.
 A table with `max_norm` takes the bytes of a whole table, so `plan` refuses a tight budget sooner.
 
-**Left.** Of 891 random models with decay of up to a half, 4 are refused. Three have a cut matrix with an infinite or huge mask, and so no fade,
-that decayed by a fifth or more (`test_a_cut_matrix_with_an_infinite_mask_may_decay_a_lot`, expected to fail). In one, some rows halved and the others stayed.
+**What that left.** Of 891 random models with decay of up to a half, 4 were refused. Three had a cut matrix with an infinite or huge mask, and so no fade,
+that decayed by a fifth or more. Such a matrix is no longer cut (`test_a_wide_matrix_with_a_huge_mask_may_decay_a_lot`), at the cost of a whole matrix's bytes.
+A fade that skips masks would have changed the format. In the fourth, some rows halved and the others stayed. Outside a core only a forward pass can do that,
+and [a weight that one writes to](bug-forward-pass-writes-weights.md) is not cut either. Plans that were made earlier keep their cuts.

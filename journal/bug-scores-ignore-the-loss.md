@@ -16,3 +16,7 @@ labels that are no class are gaps.
 
 **Cost.** Scoring calls a task's own loss once or twice more for each batch. `metric = "r2"` or `"rmse"` is refused for a task whose outputs
 are not its targets, unless its `metrics` gives that number. Held-out rows are scored by the task, so a loop that masks targets needs the same `loss` in the task.
+
+**What the same test found next.** A sound model of the 95% quantile failed `verify`, and the seal took a correction that raised R² and harmed the task's loss.
+Where a loss minds an error of a fifth twice as much on one side, R² is still reported, but only the loss is pooled and judges
+(`test_squared_errors_do_not_judge_a_model_whose_loss_wants_it_to_err_on_one_side`). An own loop's loss is not tried in this way.

@@ -1,6 +1,7 @@
 # A site with too few rows to hide one
 
-**Decision:** a site with fewer than 16 rows takes no step, and so sends nothing computed from them.
+**Decision:** a site with fewer than 48 rows takes no step, and so sends nothing computed from them. The limit was first set at 16, as
+below, and [then raised](bug-41-contributions-show-rows.md).
 
 The change in a first layer is a sum of its inputs, so with one row it is that row. `experiments/structure/exposure.py`
 plays a peer that takes the directions and rows of what it learns as its guesses. The table shows in how many of 20 sites

@@ -75,6 +75,22 @@ def test_sites_end_with_one_sites_codebook_however_often_each_draws_a_new_one():
     assert restarted.model[0].training
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="buffers are held only in the planned run's last part")
+def test_a_run_that_is_finished_early_ends_with_one_sites_codebook_too():
+    start = nn.Sequential(nn.Linear(20, 20))
+    start[0].register_buffer("book", torch.zeros(1000))
+    sites = [Site(start, plan_for(start)) for _ in range(6)]
+    for round in range(50):
+        for seed, site in enumerate(sites):
+            site.wander(0.01, 6 * round + seed)
+            site.model[0].book.fill_(seed + 1)
+            site.mixer.after_step(round / 100)
+        play_round([site.mixer for site in sites], round)
+    for site in sites:
+        site.mixer.stop()
+    assert all(site.model[0].book.equal(sites[0].model[0].book) for site in sites)
+
+
 def test_a_plan_with_too_little_gossip_to_agree_on_a_buffer_is_refused_by_its_name():
     model = spectral_norm(nn.Linear(32, 32))
     layout = traced(layout_of(model), model)

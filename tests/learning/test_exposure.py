@@ -1,6 +1,5 @@
 """What a keeper can read in a contribution. journal/small-sites.md has the measurements."""
 
-import pytest
 import torch
 from torch.nn.functional import normalize
 
@@ -11,7 +10,6 @@ from skerry.tasks.model import layout_of, state_of
 from skerry.tensors.codec import Codec
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit that only one row excites holds that row")
 def test_a_contribution_without_gossip_shows_no_row_of_the_smallest_site():
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.Linear(32, 1024), torch.nn.ReLU(), torch.nn.Linear(1024, 4))

@@ -134,6 +134,7 @@ def test_the_plan_does_not_depend_on_the_rows_that_can_be_read_today(project):
     [
         ("0.2.1", "merge", "align = false", 0),
         ("0.2.1", "training", "least_rows = 1\nstandardize = false", 0),
+        ("0.4.0", "training", "least_rows = 16", 0),
         ("0.3.0", "merge", 'align_time = "5 s"', 2),
         ("0.3.0", "training", 'keep_outliers = ["north"]', 2),
         ("0.3.0", "training", 'loss = "classes"', 2),

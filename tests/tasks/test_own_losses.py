@@ -72,3 +72,25 @@ def loss(model, batch):
     return {loss}.mean()
 """
     assert scores_of(tmp_path, text) == {"rows": 400, "loss": pytest.approx(0, abs=0.001)}
+
+
+@pytest.mark.parametrize(
+    ("loss", "is_pooled"),
+    [
+        ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets))", False),
+        ("torch.maximum(0.1 * (targets - outputs), 0.9 * (outputs - targets))", False),
+        ("(targets - outputs).abs()", True),
+        ("outputs - targets * outputs.log()", True),
+        ("targets / outputs + outputs.log()", True),
+    ],
+    ids=["high quantile", "low quantile", "median", "Poisson", "gamma"],
+)
+def test_squared_errors_do_not_judge_a_model_whose_loss_wants_it_to_err_on_one_side(tmp_path, loss, is_pooled):
+    text = f"""
+Y = 1 + 50 * torch.rand(400, 5)
+X = Y + 1
+def loss(model, batch):
+    outputs, targets = model(batch[0]), batch[1]
+    return ({loss}).mean()
+"""
+    assert ("tally" in scores_of(tmp_path, text)) == is_pooled

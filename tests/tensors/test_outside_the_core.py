@@ -2,8 +2,13 @@
 
 import numpy as np
 import pytest
+import torch
+from torch import nn
 
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.planning.core import with_core
+from skerry.tasks.model import layout_of, state_of
+from skerry.tasks.tracing.layout import traced
 from skerry.tensors import rounding
 from skerry.tensors.codec import Codec
 from skerry.tensors.fidelity import Unfit
@@ -91,10 +96,13 @@ def test_more_precision_never_refuses_what_less_can_hold(bits):
     assert errors[::16].std() < most
 
 
-@pytest.mark.xfail(strict=True, raises=Unfit, reason="a tensor with an infinite mask has no fade")
-def test_a_cut_matrix_with_an_infinite_mask_may_decay_a_lot():
-    layout, initial, state = cut_model("max_norm")
-    initial["table"][0, 0] = -np.inf
-    state["table"] = initial["table"] * np.float32(0.5)
+@pytest.mark.parametrize(("mask", "is_cut"), [(-np.inf, False), (-1e9, False), (-1e4, True)])
+def test_a_wide_matrix_with_a_huge_mask_may_decay_a_lot(mask, is_cut):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(500, 256), nn.Sigmoid(), nn.Linear(256, 10))
+    model[0].weight.data[499, 0] = mask
+    layout, initial = with_core(traced(layout_of(model), model), 1).unscaled, state_of(model)
+    state = initial | {"0.weight": initial["0.weight"] * np.float32(0.5)}
     final = merge(Codec(layout, 12, 8), [state], initial, [4000])
-    assert (final["table"][1:] - state["table"][1:]).std() < 0.05
+    assert (final["0.weight"][:-1] - state["0.weight"][:-1]).std() < 0.05
+    assert bool(layout.tensors[0].core) == is_cut

@@ -56,7 +56,8 @@ def test_an_average_that_has_rotted_is_written_again_before_the_trainer_uses_it(
 def test_the_average_is_that_of_the_sites_own_models_and_passes_are_no_steps(sites):
     bundle, frozen = sites[0].bundle, [site.last_checkpoint() for site in sites]
     entries = read_manifest(bundle.average_path).contributors
-    assert [entry.steps for entry in entries] == [each.label.steps for each in frozen]
+    steps = {site.name: each.label.steps for site, each in zip(sites, frozen, strict=True)}
+    assert sorted((entry.site, entry.steps) for entry in entries) == sorted(steps.items())
     assert max(entry.steps for entry in entries) <= STEPS
     average, final = read_state(bundle.average_path), read_state(bundle.final_path)
     trained = [tensor.name for tensor in bundle.plan.layout.tensors if tensor.trainable]

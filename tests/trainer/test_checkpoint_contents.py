@@ -330,3 +330,38 @@ def test_a_rollback_may_pass_the_step_at_which_a_group_was_added(lone):
         with pytest.raises(Stopped):
             unfreezing(site, lambda steps: steps >= 20, spoils_at=spoils_at)
     assert site.statuses[-1].rollbacks == 1 and np.isfinite(site.last().weights["0.bias"]).all()
+
+
+def mostly_gaps():
+    features, labels = task.rows(0, 300)
+    features[3:] = torch.nan
+    return DataLoader(TensorDataset(features, labels), 1)
+
+
+@pytest.mark.parametrize(
+    ("data", "is_refused"),
+    [
+        (lambda: DataLoader(TensorDataset(*task.rows(0, 3)), 16), True),
+        (mostly_gaps, True),
+        (lambda: DataLoader(TensorDataset(*task.rows(0, 64)), 2), False),
+        (lambda: [task.rows(0, 64)], False),
+    ],
+    ids=["three rows", "three usable rows", "small batches", "one batch"],
+)
+def test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused):
+    site = lone(steps=400)
+    with_stops(site, lambda: loop(site, data(), rows=300), [2])
+    assert ("training.least_rows" in (site.last().label.refused or "")) == is_refused
+    assert ("training.least_rows" in (site.statuses[-1].problem or "")) == is_refused
+
+
+def test_a_task_whose_loss_stays_nan_on_sound_weights_fails_so_that_it_is_restarted(lone):
+    text = """
+def loss(model, batch, calls=[]):
+    calls.append(1)
+    return (model(batch[0]) - batch[1]).square().mean() * (torch.nan if len(calls) > 60 else 1)
+"""
+    site = lone(text, steps=800)
+    site.stop_at = 400
+    with pytest.raises(RunFailed, match="NaN or infinite"):
+        jobs.train(site.bundle, "cpu")

@@ -17,7 +17,7 @@ def test_it_neither_trains_nor_gossips_and_still_keeps_and_gets_the_model_and_th
             site.clean_up()
     assert len({site.bundle.final_path.read_bytes() for site in sites}) == 1
     (excluded,), contributors = small.manifest.excluded, small.manifest.contributors
-    assert excluded.site == small.name and "fewer than 16 rows" in excluded.reason
+    assert excluded.site == small.name and "fewer than 48 rows" in excluded.reason
     assert [each.site for each in contributors] == [site.name for site in others]
     assert any(small.name in each.keepers for each in contributors)
     assert (trainer.steps, trainer.exchanges, trainer.problem) == (0, 0, excluded.reason)

@@ -137,8 +137,9 @@ def _settings_differences(fleet: Fleet, record: Record) -> Iterator[str]:
 def _in_effect(plan: Plan) -> dict[str, object]:
     """Settings that say what a plan does anyway. An upgrade may advise them, where a default has changed."""
     settings: dict[str, object] = {"align": False} if plan.align is None else {}
+    settings |= {"least_rows": plan.training.least_rows}
     if plan.version < PLAN_VERSION:
-        settings |= {"least_rows": plan.training.least_rows, "standardize": bool(plan.layout.scalings)}
+        settings |= {"standardize": bool(plan.layout.scalings)}
         settings |= {} if plan.merge.stays_until_told else {"linger_s": plan.merge.linger_s}
     return settings
 

@@ -18,7 +18,7 @@ from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
-LEAST_ROWS = 16  # that hide one of them from a peer: see journal/small-sites.md
+LEAST_ROWS = 48  # that hide one of them from a peer: see journal/small-sites.md
 
 
 def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | None) -> Plan:

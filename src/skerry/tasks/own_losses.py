@@ -7,7 +7,9 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.batches import for_model
-from skerry.tasks.objective import Objective, class_axis, loss_if, split
+from skerry.tasks.objective import Loss, Objective, class_axis, loss_if, split
+
+NEAR, LOPSIDED = 0.2, 2.0  # so far off, the Poisson and gamma losses favour a side by 1.3 and 1.7
 
 
 def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
@@ -15,11 +17,17 @@ def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
     if objective.kind != "quantities" or (own_loss := objective.own_loss) is None:
         return True
     with suppress(Exception):
-        arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
-        right = _in_place_of(model(*arguments), targets)
-        best, *others = (loss_if(factor * right, own_loss, model, batch).item() for factor in (1, 0.5, 2))
+        best, *others = _losses_near(own_loss, model, batch, (0, 0), (-0.5, 0), (1, 0))
         return not (min(others) <= best and max(others) != min(*others, best))  # it may not call the model at all
     return True
+
+
+def takes_a_side(own_loss: Loss, model: nn.Module, batch: Any) -> bool:
+    """Whether it minds errors of one sign far more, as for a quantile. Its best model then has no small errors."""
+    with suppress(Exception):
+        best, *others = _losses_near(own_loss, model, batch, (0, 0), (0, NEAR), (0, -NEAR))
+        return max(others) - best > LOPSIDED * (min(others) - best)
+    return False
 
 
 def ignored_targets(objective: Objective, model: nn.Module, batch: Any, outputs: Tensor) -> Tensor | None:
@@ -40,6 +48,14 @@ def ignored_targets(objective: Objective, model: nn.Module, batch: Any, outputs:
         if (ignored := unused()).any() and not ignored.all() and ignored.equal(unused()):
             return ignored
     return None
+
+
+def _losses_near(own_loss: Loss, model: nn.Module, batch: Any, *offsets: tuple[float, float]) -> list[float]:
+    """For outputs that lie off the targets by a share of each, and by a share of its size."""
+    arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
+    right = _in_place_of(model(*arguments), targets)
+    tries = (right + share * right + lift * right.abs() for share, lift in offsets)
+    return [loss_if(outputs, own_loss, model, batch).item() for outputs in tries]
 
 
 def _in_place_of(outputs: Tensor, targets: Tensor) -> Tensor:

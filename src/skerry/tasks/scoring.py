@@ -20,7 +20,7 @@ from skerry.formats.score import Metric, headline, numbers
 from skerry.formats.tally import Tally
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
-from skerry.tasks.own_losses import aims_at_targets, ignored_targets
+from skerry.tasks.own_losses import aims_at_targets, ignored_targets, takes_a_side
 from skerry.tasks.undo import modes_kept
 
 BATCH_ROWS = 256
@@ -84,7 +84,7 @@ def predicts_targets(objective: Objective, model: nn.Module, batch: Any) -> bool
     """Not if the task's own loss likes the targets less than the outputs, as when it takes their logarithm."""
     if objective.kind != "quantities" or objective.own_loss is None:
         return True
-    if not aims_at_targets(objective, model, batch):
+    if not aims_at_targets(objective, model, batch) or takes_a_side(objective.own_loss, model, batch):
         return False
     with suppress(Exception):
         batch = for_model(batch, model)

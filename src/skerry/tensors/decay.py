@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from skerry.formats.layout import TensorSpec
 from skerry.tensors.grid import fade_unit
-from skerry.tensors.masks import ALIKE, HUGE, masks_in, unmasked
+from skerry.tensors.masks import ALIKE, HUGE, has_huge_masks, masks_in, unmasked
 
 _SAMPLED_VALUES = 4096
 _FADE_SAVES = 0.1  # of a tensor's change, or it is not worth its bits
@@ -32,8 +32,7 @@ def fade_of(change: NDArray[Any], initial: NDArray[Any]) -> float:
 
 def can_fade(initial: NDArray[Any]) -> bool:
     """A fade would move huge masks too, and taking that back would cost more than it saves."""
-    masks = masks_in(initial)
-    return bool(fade_unit(initial)) and (masks is None or float(np.abs(initial[masks]).max()) < HUGE)
+    return bool(fade_unit(initial)) and not has_huge_masks(initial)
 
 
 def evened(tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any]) -> NDArray[Any]:

@@ -36,6 +36,10 @@ def masks_in(values: NDArray[Any]) -> Flags | None:
     return masks if masks.any() else None
 
 
+def has_huge_masks(values: NDArray[Any]) -> bool:
+    return (masks := masks_in(values)) is not None and not float(np.abs(values[masks]).max()) < HUGE
+
+
 def unmasked(values: NDArray[Any], masks: Flags | None) -> NDArray[Any]:
     return values if masks is None else values[~masks]
 

@@ -44,6 +44,11 @@ class Feed:
             self.drawn += 1
             yield batch
 
+    @property
+    def has_begun_epoch(self) -> bool:
+        """With the last batch. Those of a function have no epochs."""
+        return self._drawn_in_epoch == 1
+
     def state_dict(self) -> dict[str, Any]:
         counts = {
             "drawn": self.drawn,

@@ -7,6 +7,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
+from skerry.trainer.bounds import Bounds
+
 WATCHED_STEPS = 256  # after each new optimizer
 ROUNDING = 1e-6  # of a tensor's largest value: what moving it away and back may leave
 USUAL_PERIOD, LONGEST_PERIOD = 4, 16  # in batches: of a constraint that has not been seen twice, and of any
@@ -60,6 +62,7 @@ class Constraints:
 
     def __init__(self, model: nn.Module) -> None:
         self.weights = [parameter for parameter in model.parameters() if parameter.requires_grad]
+        self.bounds = Bounds(model)
         self.batches = 0  # since this program started
         self._is_found = self._is_measured = False
         self._before: list[Tensor] = []
@@ -78,7 +81,7 @@ class Constraints:
 
     def begin_batch(self) -> None:
         is_first = self.batches < MEASURED_BATCHES
-        self._is_measured = self._gap > 1 if is_first else not (self or self.batches % MEASURED_BATCHES)
+        self._is_measured = is_first or not (self or self.batches % MEASURED_BATCHES)
         self.batches += 1
         self.measure()
 
@@ -88,7 +91,10 @@ class Constraints:
     def compare(self) -> None:
         """With the weights as they were last measured, which it then lets go."""
         before, self._before = self._before, []
-        if self._changed_at < self.batches and any(map(_has_changed, self.weights, before)):
+        changed = [pair for pair in zip(self.weights, before, strict=False) if _has_changed(*pair)]
+        for weight, old in changed if self.batches <= MEASURED_BATCHES else ():
+            self.bounds.note(weight, old)
+        if self._changed_at < self.batches and changed:
             self._is_found, self._gap = True, min(self._gap, self.batches - self._changed_at)
             self._changed_at = self.batches
 

@@ -19,6 +19,7 @@ from skerry.tasks.conversion import is_scaled, scalers_of, screen_of, screened
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import random_state_kept
+from skerry.trainer.bounds import Bounds
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.proof import is_better_unscaled, most_batches, trial_s
 from skerry.trainer.trainee import Trainee
@@ -29,14 +30,15 @@ UNJUDGED_BATCHES = 4
 class Intake:
     """A task's rows are checked before the run. Those of a loop show only as it takes them."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, loss: Loss | None) -> None:
-        self._bundle, self._trainee, self._loss = bundle, trainee, loss
+    def __init__(self, bundle: Bundle, trainee: Trainee, loss: Loss | None, bounds: Bounds) -> None:
+        self._bundle, self._trainee, self._loss, self._bounds = bundle, trainee, loss, bounds
         self._objective, self._has_flags = Objective(None), cast(bool | None, None)
         self._sample: list[Any] | None = []
         screen_of(trainee.model).has_own_loss = True  # until a task says otherwise
 
     def take_task(self, objective: Objective, *, unscaled: bool) -> None:
         self._objective, self._sample = objective, None
+        self._trainee.size.rows = None  # a task's rows have been counted
         screen_of(self._trainee.model).has_own_loss = objective.own_loss is not None
         self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)
 
@@ -50,6 +52,7 @@ class Intake:
                 elif len(sample) >= min(LEAST_BATCHES - 1, most_batches(batch)):
                     self._sample = None
                     self._check_loop(sample)
+            self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
             yield screened(self._trainee.model, batch)
 
     def measure(self, batches: Iterator[Any]) -> None:
@@ -88,6 +91,8 @@ class Intake:
             unscaled = is_in_doubt and is_better_unscaled(
                 task, model, objective, sample, trial_s(plan), in_loop=self._trainee.model
             )
+            if is_in_doubt and not unscaled:
+                self._bounds.check()
         except BadInput:
             StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)  # starting again would not help
             raise

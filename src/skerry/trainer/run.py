@@ -62,13 +62,14 @@ class Run(Recording):
     def __init__(self, bundle: Bundle, trainee: Trainee, link: DaemonLink, loss: Loss | None = None) -> None:
         self.manifest: Manifest | None = None
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
-        self._bundle, self._link, self.intake = bundle, link, Intake(bundle, trainee, loss)
+        self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
+        self._bundle, self._link = bundle, link
+        self.intake = Intake(bundle, trainee, loss, self._optimizers.constraints.bounds)
         checkpoints = Checkpoints.of(bundle, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
         self._effort = Effort(bundle.plan, trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
-        self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
         self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loss)
         self._passes: Generator[Any, None, None] | None = None
         self._pass_batches, self._pid = 0, os.getpid()
@@ -290,6 +291,7 @@ class Run(Recording):
             self._is_skipped, self._check_at_s = False, 0.0  # the weights may be why
         else:
             self._trainee.steps += 1
+            self._trainee.size.count()
         if self.ends_update:
             self._trainee.feed.updates += 1
             self._owes_mixer = True
@@ -392,7 +394,8 @@ class Run(Recording):
         if self._reporter.state not in ("training", "fetching_model"):
             return None
         seen_rows = self.steps * self._plan.training.batch_size
-        if not self._trainee.mixer.lacks_model and seen_rows and not self._plan.training.hides(seen_rows):
+        is_early = self._trainee.may_show_a_row or (seen_rows and not self._plan.training.hides(seen_rows))
+        if is_early and not self._trainee.mixer.lacks_model:
             return None
         if not (self._checked or self._ensure_sound()):
             return None

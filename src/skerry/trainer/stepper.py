@@ -8,11 +8,13 @@ from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
 from skerry.data.skipping import without_locals
+from skerry.errors import RunFailed
 from skerry.learning.recipe import Recipe
 from skerry.trainer.buffer_undo import BufferUndo
 from skerry.trainer.gradients import GradientMean
 
 MOST_ERRORS_IN_A_ROW = 4  # of batches; past this, the trainer fails and is started again
+MOST_NOT_FINITE = 128  # likewise, of batches that were drawn at random and had no finite row, on finite weights
 NOT_FINITE = "its loss or its gradient is NaN or infinite"
 
 
@@ -23,7 +25,7 @@ class Stepper:
         self.mean = GradientMean(model.parameters())
         self._model, self._recipe, self._data = model, recipe, data
         self._buffers = BufferUndo(model, changing)
-        self._errors_in_a_row = 0
+        self._errors_in_a_row = self._not_finite_in_a_row = 0
 
     def add(self, indexes: Tensor | None, batch: Any) -> float | None:
         """Add the batch's gradient to the mean, and return its loss. None means that none of it could be used."""
@@ -36,6 +38,10 @@ class Stepper:
         self._errors_in_a_row = self._errors_in_a_row + 1 if isinstance(outcome, Exception) else 0
         if isinstance(outcome, Exception) and self._errors_in_a_row >= MOST_ERRORS_IN_A_ROW:
             raise outcome
+        is_stuck = outcome == NOT_FINITE and indexes is not None and self._has_finite_weights()
+        self._not_finite_in_a_row = self._not_finite_in_a_row + 1 if is_stuck else 0
+        if self._not_finite_in_a_row >= MOST_NOT_FINITE:
+            raise RunFailed(f"for {MOST_NOT_FINITE} batches in a row, {NOT_FINITE}")
         if not isinstance(outcome, float):
             self.last_cause = outcome
         return outcome if isinstance(outcome, float) else None
@@ -43,6 +49,10 @@ class Stepper:
     def update(self, progress: float) -> None:
         if self.mean.release():
             self._recipe.update(progress)
+
+    def _has_finite_weights(self) -> bool:
+        """Others are rolled back. Masks may be infinite."""
+        return not any(weight.isnan().any() for weight in self._model.parameters())
 
     def _without_bad_rows(self, indexes: Tensor | None) -> Tensor | None:
         """None if all rows fail or none does. The fault then lies with the model, or with the batch as a whole."""

@@ -16,6 +16,7 @@ from skerry.errors import BadInput
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.plan import Plan
 from skerry.learning.gossip.mixer import Mixer
+from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.panel import Profile
 from skerry.planning.compute import site_updates
 from skerry.tasks.conversion import column_name, scalers_of, screen_of
@@ -24,8 +25,10 @@ from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
 from skerry.trainer.feed import Feed
+from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.optimizers import wrapped_by
 from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
+from skerry.trainer.projections import overwrites
 from skerry.trainer.schedules import children
 from skerry.trainer.soundness import Soundness
 from skerry.trainer.tree import flatten, unflatten
@@ -66,6 +69,7 @@ class Trainee:
         self.feed = Feed(
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
+        self.size = LoopSize(plan.training.least_rows)
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
         self._devices = _devices(model)
@@ -78,8 +82,12 @@ class Trainee:
 
     @property
     def refusal(self) -> str | None:
-        """Why the site must train no shared weight, if its readings are far from the fleet's."""
-        return self.mixer.scales.refusal
+        """Why the site must train no shared weight, if its readings are far from the fleet's, or too few."""
+        return self.mixer.scales.refusal or (self.size.problem if self.may_show_a_row else None)
+
+    @property
+    def may_show_a_row(self) -> bool:
+        return self.steps > 0 and self.size.rows is not None
 
     def notes(self) -> list[str]:
         if (first := (screen := screen_of(self.model)).first_wild) is None:
@@ -133,6 +141,7 @@ class Trainee:
             "mixer": None if at_cutoff else mixer.state_dict(),
             "soundness": self.soundness.scale,
             "feed": feed,
+            "rows": self.size.rows,
             "habits": self.habits and self.habits.state_dict(),
             "readings": [each.state_dict() for each in self._readings()],
             "loop": {"random": random or random_state(), "extra": self._extra_state()},
@@ -141,15 +150,22 @@ class Trainee:
         return Checkpoint(label, state_of(self.model), flatten(rest))
 
     def check_state(self) -> None:
-        """Raises `BadInput` for what no checkpoint could hold. An optimizer has no state before its first update."""
+        """Raises `BadInput` for what no checkpoint could hold, or no peer change. Call it after an update."""
         unflatten(flatten([self._optimizer.state_dict(), self._extra_state()]))
+        for optimizer in self.optimizers if self._plan.gossip.rounds or self._plan.align else ():
+            if not isinstance(optimizer, FleetSGD) and overwrites(optimizer):
+                raise BadInput(
+                    f"{type(optimizer).__name__} computes the weights from its own state, and so would undo all that "
+                    "comes from other sites. If it keeps master copies, train in float32 under torch.autocast, or "
+                    "begin its step with master.add_(weight - master.to(weight.dtype))."
+                )
 
     def check_buffers(self) -> None:
         check_buffers(self._plan, self.model, self._initial)
 
     def resume(self, checkpoint: Checkpoint) -> None:
         rest = self._load(checkpoint)
-        self.has_frozen = not rest.get("mixer")
+        self.has_frozen, self.size.rows = not rest.get("mixer"), rest.get("rows")
         if rest:
             self.feed.load_state_dict(rest["feed"])
             for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
@@ -227,6 +243,8 @@ class Trainee:
         self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:
             return {}
+        if checkpoint.label.refused == self.size.problem:  # more rows may follow
+            self.mixer.scales.refusal = None
         rest: dict[str, Any] = unflatten(checkpoint.rest)
         if self._plan.version == 1:  # it guessed its core, so the optimizer's state and gossip's may fit no other
             if rest["mixer"]:

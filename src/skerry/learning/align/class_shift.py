@@ -12,9 +12,10 @@ from torch import Tensor, nn
 from skerry.data.batches import Data, for_model, label_counts, shuffled
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_mix import ClassMix
-from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import class_axis
+
+LEAST_HELDOUT_ROWS = 16  # the mix of classes of fewer would tell their labels
 
 
 class ClassShift:
@@ -58,6 +59,6 @@ class ClassShift:
             axis, heldout = class_axis(self._model(*features), labels), task.site_heldout(self._site)
             if axis is not None and heldout is not None:
                 self._axis, own, wanted = axis, label_counts(data), label_counts(heldout)
-                if own is not None and wanted is not None and own.any() and wanted.sum() >= LEAST_ROWS:
+                if own is not None and wanted is not None and own.any() and wanted.sum() >= LEAST_HELDOUT_ROWS:
                     return ClassMix(own.numpy(), wanted.numpy())
         return None

@@ -15,6 +15,7 @@ from torch import Tensor, nn
 
 from skerry.formats.structure import Cut, Feed
 from skerry.tasks.tracing.recorder import Port, Recorder
+from skerry.tensors.masks import has_huge_masks
 
 
 @dataclass(frozen=True)
@@ -43,7 +44,9 @@ class Wiring:
         ends = {write.weight for sources in (*self.outputs, *self.losses) for write in sources.writes}
         tables = {write.weight for write in self.writes if write.table}
         layers = {write.weight for write in self.writes if not write.table}
-        free = set(self._trained) - self.reused - (tables & layers)
+        # Outside a core, a contribution has room only for a decay that is even, and such masks leave it none.
+        masked = {weight for weight in self._trained if has_huge_masks(weight.detach().float().cpu().numpy())}
+        free = set(self._trained) - self.reused - masked - (tables & layers)
         hidden = {write.weight for sources in self.reads.values() for write in sources.writes} & free - ends
         narrow = self._alike(hidden - tables)
         feeds = defaultdict(list)

@@ -31,8 +31,8 @@ from skerry.tasks.objective import Loss
 from skerry.tasks.undo import modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.aligning.loop_rows import WithheldBatches
-from skerry.trainer.aligning.projections import project
 from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.projections import keep_repeated, project
 from skerry.trainer.schedules import Schedules
 
 LARGEST_BREACH = 0.01  # of a tensor's norm: how far rounding may take it past the loop's constraints
@@ -161,10 +161,8 @@ class LoopGradients:
                     results.append([weight.detach().clone() for weight in weights])
             if len(results) == 2:
                 break
-        for weight, old, first, second in zip(weights, before, *results, strict=True) if len(results) == 2 else ():
-            if torch.allclose(first, second) and not torch.allclose(second, old):
-                weight.data.copy_(second)
-                self._constraints.note_found()
+        if keep_repeated(weights, results):
+            self._constraints.note_found()
         self._projects |= any([*map(project, self._loop.watch.all_optimizers)])
         self._model.zero_grad()
         self._is_unseen = False

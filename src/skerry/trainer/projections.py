@@ -1,0 +1,101 @@
+"""What a user's own optimizer does to the weights even at a rate of 0: it may project them, or overwrite them."""
+
+import copy
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+
+import torch
+from torch import Tensor
+from torch.optim import Optimizer
+
+from skerry.tasks.undo import random_state_kept
+from skerry.trainer.optimizers import wrapped_by
+
+
+def project(optimizer: Optimizer) -> bool:
+    """Returns whether a weight has moved. Call it between batches.
+
+    The optimizer takes steps at a rate of 0, with gradients of 0. A projection does the same to the same weights every
+    time, and nothing to its own result. Any other change is undone.
+    """
+    has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
+    if (_is_torchs(optimizer) and not has_hooks) or not (weights := _idling_weights(optimizer)):
+        return False
+    before = kept = _copies(weights)
+    with suppress(Exception), _state_kept(optimizer):  # it may need a closure
+        first = _idle_step(optimizer, weights, before)
+        tries = zip(first, _idle_step(optimizer, weights, before), _idle_step(optimizer, weights, first), strict=True)
+        kept = [
+            new if new.allclose(again) and new.dist(twice) <= 0.01 * new.dist(old) else old
+            for old, (new, again, twice) in zip(before, tries, strict=True)
+        ]
+    for weight, values in zip(weights, kept, strict=True):
+        weight.data.copy_(values)
+        weight.grad = None
+    return not all(map(torch.equal, kept, before))
+
+
+def overwrites(optimizer: Optimizer) -> bool:
+    """Whether it computes most weights from its own state, whatever they were, as one with master copies does."""
+    if _is_torchs(optimizer) or not (weights := _idling_weights(optimizer)):
+        return False
+    before, gradients, results = _copies(weights), [weight.grad for weight in weights], []
+    with suppress(Exception), random_state_kept():
+        for side in (1, -1):
+            with _state_kept(optimizer):
+                results.append(_idle_step(optimizer, weights, [old + side * (1 + old.abs()) for old in before]))
+    for weight, values, gradient in zip(weights, before, gradients, strict=True):
+        weight.data.copy_(values)
+        weight.grad = gradient
+    same = sum(above.numel() for above, below in zip(*results, strict=True) if above.equal(below)) if results[1:] else 0
+    return 2 * same > sum(map(torch.numel, weights))
+
+
+def keep_repeated(weights: Sequence[Tensor], results: list[list[Tensor]]) -> bool:
+    """Takes the values that two tries from the present weights both gave. Returns whether a weight has moved."""
+    has_moved = False
+    for weight, first, second in zip(weights, *results, strict=True) if len(results) == 2 else ():
+        if torch.allclose(first, second) and not torch.allclose(second, weight):
+            weight.data.copy_(second)
+            has_moved = True
+    return has_moved
+
+
+def _is_torchs(optimizer: Optimizer) -> bool:
+    return type(optimizer).step.__module__.startswith("torch.optim.")
+
+
+def _idling_weights(optimizer: Optimizer) -> list[Tensor]:
+    """None if it cannot be made to step at a rate of 0."""
+    if wrapped_by(optimizer) or not all("lr" in group for group in optimizer.param_groups):
+        return []
+    return [weight for group in optimizer.param_groups for weight in group["params"] if weight.requires_grad]
+
+
+def _idle_step(optimizer: Optimizer, weights: list[Tensor], start: list[Tensor]) -> list[Tensor]:
+    for group in optimizer.param_groups:
+        group["lr"] = 0.0
+    for weight, values in zip(weights, start, strict=True):
+        weight.data.copy_(values)
+        weight.grad = torch.zeros_like(weight)
+    optimizer.step()
+    return _copies(weights)
+
+
+@contextmanager
+def _state_kept(optimizer: Optimizer) -> Iterator[None]:
+    state, groups = dict(optimizer.state), [dict(group) for group in optimizer.param_groups]
+    attributes = dict(vars(optimizer))
+    optimizer.state.update({weight: copy.deepcopy(each) for weight, each in state.items()})
+    try:
+        yield
+    finally:
+        vars(optimizer).update(attributes)
+        optimizer.state.clear()
+        optimizer.state.update(state)
+        for group, settings in zip(optimizer.param_groups, groups, strict=True):
+            group.update(settings)
+
+
+def _copies(weights: Iterable[Tensor]) -> list[Tensor]:
+    return [weight.detach().clone() for weight in weights]

@@ -1,0 +1,88 @@
+"""A loop whose work the fleet would lose or spoil is refused at its start, and its sound neighbours are not."""
+
+import pytest
+import torch
+from torch import nn
+
+import skerry
+from skerry.errors import BadInput
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.initial import site_task
+from tests.trainer.lone_site import LoneSite
+from tests.trainer.test_loop_habits import Averaging, Projected
+
+TASK = """
+import torch
+
+def build_model():
+    return torch.nn.Linear(4, 1, bias={bias})
+
+def site_data(site):
+    x = torch.randn(640, 4, generator=torch.Generator().manual_seed(0))
+    return {spread} * (x + 1), {spread} * (x[:, :1] - x[:, 1:2])
+"""
+
+
+def train(folder, monkeypatch, *, kind=torch.optim.Adam, after=lambda _: None, bias=True, spread=300):
+    (folder / "task.py").write_text(TASK.format(bias=bias, spread=spread))
+    site = LoneSite(folder, monkeypatch, folder / "task.py", steps=400)
+    task, site.stop_at = site_task(site.bundle), 40
+    model, rows = task.build_model(), task._module.site_data(None)
+    optimizer, batches = kind(model.parameters()), list(zip(*(part.split(16) for part in rows), strict=True))
+    with skerry.join(site.bundle, model, optimizer, rows=640) as run:
+        for features, targets in run.batches(batches):
+            optimizer.zero_grad()
+            nn.functional.mse_loss(model(features), targets).backward()
+            optimizer.step()
+            after(model.weight.data)
+
+
+class Master(Projected):
+    def moved(self, weight, values):
+        master = self.state[weight].setdefault("master", weight.data.clone())
+        return master.add_(values - weight.data)
+
+
+class Following(Master):
+    def moved(self, weight, values):
+        if (master := self.state[weight].get("master")) is not None:
+            master.add_(weight.data - master.to(weight.dtype))
+        return super().moved(weight, values)
+
+
+def test_an_optimizer_that_overwrites_the_weights_with_its_own_copy_is_refused(tmp_path, monkeypatch):
+    with pytest.raises(BadInput, match="Master computes the weights from its own state"):
+        train(tmp_path, monkeypatch, kind=Master, spread=1)
+
+
+@pytest.mark.parametrize("kind", [Following, Projected, Averaging])
+def test_an_optimizer_that_goes_on_from_the_weights_is_not(tmp_path, monkeypatch, kind):
+    with pytest.raises(Stopped):
+        train(tmp_path, monkeypatch, kind=kind, spread=1)
+
+
+HABITS = {
+    "a sum of 1": lambda weight: weight.div_(weight.abs_().sum()),
+    "a clamp": lambda weight: weight.clamp_(-0.01, 0.01),
+    "a length": lambda weight: weight.renorm_(2, 0, 0.01),
+    "signs": lambda weight: weight.clamp_(min=0),
+    "a mask": lambda weight: weight[:, 2].zero_(),
+    "decay": lambda weight: weight.mul_(0.999),
+    "noise": lambda weight: weight.add_(torch.randn_like(weight), alpha=1e-3),
+}
+
+
+@pytest.mark.parametrize(
+    ("habit", "bias"), [("a sum of 1", True), ("a clamp", True), ("a length", True), ("a mask", False)]
+)
+def test_a_bound_that_standardising_would_break_is_refused(tmp_path, monkeypatch, habit, bias):
+    with pytest.raises(BadInput, match=r"holds weight to a bound.*standardize = false"):
+        train(tmp_path, monkeypatch, after=HABITS[habit], bias=bias)
+
+
+@pytest.mark.parametrize(
+    ("habit", "spread"), [("signs", 300), ("a mask", 300), ("decay", 300), ("noise", 300), ("a clamp", 1)]
+)
+def test_a_habit_that_outlasts_standardising_is_not(tmp_path, monkeypatch, habit, spread):
+    with pytest.raises(Stopped):
+        train(tmp_path, monkeypatch, after=HABITS[habit], spread=spread)
