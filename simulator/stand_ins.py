@@ -166,7 +166,8 @@ class StandInLearner:
         self._layout, self._site, self._steps, self._freeze_s = layout, site, steps, freeze_s
         self._disk, self._publish, self.loss = disk, publish, loss
         self.may_align = False  # until its trainer has started
-        self.is_trainer_lost = False  # a broken one only ever seems to be starting
+        self.is_trainer_starting = bool(steps)
+        self.is_trainer_lost = False  # of a broken one nothing is known
         self.gradient_s = freeze_s / 4
         self.heard: list[int] = []  # for each pass that it applied, the fewest sites in any slice
         self._is_scoring = False
@@ -175,7 +176,7 @@ class StandInLearner:
     async def start_trainer(self, delay_s: float) -> None:
         """A broken one never gets that far."""
         await (asyncio.sleep(delay_s) if self._steps else asyncio.Future())
-        self.may_align = True
+        self.may_align, self.is_trainer_starting = True, False
         self.has_trainer.set()
 
     async def freeze(self) -> Trained:

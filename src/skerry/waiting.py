@@ -15,6 +15,26 @@ def now() -> float:
     return asyncio.get_running_loop().time()
 
 
+class AwakeClock:
+    """Seconds for which this process has run, to judge others by. Beside `run`, a pause counts for two ticks."""
+
+    def __init__(self, tick_s: float, clock: Callable[[], float] = now) -> None:
+        self._tick_s, self._clock = tick_s, clock
+        self._paused_s, self._stops_at = 0.0, math.inf
+
+    def __call__(self) -> float:
+        return min(self._clock(), self._stops_at) - self._paused_s
+
+    async def run(self) -> None:
+        try:
+            while True:
+                self._stops_at = self._clock() + 2 * self._tick_s
+                await asyncio.sleep(self._tick_s)
+                self._paused_s += max(0, self._clock() - self._stops_at)
+        finally:
+            self._stops_at = math.inf
+
+
 class Signal:
     """Wakes whoever waits for some state to change. Waiters look at the state again themselves."""
 

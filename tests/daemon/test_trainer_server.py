@@ -69,6 +69,28 @@ def test_a_trainer_is_lost_once_it_has_left_hung_or_stayed_away(last_state, is_t
     assert asyncio.run(ask()) is is_lost
 
 
+def test_a_trainer_is_not_lost_for_having_slept_with_its_machine(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 1000.0)
+    monkeypatch.setattr("skerry.daemon.trainer_server.time", clock)
+
+    async def wake():
+        server = TrainerServer(PLAN, lambda *_, **__: None, TrainerStatus(), lambda: None)
+        ours, trainers = socket.socketpair()
+        work = server.awake_s.run(), server.serve(*await asyncio.open_unix_connection(sock=ours))
+        ticking, serving = map(asyncio.create_task, work)
+        with trainers:
+            for message in (messages.Attach(PLAN.digest), messages.Report(TrainerStatus(state="aligning"))):
+                trainers.sendall(messages.frame(message))
+            await server.wait_for(lambda: server.status.state == "aligning", None)
+            clock.monotonic = lambda: 1000.0 + 3600
+            seen = server.status.state, server.is_lost
+        await serving
+        ticking.cancel()
+        return seen
+
+    assert asyncio.run(wake()) == ("aligning", False)
+
+
 def test_a_trainer_that_starts_after_the_cutoff_leaves_the_figures_of_training():
     figures = {"steps": 9, "exchanges": 64, "loss": 0.5, "drift": 0.1, "accuracy": 97.0, "rollbacks": 1}
 

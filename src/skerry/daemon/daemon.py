@@ -153,6 +153,7 @@ class Daemon:
         site, beside = tasks.spawn(self.site.run()), tasks.spawn(companion(self))
         for chore in (self._status_writer.keep_current(self.snapshot), self._train_and_gossip(), self._announce_end()):
             tasks.spawn(chore)
+        tasks.spawn(self.trainer.awake_s.run())
         tasks.spawn(self.parent.obtain(self.site.caught_up))
         for disk in self._disks:
             tasks.spawn(disk.failure())

@@ -39,6 +39,10 @@ class FolderLearner:
         return self._trainer.attached and self._trainer.status.state in (*ACTIVE, *WRITING, "stalled")
 
     @property
+    def is_trainer_starting(self) -> bool:
+        return self._trainer.has_process and not self._trainer.attached
+
+    @property
     def is_trainer_lost(self) -> bool:
         return self._trainer.is_lost
 

@@ -89,6 +89,7 @@ class Supervisor:
         pids: list[int] = []
         job, trainer = asyncio.ensure_future(in_process("train", daemon.bundle, pids.append)), daemon.trainer
         timeouts = used_s = 0.0  # counted, not timed, because the whole machine may have been asleep
+        trainer.has_process = True
         try:
             while timeouts < most_timeouts:
                 await asyncio.wait([job], timeout=trainer.patience_s)
@@ -100,6 +101,6 @@ class Supervisor:
                 timeouts = timeouts + 1 if state == "stalled" else timeouts + BUSY_TIMEOUT if state in AWAY else 0
             return HUNG
         finally:
-            trainer.is_idle = False
+            trainer.has_process = trainer.is_idle = False
             job.cancel()
             await asyncio.wait([job])

@@ -19,7 +19,7 @@ from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.withheld import Withheld
 from skerry.merge.align.trainer_port import Offer, TrainerPort
-from skerry.waiting import Signal, until
+from skerry.waiting import AwakeClock, Signal, until
 
 ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training", "aligning")
 WRITING: tuple[TrainerState, ...] = ("stopping", "freezing")
@@ -27,6 +27,7 @@ AWAY: tuple[TrainerState, ...] = ("absent", "failed", "stopped")
 UNSAVED: tuple[TrainerState, ...] = ("fetching_model", "training", *WRITING)
 LEAST_PATIENCE_S = 10.0  # several times the gap between a trainer's reports
 CLOCK_TOLERANCE_S = 0.05
+TICK_S = 1.0
 DISMISSAL_S = 100.0  # for ending a step and writing a checkpoint, within what the unit allows
 COMEBACK_S = 180.0  # how long a trainer in trouble is expected back
 HUNG_STEP_S = 60.0  # or one that is still in a step from before the cutoff
@@ -40,6 +41,8 @@ class TrainerServer:
     def __init__(self, plan: Plan, emit: Emit, last_status: TrainerStatus, on_report: Callable[[], None]) -> None:
         self.visits = 0  # how many trainers have attached
         self.dismissed = False
+        self.awake_s = AwakeClock(TICK_S, lambda: time.monotonic())  # a trainer sleeps with its machine
+        self.has_process = False  # the supervisor runs one, and watches it
         self.is_idle = False  # the trainer's process has lately used no processor time
         self.align_port: TrainerPort | None = None
         self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
@@ -47,7 +50,7 @@ class TrainerServer:
         self._clock = messages.Clock(math.inf, plan.cutoff_s)
         self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
         self._trainer: asyncio.StreamWriter | None = None
-        self._heard_at_s = time.monotonic()
+        self._heard_at_s = self.awake_s()
         self._first_failed_at_s = math.inf  # since the last step, gradient or score that a trainer gave
         self._standing: dict[type, messages.FromDaemon] = {}
         self._turns: dict[int, asyncio.Future[bytes | None]] = {}
@@ -55,7 +58,7 @@ class TrainerServer:
 
     @property
     def status(self) -> TrainerStatus:
-        silent_s = time.monotonic() - self._heard_at_s
+        silent_s = self.awake_s() - self._heard_at_s
         if self._status.state in ACTIVE and silent_s > self.patience_s:
             return replace(self._status, state="stalled", problem=f"the trainer has been silent for {silent_s:.0f} s")
         if self._status.state in AWAY and self.is_idle:
@@ -69,11 +72,11 @@ class TrainerServer:
     @property
     def is_lost(self) -> bool:
         """A trainer that is busy starting is not, however long it takes. Any other trouble must have lasted a while."""
-        state, silent_s = self.status.state, time.monotonic() - self._heard_at_s
+        state, silent_s = self.status.state, self.awake_s() - self._heard_at_s
         if state == "stalled":
             return silent_s > self.patience_s + (HUNG_STEP_S if self._status.state == "training" else COMEBACK_S)
         if state == "failed":
-            return time.monotonic() - self._first_failed_at_s > COMEBACK_S
+            return self.awake_s() - self._first_failed_at_s > COMEBACK_S
         has_left = self.visits > 0 and not self.attached
         return has_left and (state == "done" or silent_s > COMEBACK_S)  # SIGTERM also comes before a restart
 
@@ -118,7 +121,7 @@ class TrainerServer:
         await self.wait_for(lambda: not self.attached or self.status.state == "stalled", self.patience_s)
 
     def record_failure(self, problem: str) -> None:
-        self._first_failed_at_s = min(self._first_failed_at_s, time.monotonic())
+        self._first_failed_at_s = min(self._first_failed_at_s, self.awake_s())
         if (self._status.state, self._status.problem) != ("failed", problem):
             self._update(replace(self._status, state="failed", problem=problem))
 
@@ -171,7 +174,7 @@ class TrainerServer:
     def _attach(self, writer: asyncio.StreamWriter) -> None:
         self.hang_up()
         self._end_exchange()
-        self._trainer, self._heard_at_s = writer, time.monotonic()
+        self._trainer, self._heard_at_s = writer, self.awake_s()
         self.visits += 1
         self._changed.fire()
         for message in (messages.Welcome(), *self._standing.values()):
@@ -190,7 +193,7 @@ class TrainerServer:
         self._changed.fire()
 
     def _handle(self, message: messages.FromTrainer) -> None:
-        self._heard_at_s = time.monotonic()
+        self._heard_at_s = self.awake_s()
         match message:
             case messages.Report(status):
                 self.is_idle = False

@@ -35,6 +35,10 @@ class Learner(Protocol):
         """Whether a trainer is there to take part in aligning, as far as the daemon can tell."""
 
     @property
+    def is_trainer_starting(self) -> bool:
+        """Whether one is known to be on its way. That ends, since a start that hangs is broken off."""
+
+    @property
     def is_trainer_lost(self) -> bool:
         """Whether it has left, hangs or keeps failing, so that nobody should wait for it. It may yet come back."""
 

@@ -49,6 +49,7 @@ class Part:
         self._least_room_bytes, self.began_at = 0, -math.inf
         self._context, self._schedule = context, schedule
         self._excluded: Container[int] = ()
+        self._missed_at: dict[int, float] = {}  # when a turn first lacked each, since it was last heard
         self.has_average = self.is_leaving = False
         self.is_closing = False  # by the observer's order
         self.changed = Signal()
@@ -59,13 +60,15 @@ class Part:
         self.changed.fire()
 
     def awaited_until(self, site: int) -> float:
-        """A restart forgets who was heard. But a site that is not in the average was gone before aligning began.
+        """A site is awaited from when it is missed, since an outage or an idle cell says nothing about it.
 
-        It has had one wait, so a second takes only time that the plan has to spare.
+        One that is not in the average has had one wait, so a second takes only time that the plan has to spare.
         """
         schedule, heard_at = self._schedule, self._context.peers.heard_at(site, -math.inf)
         if site not in self._excluded or heard_at > self.began_at:
-            return max(heard_at, self.began_at) + min(REBOOT_S, 2 * schedule.duration_s)
+            if self._missed_at.get(site, -math.inf) <= max(heard_at, self.began_at):
+                self._missed_at[site] = now()
+            return self._missed_at[site] + min(REBOOT_S, 2 * schedule.duration_s)
         if heard_at > -math.inf:
             heard_at = max(heard_at, self._context.health.down_since.get(site, heard_at))
         return heard_at + min(REBOOT_S, schedule.duration_s - schedule.expected_s)

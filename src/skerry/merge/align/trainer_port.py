@@ -3,6 +3,8 @@
 The trainer says where it stands, and the answer says what to do next. It follows a turn's log at its own pace. One that
 is restarted begins again from the hand-over, and one that is behind is asked for no gradients until it has caught up.
 The daemon relays whether or not it has a trainer.
+
+A trainer's silence counts only while it owes an answer and the site runs, so no outage makes it seem gone.
 """
 
 from collections.abc import Awaitable, Callable
@@ -16,11 +18,12 @@ from skerry.formats.withheld import Withheld
 from skerry.merge.align.log import Log
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner
-from skerry.waiting import Signal, change, now, until
+from skerry.waiting import AwakeClock, Signal, change, now, until
 
 LOOK_EVERY_S = 0.25  # at whether the trainer is still there
+TICK_S = 10.0
 NEAR_PASSES = 3
-MOST_BEGINNINGS = 4  # of one turn: a trainer that keeps failing in it is waited for no longer
+MOST_BEGINNINGS = 4  # of one turn: after more, a trainer is waited for only while it gets further than ever
 ATTACHED_PATIENCE = 4  # a trainer that shows signs of life is given this many times as long as one that is not there
 
 
@@ -85,9 +88,14 @@ class Work:
     had_last_pass: bool = False
     is_over: bool = False  # wherever its log ends
     beginnings: int = 0
+    furthest: int = 0  # the most passes that a trainer has applied
     misses: int = 0
     excused_until: int = 0  # no earlier pass waits for it
     result: tuple[bytes, Result] | None = None  # with the lineage that it was made from
+
+    @property
+    def has_ended(self) -> bool:
+        return self.is_over or self.log.end.progress >= 1
 
     def wants(self, passes: int) -> bool:
         """Whether addends are worth computing after so many passes."""
@@ -100,7 +108,10 @@ class TrainerPort:
         self._site, self._chunks, self._trainer, self._starting_s = site, chunks, trainer, starting_s
         self._work: Work | None = None
         self._offer = Offer()
-        self._stirred_at: float | None = None
+        self.awake_s = AwakeClock(TICK_S)
+        self._stirred_at: float | None = None  # by that clock
+        self._exchanges = 0  # that are open, so the trainer waits for the daemon
+        self._has_given_up = False  # on this turn
         self._question: Score | None = None
         self._scores: tuple[Score, Withheld] | None = None
         self._asked: Score | None = None
@@ -113,9 +124,9 @@ class TrainerPort:
         return self._offer.report if self._work and self._offer.tag == self._work.tag else None
 
     def give(self, work: Work | None) -> None:
-        self._work = work
+        self._work, self._has_given_up = work, False
         if self._stirred_at is None or self._trainer.may_align:
-            self._stirred_at = now()
+            self._stirred_at = self.awake_s()
         self.changed.fire()
 
     async def score(self, correction: list[bytes] | None, adjusts: bool) -> Withheld:
@@ -131,8 +142,22 @@ class TrainerPort:
 
     async def exchange(self, offer: Offer) -> Order:
         """Cancel it if the trainer goes away."""
+        work, came_at = self._work, self.awake_s()
+        passes = offer.passes if work and offer.tag == work.tag else 0
+        if not work or work.beginnings <= MOST_BEGINNINGS or passes > work.furthest:
+            self._stirred_at = came_at
+        if work:
+            work.furthest = max(work.furthest, passes)
+        self._exchanges += 1
+        try:
+            return await self._answer(offer)
+        finally:
+            self._exchanges -= 1
+            if self._stirred_at is not None:
+                self._stirred_at = min(self.awake_s(), self._stirred_at + self.awake_s() - came_at)
+
+    async def _answer(self, offer: Offer) -> Order:
         work = self._work
-        self._stirred_at = self._stirred_at if work and work.beginnings > MOST_BEGINNINGS else now()
         if offer.scores and self._asked:
             self._scores = self._asked, offer.scores
             self._question = None if self._question is self._asked else self._question
@@ -172,8 +197,12 @@ class TrainerPort:
 
     def may_come(self) -> bool:
         """Whether a trainer is at work, or may yet be starting."""
-        patience_s = self._starting_s * (ATTACHED_PATIENCE if self._trainer.may_align else 1)
-        return not self._trainer.is_trainer_lost and (self._stirred_at is None or now() < self._stirred_at + patience_s)
+        trainer, keeps_failing = self._trainer, self._work and self._work.beginnings > MOST_BEGINNINGS
+        if trainer.is_trainer_lost or self._has_given_up:
+            return False
+        if self._exchanges or self._stirred_at is None or (trainer.is_trainer_starting and not keeps_failing):
+            return True
+        return self.awake_s() < self._stirred_at + self._starting_s * (ATTACHED_PATIENCE if trainer.may_align else 1)
 
     async def offer(self, timeout_s: float) -> Offer | None:
         """Waits only for a trainer that is close behind, and ever more rarely if it is late."""
@@ -195,10 +224,10 @@ class TrainerPort:
             return self._question or (None if offer.tag is None or offer.handover else Rest())
         log = work.log
         if offer.tag != work.tag or not log.has_applied(offer.passes, offer.lineage):
-            return None if self.result() else await self._begin(work)
+            return None if self.result() and work.has_ended else await self._begin(work)
         if offer.passes < log.end.passes:
             return await (self._begin(work) if offer.handover else self._totals(work, offer))
-        return End() if (work.is_over or log.end.progress >= 1) and offer.passes and not offer.handover else None
+        return End() if work.has_ended and offer.passes and not offer.handover else None
 
     async def _begin(self, work: Work) -> Order:
         correction, state = [await self._chunks.read(name) if name else [] for name in work.names]
@@ -230,5 +259,5 @@ class TrainerPort:
 
     def _give_up(self, work: Work) -> Rest:
         if self._work is work:
-            self._work, self._stirred_at = None, -self._starting_s * ATTACHED_PATIENCE
+            self._work, self._has_given_up = None, True
         return Rest()

@@ -22,7 +22,7 @@ from skerry.formats.status import Waiting
 from skerry.merge.align.attendance import REBOOT_S, Part
 from skerry.merge.align.batons import Batons
 from skerry.merge.align.rounds import Rounds
-from skerry.waiting import Backoff, now, until
+from skerry.waiting import AwakeClock, Backoff, now, until
 
 WITNESSES = 6  # members, spread over its regions, that must all fail before a cell counts as dark
 LOOKS_A_TURN = 4
@@ -38,9 +38,12 @@ class Finding:
 
 
 class Watch:
-    def __init__(self, context: Context, batons: Batons, part: Part, is_lost: Callable[[], bool]) -> None:
+    def __init__(
+        self, context: Context, batons: Batons, part: Part, awake_s: AwakeClock, is_lost: Callable[[], bool]
+    ) -> None:
         """`is_lost` says that the site cannot get the hand-over from anybody."""
         self._context, self._batons, self._part, self._is_lost = context, batons, part, is_lost
+        self._awake_s = awake_s
         self._cell, self._cells = context.topology.cell_of(context.me), len(context.topology.cells)
         assert context.plan.align
         # Among many cells a skipped one is hardly missed, and makes up for it later. Among three it is worth a wait.
@@ -57,7 +60,7 @@ class Watch:
         order = [cell for cell in rotated(range(self._cells), baton.turn.cells[-1] + 1) if cell not in baton.dark]
         distance = 0 if rounds else order.index(self._cell) if self._cell in order else self._cells
         waits = Backoff(period_s, context.random, growth=1.0 if rounds else 2.0 if distance else 1.2)
-        troubled_at = now()
+        due_at = math.inf  # for a dark cell
         await self._sleep(LATE * usual_s + distance * period_s if distance else waits.delay_s())
         while True:
             finding = await self._look(baton, rounds, max(REBOOT_S, STUCK * usual_s))
@@ -65,11 +68,13 @@ class Watch:
                 return finding
             if rounds and not self.waiting:
                 waits = Backoff(period_s, context.random)  # its looks cost nothing meanwhile
-            troubled_at = troubled_at if finding else now()  # an outage of the majority does not count
-            is_due = finding and (not finding.dark or self._part.is_closing or now() >= troubled_at + self._grace_s)
+            # Its grace begins with the first finding, so no outage counts, and ends with the look that confirms one.
+            awake_s = self._awake_s()
+            due_at = min(due_at, awake_s + self._grace_s - period_s) if finding else math.inf
+            is_due = finding and (not finding.dark or self._part.is_closing or awake_s >= due_at)
             if found := finding if is_due else None:
                 self._warn(found.dark)
-            due_s = max(period_s, troubled_at + self._grace_s - now()) if finding else math.inf
+            due_s = max(period_s, due_at - awake_s)
             if await self._sleep(period_s if found else min(due_s, waits.delay_s())):
                 waits.reset()
 
@@ -129,9 +134,10 @@ class Watch:
         if not (rounds and is_stalled):
             return None
         seen = context.peers.recovered_at, len(rounds.log), sum(each.rounds for each in (*nearby, *lit) if each)
-        _, since = self._standstill = before if before and before[0] == seen else (seen, now())
-        self.is_stuck = now() - since > stuck_s / 2
-        return Finding((), baton.handover, is_hopeless=True) if now() - since > stuck_s else None
+        _, since = self._standstill = before if before and before[0] == seen else (seen, self._awake_s())
+        stood_s = self._awake_s() - since
+        self.is_stuck = stood_s > stuck_s / 2
+        return Finding((), baton.handover, is_hopeless=True) if stood_s > stuck_s else None
 
     async def _sight(self, cell: int) -> Sight | None:
         """From a member that finds its cell able to work. The site's counterpart is asked first, and then strangers."""
