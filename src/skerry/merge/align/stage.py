@@ -72,7 +72,8 @@ class Align:
         self.trainer = TrainerPort(context.me, chunks, trainer, max(LEAST_STARTING_S, context.plan.merge.grace_s))
         self.batons = Batons(context, store, steering.first_baton(self._plan, self._cells), self._sight)
         self._setting = Setting(context, schedule, member, offload, self._part, self.batons.left, self._next_baton)
-        self._watch = Watch(context, self.batons, self._part, self.trainer.awake_s, lambda: self._blockers() is not None)
+        awake_s = self.trainer.awake_s
+        self._watch = Watch(context, self.batons, self._part, awake_s, lambda: self._blockers() is not None)
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None
         self._slowness: float | None = None  # of its last passes, against the plan

@@ -26,7 +26,7 @@ from skerry.errors import RunFailed
 from skerry.formats.plan import LinkPlan
 from skerry.net.sockets.kernel import TCP_SAVE_SYN, Address, new_socket, plain_address, syn_had_payload
 from skerry.net.sockets.pauses import VISIT_BYTES, Pauses
-from skerry.net.sockets.steering import TOKEN_BYTES, Door, Instruction, always, is_visiting, sorting, steer
+from skerry.net.sockets.steering import TOKEN_BYTES, Door, Instruction, always, fingerprint, is_visiting, sorting, steer
 
 _BACKLOG = 128
 _MOST_MET = 64
@@ -69,8 +69,11 @@ class Listener:
         _remember(self._met, str(plain_address(host)))
 
     def note_stranger(self, host: str) -> None:
+        """Every address that the kernel would take for this one loses the fleet's door."""
+        word = fingerprint(host, self._token)
         for known in (self._neighbours, self._met):
-            known.pop(str(plain_address(host)), None)
+            for each in [each for each in known if fingerprint(each, self._token) == word]:
+                del known[each]
 
     def review(self) -> None:
         """Let in everyone, only the fleet, or nobody, as the budget allows."""

@@ -2,6 +2,9 @@
 
 It is classic BPF (the kernel's Documentation/networking/filter.rst), and needs no privilege. Offset 0 is the SYN's
 payload, which from a dialler of the fleet is the preamble. A SYN that is sent again has no payload.
+
+The kernel takes only a short program, so it compares one word for each address. For IPv6 that is a hash, keyed by the
+token.
 """
 
 import ctypes
@@ -22,6 +25,7 @@ Caller = tuple[str, int | None]  # an address, and a claim; None stands for any
 _SO_ATTACH_REUSEPORT_CBPF = 51
 _LOAD_BYTE, _LOAD_WORD, _LOAD_LENGTH, _STORE, _RECALL = 0x30, 0x20, 0x80, 0x02, 0x60
 _SET_X, _COPY_TO_X, _COPY_FROM_X = 0x01, 0x07, 0x87
+_XOR_X, _MULTIPLY, _SHIFT_RIGHT = 0xAC, 0x24, 0x74
 _SKIP, _IF_EQUAL, _IF_AT_LEAST, _IF_ANY_BIT, _RETURN = 0x05, 0x15, 0x35, 0x45, 0x06
 _IP_HEADER = 2**32 - 0x100000
 _NO_CLAIM = 2**31 - 1
@@ -45,17 +49,17 @@ def is_visiting(claim: int | None) -> bool:
 
 def sorting(token: bytes, paused: Iterable[Caller], known: Iterable[str], others: Door) -> list[Instruction]:
     """A paused caller goes nowhere, nor does a SYN from its address without the token, which may be the same one's."""
-    program = [*_source_to_memory(), *_claim_to_x(token)]
+    program = [*_source_to_memory(token), *_claim_to_x(token)]
     for host, claim in paused:
         if claim is None:
-            program += [(_RECALL, 0, 0, 0), (_IF_EQUAL, 0, 1, _last_word(host))]
+            program += [(_RECALL, 0, 0, 0), (_IF_EQUAL, 0, 1, fingerprint(host, token))]
         else:
-            program += [(_RECALL, 0, 0, 0), (_IF_EQUAL, 0, 4, _last_word(host)), (_COPY_FROM_X, 0, 0, 0)]
+            program += [(_RECALL, 0, 0, 0), (_IF_EQUAL, 0, 4, fingerprint(host, token)), (_COPY_FROM_X, 0, 0, 0)]
             program += [(_IF_EQUAL, 1, 0, claim % 2**32), (_IF_EQUAL, 0, 1, _NO_CLAIM)]
         program += always(Door.NOWHERE)
     program += [(_COPY_FROM_X, 0, 0, 0), (_IF_EQUAL, 1, 0, _NO_CLAIM), *always(Door.FLEET), (_RECALL, 0, 0, 0)]
     for host in known:
-        program += [(_IF_EQUAL, 0, 1, _last_word(host)), *always(Door.FLEET)]
+        program += [(_IF_EQUAL, 0, 1, fingerprint(host, token)), *always(Door.FLEET)]
     return program + always(others)
 
 
@@ -66,10 +70,25 @@ def steer(sock: socket.socket, program: list[Instruction]) -> None:
     )
 
 
-def _source_to_memory() -> list[Instruction]:
+def fingerprint(host: str, token: bytes) -> int:
+    """The word that `_source_to_memory` makes of an address."""
+    if (address := plain_address(host)).version == 4:
+        return int(address)
+    mixed, factor = _hash_key(token)
+    for (word,) in struct.iter_unpack(">I", address.packed):
+        mixed = (mixed ^ word) * factor % 2**32
+        mixed ^= mixed >> 16
+    return mixed
+
+
+def _source_to_memory(token: bytes) -> list[Instruction]:
+    seed, factor = _hash_key(token)
+    mix = [(_SET_X, 0, 0, seed)]
+    for offset in range(8, 24, 4):
+        mix += [(_LOAD_WORD, 0, 0, _IP_HEADER + offset), (_XOR_X, 0, 0, 0), (_MULTIPLY, 0, 0, factor)]
+        mix += [(_COPY_TO_X, 0, 0, 0), (_SHIFT_RIGHT, 0, 0, 16), (_XOR_X, 0, 0, 0), (_COPY_TO_X, 0, 0, 0)]
     is_ipv6 = [(_LOAD_BYTE, 0, 0, _IP_HEADER), (_IF_ANY_BIT, 2, 0, 0x20)]
-    load = [(_LOAD_WORD, 0, 0, _IP_HEADER + 12), (_SKIP, 0, 0, 1), (_LOAD_WORD, 0, 0, _IP_HEADER + 20)]
-    return [*is_ipv6, *load, (_STORE, 0, 0, 0)]
+    return [*is_ipv6, (_LOAD_WORD, 0, 0, _IP_HEADER + 12), (_SKIP, 0, 0, len(mix)), *mix, (_STORE, 0, 0, 0)]
 
 
 def _claim_to_x(token: bytes) -> list[Instruction]:
@@ -87,5 +106,6 @@ def _claim_to_x(token: bytes) -> list[Instruction]:
     ]
 
 
-def _last_word(host: str) -> int:
-    return int(plain_address(host)) % 2**32
+def _hash_key(token: bytes) -> tuple[int, int]:
+    seed, factor = struct.unpack(">II", token)
+    return seed, factor | 1
