@@ -49,7 +49,7 @@ class FolderLearner:
     async def freeze(self) -> Trained:
         """A healthy trainer stops by itself at the cutoff, and writes one last checkpoint. Any other has older ones."""
         trainer, merge = self._trainer, self._bundle.plan.merge
-        stepping = {*ACTIVE, "stalled"} - {"aligning"}  # it also looks stalled when the whole machine has just woken up
+        stepping = {*ACTIVE, "stalled"} - {"aligning"}
         await trainer.wait_for(lambda: trainer.status.state not in stepping, min(trainer.patience_s, merge.grace_s / 2))
         await trainer.wait_for(lambda: trainer.status.state not in WRITING, merge.store_deadline_s / 2)
         checkpoint = await self._last_checkpoint()

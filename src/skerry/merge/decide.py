@@ -4,11 +4,15 @@ Any value is safe to propose; Paxos sees to that. What is settled here is fairne
 majority of its cell each find it overdue on their own timers, which start at the cutoff and run only while they reach a
 quorum. So no one member's wrong clock or broken link excludes anybody.
 
+The end of an outage begins the grace period anew, and a member that flaps would do that for ever. So a site is also
+overdue once it has been unheard for two grace periods in all.
+
 There are two deadlines for storing. The first is the last moment at which the rest can still finish on time. It binds
 only a site that says itself that the fault is its own. The second leaves a sound site time to replace failed keepers.
 """
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Callable
 
@@ -25,6 +29,7 @@ from skerry.waiting import Signal, now, race, until
 
 TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
+MOST_GRACES = 2
 QUIET_TICKS = 1.5  # a site's grace period begins when it is asked, so one that has not stored is asked this often
 LATE_FACTOR = 3  # however slow the whole cell is, no site is late before this many times the median site's time
 OWN_FAULT_FACTOR = 2  # the same, for the first deadline
@@ -37,8 +42,9 @@ class Decide:
         """`is_stuck` says whether this site has failed to get its contribution onto its disk."""
         self._is_stuck = is_stuck
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
-        self._began_at = float("inf")
+        self._began_at = self._ticked_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
+        self._unheard_s: dict[int, float] = {}  # with a quorum, since a call to each failed
         self._deadline_s = self._own_fault_deadline_s = self._slow_deadline_s = float("inf")
         self._is_learning = False
         self._ticked = Signal()
@@ -60,7 +66,7 @@ class Decide:
     async def keep_time(self) -> None:
         """Counts ticks instead of reading a clock, so that time spent paused counts for nothing."""
         context, merge = self._context, self._context.plan.merge
-        self._began_at = now()
+        self._began_at = self._ticked_at = now()
         while undecided := self.undecided():
             if not context.reaches_quorum():
                 self._waited_s = 0
@@ -78,6 +84,7 @@ class Decide:
             tick_s = max(context.grace_s, self._waited_s - merge.store_deadline_s) / TICKS_PER_GRACE
             await asyncio.sleep(tick_s := tick_s * context.random.uniform(0.7, 1.3))  # or pairs would ask each other
             self._waited_s += tick_s
+            self._count_silence(tick_s)
             if self._waited_s < context.grace_s:
                 context.peers.call_roll(QUIET_TICKS * tick_s, Purpose.DECIDE, self.undecided())
             self._ticked.fire()
@@ -170,8 +177,19 @@ class Decide:
             self._voter.learn(opinion.decided)
         return opinion
 
+    def _count_silence(self, tick_s: float) -> None:
+        peers, began_at = self._context.peers, self._ticked_at
+        self._ticked_at = now()
+        for site in self.undecided():
+            if peers.heard_at(site, -math.inf) >= began_at:
+                self._unheard_s.pop(site, None)
+            elif self._context.reaches_quorum() and (site in self._unheard_s or not peers.is_up(site)):
+                self._unheard_s[site] = self._unheard_s.get(site, 0.0) + tick_s
+
     def _why_overdue(self, site: int) -> str | None:
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))
+        if not self._context.peers.is_up(site):
+            silent_s = max(silent_s, self._unheard_s.get(site, 0.0) / MOST_GRACES)
         if silent_s >= self._context.grace_for_s(site):
             return "its cell could not reach it after the cutoff"
         return TOO_LATE if self._is_late() else None
