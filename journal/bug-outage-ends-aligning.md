@@ -1,6 +1,6 @@
 # A long outage threw aligning away
 
-**Found by** an independent test of the core, on real nodes. The other timers below were found by reading, and all but two were then shown in the simulator.
+**Found by** an independent test of the core, on real nodes. The other timers below were found by reading, and all but two were then shown by a test.
 
 **How it showed.** Two sites of four were frozen or cut off for 730 s in the last pass. The fleet sealed no correction (75 in place of 89.8), and said
 "no trainer took part in turn 1". No trainer had failed.
