@@ -8,7 +8,7 @@ from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
 from skerry.budget.meter import Purpose
 from skerry.formats.status import Waiting
-from tests.simulator.telling import DAY_S, status
+from tests.simulator.telling import DAY_S, contributors, run_to, status, story
 from tests.simulator.test_running_low import spend
 
 
@@ -53,3 +53,18 @@ def test_a_large_budget_pays_for_many_wipes_of_a_spent_site_and_for_the_checks_t
             trouble.crash(0, disk="empty")()
             fleet.run_for(30)
         assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes
+
+
+def test_a_site_that_has_spent_alignings_bytes_gets_no_new_overdraft_on_the_seals_at_each_restart():
+    with story(4, passes=24, packet_overhead_bytes=60, round_trip_s=0.05) as (fleet, trouble):
+        run_to(fleet, "averaged", site=0)
+        fleet.run_for(3)
+        incarnation = fleet.machines[0].incarnation
+        amount = incarnation.site.account.ledger.bulk_room - fleet.plan.budget.seal_bytes
+        fleet.network.sent_bytes[0][Purpose.UPKEEP] += amount
+        incarnation.ask(lambda site: site.account.record(amount, Purpose.UPKEEP))
+        fleet.run_for(1)
+        for _ in range(5):
+            trouble.crash(0)()
+            fleet.run_for(12)
+        assert contributors(fleet) == set(range(4))

@@ -56,7 +56,6 @@ class Merge:
         self._assessor = Assessor(context, store, chunks, learner)
         self.sealing = Sealing(context, voter, store, self._assessor, quick.is_set)
         self.average: Manifest | None = None  # once it is on disk
-        self.total_bytes = 0  # of the finished sum
         self._disk_failure: str | None = None
 
     async def open(self) -> None:
@@ -73,7 +72,6 @@ class Merge:
         decisions, totals = await self.commit.run()
         if not totals:
             return None
-        self.total_bytes = sum(map(len, totals))
         state = await self._assemble(decisions, totals)
         raw, scales, digest = await self._offload(lambda: self._folded(state))
         average = await self._offload(lambda: average_manifest(plan, decisions, digest, scales))

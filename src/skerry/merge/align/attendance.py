@@ -56,7 +56,8 @@ class Part:
 
     def begin(self, excluded: Container[int]) -> None:
         self.has_average, self.began_at, self._excluded = True, now(), excluded
-        self._least_room_bytes = min(0, self._ledger.align_room) - self._overdraft_bytes
+        room_bytes = 0 if self._ledger.is_inherited else min(0, self._ledger.align_room)  # or restarts would renew it
+        self._least_room_bytes = room_bytes - self._overdraft_bytes
         self.changed.fire()
 
     def awaited_until(self, site: int) -> float:
