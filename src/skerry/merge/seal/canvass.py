@@ -24,17 +24,17 @@ class NoQuorum(Exception):
     """The attempt is over. Another may do better."""
 
 
-async def canvass(context: Context, request: Relay, *, spare_s: float = 0) -> dict[int, Relayed]:
+async def canvass(context: Context, request: Relay, *, spare_s: float = 0, shift: int = 0) -> dict[int, Relayed]:
     """The answers of a majority of cells, and of those that follow within `spare_s`. Any refusal comes at once.
 
-    A cell without a majority has no say, but its members' scores are as true as any.
+    A cell without a majority has no say, but its members' scores are as true as any. A `shift` picks other relays.
     """
     cells, peers, seat = context.topology.cells, context.peers, context.topology.seat_of(context.me)
     answers: dict[int, Relayed] = {}
     asking, changed, tasks = set(range(len(cells))), Signal(), Background(context.tasks)
 
     async def ask(cell: int) -> None:
-        for relay in islice(filter(peers.is_up, rotated(cells[cell], seat)), RELAYS_TRIED):
+        for relay in islice(filter(peers.is_up, rotated(cells[cell], seat + shift)), RELAYS_TRIED):
             if answer := await peers.try_ask(relay, request, Relayed, Purpose.SEAL, hold_s=request.hold_s):
                 if answer.has_majority or answer.refused or isinstance(request.request, Assess):
                     answers[cell] = answer

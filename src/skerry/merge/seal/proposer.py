@@ -21,7 +21,7 @@ from skerry.formats.align import Candidate, Outcome
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
 from skerry.formats.withheld import LONE_SITES, Withheld
-from skerry.merge.seal.canvass import NoQuorum, added, canvass, newest
+from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest
 from skerry.waiting import now
 
 RIVALS = 2  # last models, from the sides of a split, that are judged against each other
@@ -122,10 +122,10 @@ class Proposer:
     async def _judge(self, candidate: Candidate | None) -> Assessment | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""
         context, first_at, last_at = self._context, now(), math.inf
-        hold_s, stalled_s, before = context.patience_s / 2, 0.0, Assessment()
+        hold_s, stalled_s, before, shift = context.patience_s / 2, 0.0, Assessment(), 0
         while True:
             began = now()
-            by_cell = await self._assess(Assess(candidate, hold_s), spare_s=hold_s + context.patience_s / 2)
+            by_cell = await self._assess(Assess(candidate, hold_s), hold_s + context.patience_s / 2, shift)
             found, is_held = _counted(added(by_cell.values())), self._is_quorum(by_cell)
             has_moved = found.chunks > before.chunks or found.weight > before.weight
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
@@ -137,6 +137,8 @@ class Proposer:
                 if not found.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
                 last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
+            if is_in_doubt and not (has_moved or found.pending):  # a relay's own links may be why scores are missing
+                shift = (shift + 1) % RELAYS_TRIED
             may_come = found.pending > 0 or not self._is_most(found.weight + found.declined)
             limit_s = self._limit_s(for_trainers=is_held and may_come)
             if has_moved:
@@ -161,16 +163,16 @@ class Proposer:
             raise NoQuorum
         return surveys
 
-    async def _assess(self, request: Survey | Assess, spare_s: float) -> dict[int, Assessment]:
+    async def _assess(self, request: Survey | Assess, spare_s: float, shift: int = 0) -> dict[int, Assessment]:
         """A relay waits a little longer than it lets its members."""
-        answers = await self._ask(Relay(request, request.hold_s + self._context.patience_s / 2), spare_s)
+        answers = await self._ask(Relay(request, request.hold_s + self._context.patience_s / 2), spare_s, shift)
         by_cell, cells = {cell: answer.assessment for cell, answer in answers.items()}, self._context.topology.cells
         if isinstance(request, Assess):
             self.whole_cells = {n for n, each in by_cell.items() if each.ready == len(cells[n]) and not each.pending}
         return by_cell
 
-    async def _ask(self, request: Relay, spare_s: float = 0) -> dict[int, Relayed]:
-        answers = await canvass(self._context, request, spare_s=spare_s)
+    async def _ask(self, request: Relay, spare_s: float = 0, shift: int = 0) -> dict[int, Relayed]:
+        answers = await canvass(self._context, request, spare_s=spare_s, shift=shift)
         for answer in answers.values():
             if isinstance(answer.slot.decided, Seal):
                 raise Decided(answer.slot.decided)
