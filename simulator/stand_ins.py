@@ -194,6 +194,9 @@ class StandInLearner:
     def _trained(self, steps: int) -> Trained:
         return Trained(weights_after(self._layout, self._site, steps), weight_of(self._site), steps, 250.0)
 
+    async def peers_met(self) -> dict[int, int]:
+        return {}
+
     async def initial(self) -> State:
         return weights_after(self._layout, self._site, 0)
 

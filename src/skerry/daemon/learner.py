@@ -70,6 +70,12 @@ class FolderLearner:
                 return self._trained(last)
         return None
 
+    async def peers_met(self) -> dict[int, int]:
+        with suppress(OSError):
+            if last := await asyncio.to_thread(self._read_last, gives_up=True):
+                return last.label.met
+        return {}
+
     async def _last_checkpoint(self) -> Checkpoint | None:
         """Waits for a read error to pass. In time to be stored, an older checkpoint is better than none."""
         merge, began_s, pause_s = self._bundle.plan.merge, now(), FIRST_PAUSE_S

@@ -48,6 +48,9 @@ class Learner(Protocol):
     async def checkpoint(self, steps: int) -> Trained | None:
         """What the site froze after so many steps, if it still has that."""
 
+    async def peers_met(self) -> dict[int, int]:
+        """The weight with which each has shaped the site's model through gossip, as far as its disk says."""
+
     async def initial(self) -> State:
         """The weights that every site started from."""
 

@@ -19,6 +19,7 @@ from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.panel import Profile
 from skerry.planning.compute import site_updates
+from skerry.planning.gossip import partner, round_progress
 from skerry.tasks.conversion import column_name, scalers_of, screen_of
 from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
@@ -77,6 +78,7 @@ class Trainee:
         self.habits: Stateful | None = None  # what has been seen of the user's loop
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
+        self._met: dict[int, int] = {}
         self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
         self._reset()
 
@@ -135,7 +137,7 @@ class Trainee:
             typical_weight=typical_weight,
             behind=not mixer.may_contribute_at(clock_progress),
         )
-        label = replace(label, refused=self.refusal)
+        label = replace(label, refused=self.refusal, met=dict(self._met))
         rest = {
             "optimizer": self._optimizer.state_dict(),
             "mixer": None if at_cutoff else mixer.state_dict(),
@@ -237,8 +239,15 @@ class Trainee:
             is_quorum=partial(_is_quorum, Topology(plan.cells), site),
         )
         self.mixer.scales.vote(self._profile)
+        self.mixer.on_mix = self._meet
+
+    def _meet(self, number: int, peer_rows: float) -> None:
+        """A peer that is last met early has given little, and later steps wear that away."""
+        if (peer := partner(self._plan, number, self._profile.site)) is not None:
+            self._met[peer] = round(peer_rows * round_progress(self._plan.gossip, number) ** 2)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
+        self._met = checkpoint.label.met | self._met
         load_state(self.model, checkpoint.weights)
         self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:

@@ -5,7 +5,7 @@ meanwhile. The follower moves as it sends the last turn, and the leader when tha
 the site's own weights are sound before each turn.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Annotated, Any, cast
@@ -104,6 +104,7 @@ class Mixer:
         self._catch_up = CatchUp(self._model_parts, gossip.rounds, is_quorum)
         self._outer_step = OuterStep(self._blocks, gossip.rounds, settings)
         self._tally, self._progress = Tally(float(rows)), 0.0
+        self.on_mix: Callable[[int, float], None] = lambda round, peer_rows: None
 
     @property
     def behind(self) -> bool:
@@ -245,6 +246,7 @@ class Mixer:
         for difference in differences:
             self._outer_step.move(difference, pull)
         self._catch_up.age = max(self._catch_up.age, peer.age / AGE_TICKS)
+        self.on_mix(round, peer.rows)
         tally = self._tally
         tally.exchanges, tally.last_round = tally.exchanges + 1, round
         tally.mean_rows += (peer.rows - tally.mean_rows) / (tally.exchanges + 1)

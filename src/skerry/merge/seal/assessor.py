@@ -23,12 +23,14 @@ class Assessor:
         self._scores: dict[Candidate | None, Withheld | None] = {}
         self._trainer = asyncio.Lock()  # it answers one question at a time
         self.weight: int | None = None  # this site's in the average, once it has that
+        self._excluded: set[int] = set()
+        self._lost: dict[int, int] = {}
         self.outcome: Outcome | None = None
         self.has_ended = False  # aligning has: here, or at a quorum
         self.changed = Signal()
 
-    def begin(self, weight: int) -> None:
-        self.weight = weight
+    def begin(self, weights: list[int]) -> None:
+        self.weight, self._excluded = weights[self._context.me], {site for site, each in enumerate(weights) if not each}
         self.changed.fire()
 
     def end_aligning(self, outcome: Outcome | None = None) -> None:
@@ -91,6 +93,7 @@ class Assessor:
             declined=weight * (is_through and not has_sums),
             stand_ins=weight * (has_sums and not has_scored),
             outside=weight * bool(has_scored and candidate and self._context.me not in candidate.finishers),
+            lost=self._lost,
         )
 
     def _is_through(self, candidate: Candidate | None) -> bool:
@@ -104,6 +107,9 @@ class Assessor:
         self.changed.fire()
         async with self._trainer:
             if candidate not in self._scores:
+                if candidate and self._excluded and not self._lost:
+                    met = await self._learner.peers_met()
+                    self._lost = {site: met[site] for site in self._excluded.intersection(met)}
                 adjusts = bool(candidate and candidate.adjusts)
                 self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
                 self.changed.fire()

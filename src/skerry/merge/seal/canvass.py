@@ -78,6 +78,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         declined=sum(part.declined for part in parts),
         outside=sum(part.outside for part in parts),
         stand_ins=sum(part.stand_ins for part in parts),
+        lost=dict(sorted(pair for part in parts for pair in part.lost.items())),  # the largest for each site
         withheld=pool(part.withheld for part in parts),
         outcome=max(outcomes, key=rank, default=None),
     )

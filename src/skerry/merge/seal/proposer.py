@@ -5,6 +5,7 @@ Judging waits for what is merely late. It counts that time only while a quorum a
 If sites with half of the weight stay away or cannot score, nothing shows that a correction suits their rows, and none
 is sealed. A site that cannot score says so, and is not waited for. Passes unlearn what only an absent site
 knows, and the others cannot see that. So where a site neither finished the passes nor scores, the gain must cover it.
+That goes for an excluded site too, as far as gossip has put what it knows into the average.
 """
 
 import asyncio
@@ -182,12 +183,13 @@ class Proposer:
         return answers
 
     def _covers(self, candidate: Candidate, found: Assessment) -> bool:
-        unseen = self._total_weight - sum(self._weights[site] for site in candidate.finishers) - found.outside
+        weights = [weight or found.lost.get(site, 0) for site, weight in enumerate(self._weights)]
+        unseen = (total := sum(weights)) - sum(weights[site] for site in candidate.finishers) - found.outside
         regions = [site.region for site in self._context.plan.sites]
         sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
         dark = (site for site, region in enumerate(regions) if region not in seen and sizes[region] > LONE_SITES)
-        apart = min(unseen, sum(self._weights[site] for site in dark))
-        return _withheld(found).covers(unseen / self._total_weight, apart / self._total_weight)
+        apart = min(unseen, sum(weights[site] for site in dark))
+        return _withheld(found).covers(unseen / total, apart / total)
 
     def _missed(self, candidate: Candidate | None) -> str | None:
         """The passes go on without a minority, so they may all have been made and still be of less worth."""

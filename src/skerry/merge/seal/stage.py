@@ -64,7 +64,7 @@ class Sealing:
         context = self._context
         listed = {entry.site: entry.weight for entry in average.contributors}
         weights = [listed.get(site.name, 0) for site in context.plan.sites]
-        self._assessor.begin(weights[context.me])
+        self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
         await race(self._take_part(None if is_over else align, weights), self._learn())
         seal = self._voter.seal()

@@ -1,0 +1,41 @@
+"""A site that is lost before the cutoff is not in the average, but gossip has put what it knows there."""
+
+import pytest
+
+from simulator.stand_ins import StandInLearner
+from skerry.merge.learner import NothingToContribute
+from skerry.merge.seal.proposer import UNCOVERED
+from tests.simulator.telling import contributors, run_to
+from tests.simulator.turns import aligning
+
+
+@pytest.mark.parametrize(
+    ("sites", "met", "is_away", "ships"),
+    [
+        (6, {0: 5000}, True, False),
+        (6, {0: 5000}, False, True),  # it has no contribution, but takes part in the passes
+        (6, {0: 5, 1: 5000}, True, True),
+        (20, {0: 250}, True, True),
+    ],
+)
+def test_the_gain_must_cover_an_excluded_site_that_has_shaped_the_average(monkeypatch, sites, met, is_away, ships):
+    async def peers_met(self):
+        return met if self._site == 3 else {}
+
+    async def freeze(self, freeze=StandInLearner.freeze):
+        if self._site == 0:
+            raise NothingToContribute("its disk failed")
+        return await freeze(self)
+
+    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    monkeypatch.setattr(StandInLearner, "freeze", freeze)
+    with aligning(sites, cell_size=sites) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.7
+        trouble.harmed.add(0)
+        fleet.run_for(fleet.plan.cutoff_s / 2)
+        heal = trouble.isolate([0]) if is_away else lambda: None
+        run_to(fleet, "finished", site=5)
+        heal()
+        assert 0 not in contributors(fleet)
+        manifest = fleet.finals[5].manifest
+        assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)

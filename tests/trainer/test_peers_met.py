@@ -1,0 +1,36 @@
+"""A site remembers how much each peer has given it, for a seal from which that peer may be missing."""
+
+import asyncio
+
+import torch
+from msgspec.structs import replace
+
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.learner import FolderLearner
+from skerry.formats.events import unheard
+from skerry.planning.gossip import partner
+from skerry.trainer.initial import build_model, initial_weights, site_task
+from skerry.trainer.trainee import Trainee
+from tests.learning.fleet import exchange, plan_for
+from tests.trainer import task
+from tests.trainer.sites import still_fleet
+
+
+def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_path):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    bundle.state_dir.mkdir(exist_ok=True)
+    plan = replace(bundle.plan, gossip=plan_for(task.build_model(), rounds=99))
+
+    def trainee(site, rows):
+        model = build_model(bundle, site_task(bundle))
+        optimizer = torch.optim.SGD(model.parameters())
+        return Trainee(plan, model, optimizer, rows, {}, lambda: initial_weights(bundle), site)
+
+    ours, late = trainee(0, 100), next(n for n in range(98, 0, -1) if partner(plan, n, 0) != partner(plan, 9, 0))
+    for number in (9, late):
+        exchange(ours.mixer, trainee(partner(plan, number, 0), 10_000).mixer, number)
+    restarted = trainee(0, 100)
+    restarted.resume(ours.capture(0.9))
+    Checkpoints.of(bundle).write(restarted.capture(1.0, at_cutoff=True))
+    met = asyncio.run(FolderLearner(bundle, None, unheard).peers_met())
+    assert met == {partner(plan, 9, 0): 100, partner(plan, late, 0): (late + 1) ** 2}
