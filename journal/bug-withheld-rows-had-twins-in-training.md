@@ -16,4 +16,4 @@ An independent test of the fix then gave it a log with six turbines in order of 
 
 **Cost.** Up to 640 more rows are read at each start, and arrays are compared once. A slow log gives a ninth as many rows to judge by.
 
-**Since then** twins are [found by their values](bug-log-of-turbines-seals-a-loss.md), in any order and any Dataset.
+**Since then** twins are [found by their values](bug-log-of-turbines-seals-a-loss.md), in any Dataset.

@@ -14,6 +14,7 @@ from skerry.data.skipping import GuardedStream
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored, Withheld, pool
+from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.align.withheld import withheld_rows
 from skerry.tasks.loading import SiteInfo, load_task
@@ -36,6 +37,7 @@ def judge(monkeypatch):
 
     def judged(sites, average, final, parent=None, loss=None):
         monkeypatch.setattr(judging, "initial_weights", lambda _: state_of(parent))
+        monkeypatch.setattr("skerry.trainer.scoring.recall_of", lambda _: Recall())
         plan = SimpleNamespace(
             training=TrainingPlan(1, 32, 1.0, least_rows=16), seed=0, parent=parent and "last", sites=sites
         )

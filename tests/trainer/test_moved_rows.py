@@ -10,8 +10,11 @@ from torch.utils.data import DataLoader, TensorDataset
 
 import skerry
 from skerry.data.batches import Rows
+from skerry.learning.align.withheld import withheld_rows
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.scoring import recall_of, scores_parent
+from tests.learning.align.test_withheld import log_of
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
 
@@ -57,3 +60,15 @@ def test_the_same_rows_judge_after_the_oldest_are_pruned(tmp_path, monkeypatch, 
         site.wipe()
         site.bundle.plan = msgspec.structs.replace(site.bundle.plan, parent="last")
     assert judged(20) == before - set(ROWS[0][:20, 0].tolist()) != set()
+
+
+@pytest.mark.parametrize("has_run_before", [False, True])
+def test_only_a_site_with_an_earlier_run_can_have_trained_its_parent(tmp_path, monkeypatch, has_run_before):
+    bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
+    bundle.plan = msgspec.structs.replace(bundle.plan, parent="last")
+    if has_run_before:
+        (bundle.path / "earlier/last/state").mkdir(parents=True)
+    assert recall_of(bundle).is_of_old == has_run_before
+    assert scores_parent(bundle)
+    withheld_rows(TensorDataset(log_of(12_000, 40, 8)[0]), site=0, sites=4, seed=0, recall=recall_of(bundle))
+    assert scores_parent(bundle) != has_run_before  # it trained on the twins of the rows that judge

@@ -57,12 +57,14 @@ def recall_of(bundle: Bundle) -> Recall:
             else ()
         )
         earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
-    has_trained = goes_on or any(folder.checkpoints.glob("*.safetensors"))
+    has_trained = (goes_on and (bundle.path / EARLIER_DIR).exists()) or any(folder.checkpoints.glob("*.safetensors"))
     return Recall(Record(folder.rows, bundle.name), [Record(path, bundle.name) for path in earlier], has_trained)
 
 
 def scores_parent(bundle: Bundle) -> bool:
-    return bundle.plan.parent is not None and (bundle.settings.parent is None or bundle.settings.parent.is_comparable)
+    """Not if it may have trained on the rows that judge, or on their twins."""
+    is_comparable = bundle.settings.parent is None or bundle.settings.parent.is_comparable
+    return bundle.plan.parent is not None and is_comparable and not recall_of(bundle).parent_knows_twins
 
 
 def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:

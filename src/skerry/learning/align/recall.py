@@ -42,6 +42,7 @@ class Recall:
             self._record, has_trained = None, False  # it may be sound
         self.seed: list[int] | None = fields["seed"] if fields else None
         self.is_of_old: bool = fields["is_of_old"] if fields else has_trained
+        self.parent_knows_twins: bool = bool(fields and fields["parent_knows_twins"])  # of rows that are withheld
         self._past = np.frombuffer(b64decode(fields["uses"]) if fields else b"", _USES)
         if not (fields or self._write()):
             self.is_of_old = True  # as it will seem after a restart
@@ -72,7 +73,8 @@ class Recall:
     def _write(self) -> bool:
         try:
             if self._record:
-                self._record.write({"seed": self.seed, "is_of_old": self.is_of_old, "uses": self._past.tobytes()})
+                history = {"is_of_old": self.is_of_old, "parent_knows_twins": self.parent_knows_twins}
+                self._record.write({"seed": self.seed, "uses": self._past.tobytes(), **history})
         except OSError:
             return False
         return True

@@ -4,7 +4,7 @@ They are copies, noisy copies, or readings of one turbine in one state. A model 
 on the others. How fast the number of a row's neighbours grows, well away from it, tells how near the nearest should be.
 
 A signature that recurs looks the same, and knowing that by heart is a real gain. So twins count only if they lie close
-together in the site's order, as those of a log do, or if they are near copies and held-out rows have none.
+together in the site's order, as those of a log do, if they are exact copies, or if held-out rows show none.
 """
 
 import math
@@ -26,9 +26,7 @@ IN_ORDER = 0.1  # of the rows, the median way to a twin; chance gives 0.29
 MOST_OF_CLASS = 0.25  # a group with more of its class is what that class looks like
 CATEGORIES, LEAST_COLUMNS = 32, 3  # a column with no more values is no measurement; rows of one category are no twins
 FARTHEST = 4.0  # in spreads, so that no wild reading counts for more
-SAMPLED_ROWS, SLOW_ROWS, SLOW = 4096, 32_768, 6.0  # the last in standard errors of a correlation
-SEARCHES, SEARCHED = 10, 256  # rounds, and the rows whose nearest is looked for in each
-LEAST_SEARCHED_ROWS, MOST_SEARCHED_ROWS = 1000, 100_000
+SAMPLED_ROWS = 4096
 ROUNDING = 1e-5
 
 Indexes = npt.NDArray[np.int64]
@@ -100,49 +98,20 @@ def find_twins(
     def among(columns: Columns) -> Twins:
         return whole if columns.all() else Twins(table[:, columns], classes)
 
-    def are_copies(columns: Columns, nearness: float, least_clear: float) -> bool:
+    def are_copies(columns: Columns, nearness: float) -> bool:
         """A few must be set off clearly from all other rows, since any dense spot has some near ones."""
         twins = among(columns)
         found = {row: near for row in probes if not np.isin(near := twins.of(row, UNLIKELY, nearness), untrained).all()}
         clear = sum(len(twins.of(row, UNLIKELY)) <= len(near) + 1 for row, near in found.items())
-        if len(found) <= max(1, MOST_PROBES * len(set(probes))) and clear <= max(1, least_clear * len(probes)):
+        if len(found) <= max(1, MOST_PROBES * len(set(probes))) and clear <= max(1, LEAST_COPIED * len(probes)):
             return False
         if (others := heldout()) is None:
-            return True
+            return not nearness
         recurring = [len(twins.near(each, UNLIKELY, nearness)) > 0 for each in standardized(others)[:, columns]]
         return bool(np.mean(recurring) < len(found) / len(probes) / 2)
 
     whole, every = Twins(standardized(table), classes), np.ones(table.shape[1], bool)
-    is_slow, is_measured = _slow_columns(table), (np.diff(np.sort(table[::step], 0), axis=0) > 0).sum(0) >= CATEGORIES
-    if is_slow.sum() >= LEAST_COLUMNS and (slow := among(is_slow)).are_in_order(probes, untrained):
-        return slow
-    if whole.are_in_order(probes, untrained) or are_copies(every, 0.0, LEAST_COPIED):
+    if whole.are_in_order(probes, untrained) or are_copies(every, 0.0):
         return whole
-    if is_measured.sum() < LEAST_COLUMNS:
-        return None
-    if are_copies(is_measured, NEAR_COPY, LEAST_COPIED):
-        return among(is_measured)
-    shared = _shared_columns(table, is_measured)
-    return among(shared) if shared.sum() >= LEAST_COLUMNS and are_copies(shared, NEAR_COPY, MOST_PROBES) else None
-
-
-def _slow_columns(table: Values) -> Columns:
-    """Those that are like themselves some rows later, however many. Fast sensors would hide how alike twins are."""
-    rows = min(len(table), SLOW_ROWS)
-    powers = abs(np.fft.rfft(table[:rows] - table[:rows].mean(0), 2 * rows, axis=0)) ** 2
-    likeness = np.fft.irfft(powers, axis=0)
-    return np.asarray(likeness[1 : rows // 4].max(0, initial=0) > SLOW / math.sqrt(rows) * likeness[0])
-
-
-def _shared_columns(table: Values, is_measured: Columns) -> Columns:
-    """The same for rows in no order. Columns in which nearest rows agree count for more, and so find nearer rows."""
-    rows, random = len(table), np.random.default_rng(0)
-    if not LEAST_SEARCHED_ROWS <= rows <= MOST_SEARCHED_ROWS:
-        return np.zeros(table.shape[1], bool)
-    weights = is_measured.astype(np.float32)
-    for _ in range(SEARCHES):
-        some, weighted = random.choice(rows, SEARCHED, replace=False), table * np.sqrt(weights)
-        distances = np.einsum("ij,ij->i", weighted, weighted) - 2 * weighted[some] @ weighted.T
-        distances[np.arange(SEARCHED), some] = np.inf
-        weights = (weights > 0) / (np.square(table[some] - table[distances.argmin(1)]).mean(0) + np.float32(ROUNDING))
-    return np.asarray(weights > 1 / NEAR_COPY)
+    is_measured = (np.diff(np.sort(table[::step], 0), axis=0) > 0).sum(0) >= CATEGORIES
+    return among(is_measured) if is_measured.sum() >= LEAST_COLUMNS and are_copies(is_measured, NEAR_COPY) else None

@@ -77,6 +77,7 @@ def withheld_rows(
         others = partial(_heldout_table, heldout, contents)
         if twins := find_twins(contents, drawn.steering + drawn.judging, drawn.untrained, others):
             drawn = _with_twins(drawn, twins, row_count(data), stretch, together, lot)
+            recall.parent_knows_twins = recall.is_of_old
     return recall.settle(drawn, lot, contents.keys if contents else None)
 
 
@@ -134,40 +135,47 @@ def _by_place(
 def _with_twins(
     drawn: WithheldRows, twins: Twins, rows: int, stretch: int, together: int, seed: list[int]
 ) -> WithheldRows:
-    """As many of the drawn runs as a site can spare with all of their twins. No run is a twin of another."""
-    random, is_out, tried = np.random.default_rng([*seed, 2]), np.zeros(rows, bool), 0
+    """As many of the drawn runs as a site can spare with all of their twins. None that steers is a judge's twin.
+
+    A run's rank goes by its place alone, so that rows which are added at the end leave the others' order as it was.
+    """
+    is_out, tried, is_full = np.zeros((2, rows), bool), 0, False  # the first by use
     judging, steering = kept = list[int](), list[int]()
-    runs = [
-        [list(run) for _, run in groupby(each, lambda row: row // stretch)] for each in (drawn.judging, drawn.steering)
-    ]
+
+    def ranked(indexes: list[int]) -> list[list[int]]:
+        runs = {place: list(run) for place, run in groupby(indexes, lambda row: row // stretch)}
+        return [runs[place] for place in sorted(runs, key=lambda at: np.random.default_rng([*seed, 2, at]).random())]
+
     turns = sorted(
         (turn, use, run)
-        for use, each in enumerate(runs)
-        for turn, run in zip(random.permutation(len(each)).tolist(), each, strict=True)
+        for use, each in enumerate((drawn.judging, drawn.steering))
+        for turn, run in enumerate(ranked(each))
     )
 
-    def taken(run: list[int], together: int, share: float) -> bool:
+    def taken(run: list[int], use: int, together: int, share: float) -> bool:
         near = np.unique(np.concatenate([run, *(twins.of(row) for row in set(run))]))
         batches = (together * np.unique(near // together)[:, None] + np.arange(together)).ravel()
         if len(batches) <= MOST_STREWN * len(near):  # or else these rows are in no order that a batch could carry on
             near = batches[batches < rows]
         near = np.union1d(near, run[0] // stretch * stretch + np.arange(stretch))
-        if fits := is_out.sum() + (~is_out[near]).sum() <= share * rows:
-            is_out[near] = True
+        is_gone = is_out[0] | is_out[1]
+        if fits := is_gone[near].all() or is_gone.sum() + (~is_gone[near]).sum() <= share * rows:
+            is_out[use, near] = True
         return bool(fits)
 
     for _, use, whole in turns:
-        if not (run := [row for row in whole if not is_out[row]]):
+        run = [row for row in whole if not is_out[1 - use, row]]
+        if not run or (is_full and not is_out[use, run].all()):
             continue
         tried += len(run)
         if not kept[use]:  # a small site gives up more for its first, or makes do with a part of it
             parts = (run, together), (run[: math.ceil(len(run) / MOST_STREWN)], 1)
-            kept[use].extend(next((part for part, size in parts if taken(part, size, FIRST_SHARES[use])), ()))
-        elif tried * rows <= MOST_COMPARISONS and taken(run, together, TWINS_SHARE):
+            kept[use].extend(next((part for part, size in parts if taken(part, use, size, FIRST_SHARES[use])), ()))
+        elif tried * rows <= MOST_COMPARISONS and taken(run, use, together, 0 if is_full else TWINS_SHARE):
             kept[use].extend(run)
-        elif all(kept):
-            break
-    return WithheldRows(sorted(steering), sorted(judging), np.flatnonzero(is_out).tolist())
+        else:
+            is_full = all(kept)
+    return WithheldRows(sorted(steering), sorted(judging), np.flatnonzero(is_out.any(0)).tolist())
 
 
 def _with_copies(drawn: WithheldRows, firsts: Indexes) -> WithheldRows:
