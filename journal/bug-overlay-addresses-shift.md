@@ -9,4 +9,7 @@ result, the healthy site kept losing its quorum, and no site had February's mode
 **Fix.** `authority/overlay/places.json` keeps each site's place by name. A new site gets one for which no certificate was ever made. An authority
 of an earlier release keeps the addresses of its present or latest run, and a certificate for an address that another site now holds is blocked.
 
+An independent test of that fix restored an authority from before two sites had joined, and they swapped addresses. `provision` now also reads
+the observer's bundle. If both are lost, nothing here knows them.
+
 **Tests.** `tests/ops/test_overlay_places.py`. **Cost.** Addresses are never used again, so a /19 is used up after 8,000 sites have ever joined.

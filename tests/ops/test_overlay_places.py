@@ -33,6 +33,16 @@ def test_no_address_moves_when_rows_are_deleted_inserted_or_reordered(tmp_path):
     assert provision(tmp_path, "march", "gbcdf") == {"g": 16, "b": 11, "c": 12, "d": 13, "f": 15}
 
 
+def test_an_authority_from_a_backup_takes_the_newcomers_addresses_from_the_observers_bundle(tmp_path):
+    provision(tmp_path, "january", "cdef")
+    shutil.copytree(tmp_path / "authority", tmp_path / "backup")
+    provision(tmp_path, "february", "bcdef")
+    given = provision(tmp_path, "march", "abcdef")
+    shutil.rmtree(tmp_path / "authority")
+    (tmp_path / "backup").rename(tmp_path / "authority")
+    assert provision(tmp_path, "march", "abcdef") == given and given["b"] < given["a"]
+
+
 @pytest.mark.parametrize("run", ["february", "march"])
 def test_an_authority_that_went_by_rows_keeps_its_last_addresses_and_blocks_their_earlier_holders(tmp_path, run):
     overlay = tmp_path / "authority/overlay"

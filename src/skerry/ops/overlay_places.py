@@ -1,6 +1,9 @@
 """Each site's address in the overlay. No other ever gets it, since a site that is off may come back with it."""
 
 import dataclasses
+from collections.abc import Iterator
+from contextlib import suppress
+from ipaddress import IPv4Address
 from itertools import count
 from pathlib import Path
 from typing import Self
@@ -8,6 +11,7 @@ from typing import Self
 import msgspec
 
 from skerry.errors import BadInput
+from skerry.fleet.bundle import Bundle
 from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import OverlayTable
 from skerry.formats.documents import read_json
@@ -26,9 +30,12 @@ class Places:
     by_name: dict[str, int]  # of every site that ever had one
 
     @classmethod
-    def of(cls, fleet: Fleet, table: OverlayTable) -> Self:
+    def of(cls, fleet: Fleet, table: OverlayTable, observer: Path) -> Self:
+        """The `observer`'s bundle knows the sites that have joined since the authority's last backup."""
         path, issued = _path(fleet), {key.host for key in issued_keys(overlay_folder(fleet))}
         by_name = read_json(path, dict[str, int]) if path.exists() else _by_rows(fleet) if issued else {}
+        held = set(by_name.values())
+        by_name = {name: place for name, place in _given_in(observer, table) if place not in held} | by_name
         held = set(by_name.values())
         free = (place for place in count() if place not in held and table.site_address(place)[0] not in issued)
         try:
@@ -45,6 +52,14 @@ class Places:
 
 def _path(fleet: Fleet) -> Path:
     return overlay_folder(fleet) / "places.json"
+
+
+def _given_in(observer: Path, table: OverlayTable) -> Iterator[tuple[str, int]]:
+    with suppress(BadInput, ValueError):  # there is none, or it is from before the overlay
+        bundle, first = Bundle.open(observer), int(IPv4Address(table.site_address(0)[0]))
+        for site, (host, _) in zip(bundle.plan.sites, bundle.addresses, strict=True):
+            if (address := IPv4Address(host)) in table.network and int(address) >= first:
+                yield site.name, int(address) - first
 
 
 def _by_rows(fleet: Fleet) -> dict[str, int]:
