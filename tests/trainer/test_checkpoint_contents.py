@@ -205,6 +205,7 @@ def test_what_no_checkpoint_can_hold_is_refused_after_the_first_update(lone):
     with pytest.raises(BadInput, match="cannot hold a module"):
         loop(site, batches, notes=notes)
     assert site.statuses[-1].steps == 1
+    assert "cannot hold" in site.statuses[-1].problem
 
 
 def test_a_stop_whose_checkpoint_fails_is_a_failure(lone, monkeypatch):
