@@ -82,13 +82,11 @@ class Reporter:
         losses = [loss for loss in map(float, self.losses) if math.isfinite(loss)]
         failures = f"{self._pass_errors:,} batch(es) failed in aligning, such as: {self._pass_error}"
         problems = self.problem or self._checkpointer.problem, failures if self._pass_errors else None
-        refusal = (
-            None if self.state == "failed" else self._trainee.refusal
-        )  # a loop may fail before it has shown its rows
+        # A loop may fail before it has shown its rows.
+        refusal = self._trainee.mixer.scales.refusal if self.state == "failed" else self._trainee.refusal
         status = TrainerStatus(
             state=self.state,
-            problem=printable(self._trainee.mixer.scales.refusal or refusal or "; ".join(filter(None, problems)))
-            or None,
+            problem=printable(refusal or "; ".join(filter(None, problems))) or None,
             warning=warning,
             steps=self._trainee.steps,
             checkpoint_steps=self._checkpointer.durable_steps,
