@@ -165,6 +165,43 @@ def test_an_export_that_is_written_meanwhile_is_read_whole(tmp_path, while_readi
     assert numbers(read(tmp_path)) == list(range(10_000))
 
 
+@pytest.mark.parametrize("began", ["before the read", "during the read"])
+def test_a_folder_that_is_filled_again_meanwhile_is_read_whole(tmp_path, while_reading, monkeypatch, began):
+    months = {tmp_path / f"{month}.csv": table(range(2000 * month, 2000 * month + 2000)) for month in range(5)}
+    unwritten, clock = list(months), SimpleNamespace(now=0.0)
+
+    def write_on():
+        for path in unwritten[:1]:
+            path.write_text(months[unwritten.pop(0)])
+
+    def sleep(seconds):
+        clock.now += seconds
+        if round(clock.now / seconds) % 7 == 0:
+            write_on()
+
+    monkeypatch.setattr(snapshot, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=sleep))
+    if began == "before the read":
+        write_on()
+        while_reading.append(write_on)
+    else:
+        for path, text in months.items():
+            path.write_text(text)
+        while_reading.append(lambda: [path.unlink() for path in months])
+    rows = read(tmp_path)
+    assert (numbers(rows), rows.notes) == (list(range(10_000)), [])
+
+
+def test_files_that_come_or_go_during_the_read_are_named(tmp_path, while_reading):
+    for number, name in enumerate("ab"):
+        (tmp_path / f"{name}.csv").write_text(table([number]))
+    while_reading += [(tmp_path / "b.csv").unlink, lambda: (tmp_path / "c.csv").write_text(table([2]))]
+    assert numbers(rows := read(tmp_path)) == [0]
+    assert rows.notes == [
+        "files that were removed or renamed during the read: 1 (b.csv)",
+        "files that appeared during the read, not read: 1 (c.csv)",
+    ]
+
+
 def test_a_file_of_the_same_size_and_time_may_be_another(tmp_path):
     for number in (1, 2):
         (tmp_path / ".new").write_text(table([number]))

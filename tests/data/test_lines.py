@@ -197,3 +197,36 @@ def test_a_row_with_an_empty_cell_above_the_header_is_refused(tmp_path, header, 
     text = f"{row}\n{header}\n{','.join('1' * len(row.split(',')))}\n"
     with pytest.raises(BadInput, match="line 1: this could be a row"):
         read(tmp_path, text, features=["wind", "heat"], missing=missing)
+
+
+@pytest.mark.parametrize("name", ["SUM03", "SUM-01", "Total_2", "Summit 4"])
+def test_a_turbines_name_may_begin_like_a_total(tmp_path, name):
+    rows = read(tmp_path, "turbine,wind,power\n" + f"BRA01,1,1\n{name},1,1\n" * 50)
+    assert (len(rows), rows.notes) == (100, [])
+
+
+@pytest.mark.parametrize("name", ["Total Lindsey 2", "BRA01 Total"])
+def test_a_total_that_lacks_nothing_of_a_row_is_refused(tmp_path, name):
+    text = "turbine,wind,power\n" + f"BRA01,1,1\n{name},2,1\n" * 50
+    with pytest.raises(BadInput, match=r'a\.csv: column 1 .* may be totals or readings.*group="\.\.\."'):
+        read(tmp_path, text)
+    assert len(read(tmp_path, text, group="turbine")) == 100
+    assert winds(read(tmp_path, text, group="turbine", missing="drop", missing_values=[name])) == [1] * 50
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "total", "options"),
+    [
+        ("turbine,time", "T01,2026-03-01 00:00", "T01 Total,", {}),
+        ("turbine,time", "T01,2026-03-01 00:00", "T01 Total,", {"group": "turbine"}),
+        ("turbine,time", "T01,2026-03-01 00:00", "T01,Average", {}),
+        ("turbine,time", "Total Lindsey 2,2026-03-01 00:00", "Total Lindsey 2 Average,", {}),
+        ("turbine,serviced", "T01,2026-03-01,1,1\nT01,2026-03-01,1,1\nT02,never", "T02 Total,", {}),
+        ("day", "2026-03-01", "2026-03-01 Total", {}),
+    ],
+)
+def test_a_spreadsheets_subtotals_are_left_out_and_counted(tmp_path, header, row, total, options):
+    part = f"{row},1,1\n" * 30
+    rows = read(tmp_path, f"{header},wind,power\n" + f"{part}{total},99,99\n" * 20, **options)
+    assert winds(rows) == [1] * 20 * part.count("\n")
+    assert rows.notes == ["lines that are unlike the rows, such as totals, left out: 20 (a.csv)"]

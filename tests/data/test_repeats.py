@@ -110,3 +110,40 @@ def test_any_farms_exports_give_each_reading_once_or_are_refused(tmp_path, seed)
             raise
     if column or by_turbine:
         assert values(tmp_path, group=column or "<file>") == expected
+
+
+def log(times, revised=(), stop=range(0)):
+    return [(time, 0, (time + 1) * (time not in stop) + 5000 * (time in revised)) for time in times]
+
+
+@pytest.mark.parametrize("names", ["ab", "aa"])
+@pytest.mark.parametrize(
+    ("first", "second", "revised", "stop"),
+    [
+        (range(503), range(500, 1000), [502], range(0)),
+        (range(644), range(500, 1000), range(550, 580), range(0)),
+        (range(644), range(500, 1000), [643], range(400, 700)),
+        (range(1000), range(1000), [999], range(100, 700)),
+    ],
+)
+def test_one_turbines_exports_may_revise_a_few_readings(tmp_path, names, first, second, revised, stop):
+    exports = {name: [] for name in names}
+    exports[names[0]] += log(first, revised, stop)
+    exports[names[1]] += log(second, (), stop)
+    for name, readings in exports.items():
+        write(tmp_path / f"{name}.csv", readings, "")
+    assert values(tmp_path) == sorted(n for *_, n in log(range(1000), (), stop) + log(revised, revised, stop))
+
+
+def test_a_clock_may_be_put_back_at_the_end_of_a_stop(tmp_path):
+    readings = [(time - 6 * (time >= 500), 0, n) for time, _, n in log(range(1000), stop=range(490, 503))]
+    write(tmp_path / "a.csv", readings, "")
+    assert values(tmp_path) == sorted(n for *_, n in set(readings))
+
+
+def test_a_refusal_says_what_to_pass_for_one_turbine(tmp_path):
+    for name, revised in (("a", [7, 30]), ("b", [])):
+        write(tmp_path / f"{name}.csv", log(range(60), revised, stop=range(60)), "")
+    with pytest.raises(BadInput, match='group="<folder>" if each folder holds one turbine'):
+        values(tmp_path)
+    assert values(tmp_path, group="<folder>") == [0] * 60 + [5000] * 2

@@ -2,7 +2,8 @@
 
 Turbines in a stop read alike, and so do events of one date. So equal readings of one time are taken for copies only if
 another file holds as many, or if their file holds all readings of that time as many times over. That too can be chance.
-`Repeats.check` looks for its signs in the source as a whole.
+`Repeats.check` looks for its signs in the source as a whole: other readings of one time differ, and more often than
+revised readings or a clock that is put back explain. Copies that change in step speak against chance.
 """
 
 from collections.abc import Iterable, Iterator
@@ -18,6 +19,7 @@ from skerry.data.timeline import MOST_CLASHING_SHARE, TWICE, has_gap
 from skerry.errors import BadInput
 
 MOST_BYTES_A_TIME = 32 << 20
+MOST_REVISED_SHARE = 0.01  # of the readings that have a time to themselves
 
 Numbers = NDArray[np.int64]
 
@@ -30,6 +32,7 @@ class Repeats:
         self._slots = self._lone_slots = self._mixed_slots = 0  # all, those of one reading, and of differing ones
         self._times = self._agreeing_times = self._disagreeing_times = 0  # the last two are in several files
         self._copies = self._common_copies = 0  # the latter equal a reading of another time too
+        self._steps_within = self._steps_across = 0  # how often copies change together, in a file and in several
         self._shows_chance = False
         self._values: set[bytes] = set()  # enough of them to tell whether all are one
         self._thinned_file: int | None = None  # the first that repeats itself
@@ -50,10 +53,13 @@ class Repeats:
     def check(self, files: list[Path]) -> None:
         has_group = bool(self._options.group)
         are_common = 2 * self._common_copies > self._copies  # as in a stop, or with few values to choose from
-        share = 0 if are_common and not has_group else MOST_CLASHING_SHARE
-        is_crowded = self._mixed_slots > share * (self._slots if has_group else self._lone_slots)
+        share = MOST_REVISED_SHARE if are_common else MOST_CLASHING_SHARE
+        explained = share * self._lone_slots + MOST_CLASHING_SHARE * self._steps_within
+        is_crowded = self._mixed_slots > (MOST_CLASHING_SHARE * self._slots if has_group else explained)
         lone_times = self._times - self._agreeing_times - self._disagreeing_times
-        files_differ = self._disagreeing_times > share * min(lone_times, self._agreeing_times)
+        files_differ = (
+            self._disagreeing_times > MOST_REVISED_SHARE * lone_times + MOST_CLASHING_SHARE * self._steps_across
+        )
         nothing_differs = len(self._values) == 1 and self._times > 1 and not has_group
         if self._thinned_file is not None and ((is_crowded and (self._shows_chance or are_common)) or nothing_differs):
             file = files[self._thinned_file]
@@ -63,7 +69,8 @@ class Repeats:
             return
         advice = 'Name the column that tells readings of one time apart with group="..."'
         if not has_group:
-            advice += ', or pass group="<file>" or group="<folder>" if each of those is one turbine\'s'
+            advice += ', or pass group="<file>" if each file is another turbine\'s'
+            advice += ', or group="<folder>" if each folder holds one turbine'
         raise BadInput(
             f'{file}: equal readings share their "{self._options.time}", and may be copies or readings of their own. '
             f"{advice}. Without time=, every row counts."
@@ -104,7 +111,9 @@ class Repeats:
         self._mixed_slots += int((distinct > 1).sum())
 
         is_thinned = times_over[slots] > 1
-        self._shows_chance |= bool((wanted > 1).any() or (is_thinned & (distinct[slots] == 1)).any())
+        are_all_alike = is_thinned & (distinct[slots] == 1)
+        self._shows_chance |= bool((wanted > 1).any() or are_all_alike.any())
+        self._steps_within += _steps(times[are_all_alike], values[are_all_alike])
         if self._thinned_file is None and is_thinned.any():
             self._thinned_file = int(files[is_thinned][0])
         return np.asarray(_ranks(kinds) < wanted[kinds])
@@ -114,7 +123,9 @@ class Repeats:
         times = _numbered(times)
         readings = _numbered(times, values, _ranks(_numbered(times, files, values)))
         holders = _distinct_by(times, files)
-        disagreeing = len(np.unique(times[np.bincount(readings)[readings] < holders[times]]))
+        disagrees = np.bincount(times, np.bincount(readings)[readings] < holders[times]) > 0
+        disagreeing, agrees = int(disagrees.sum()), ((holders > 1) & ~disagrees)[times]
+        self._steps_across += _steps(times[agrees], values[agrees])
         self._times += len(holders)
         self._disagreeing_times += disagreeing
         self._agreeing_times += int((holders > 1).sum()) - disagreeing
@@ -141,6 +152,12 @@ def _numbered(*columns: Numbers) -> Numbers:
     numbers = np.empty(len(order), np.int64)
     numbers[order] = np.cumsum(np.append(False, np.diff(np.stack(columns)[:, order]).any(0)))
     return numbers
+
+
+def _steps(times: Numbers, values: Numbers) -> int:
+    """How often three times in a row differ in their highest value, as neither a stop nor an alarm makes them."""
+    tops = np.maximum.reduceat(values, np.flatnonzero(np.diff(times, prepend=-1)))
+    return int(((tops[:-2] != tops[1:-1]) & (tops[1:-1] != tops[2:]) & (tops[:-2] != tops[2:])).sum())
 
 
 def _ranks(numbers: Numbers) -> Numbers:

@@ -151,7 +151,7 @@ def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path |
                 except FileChanged as change:
                     changed = change.file
                 if reads_left:
-                    wait_for_writer(changed, sizes.get(changed, 0))
+                    wait_for_writer(lambda: _files_now(source, options), sum(sizes.values()))
     except OSError as error:
         raise BadInput(f"Cannot copy {source} into {root}: {error.strerror}. Pass another folder as cache=.") from error
     raise BadInput(f"{changed} was replaced or rewritten each time that it was read. Read a copy that stands still.")
@@ -160,7 +160,7 @@ def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path |
 def _current_copy(source: str | Path, copy: Path, options: Options, sizes: dict[Path, int]) -> FileRows:
     is_first = not sizes
     files = find_files(source, options, notes := Notes())
-    snapshot = Snapshot(files + [labels for file in files for labels in label_files(file, options).values()])
+    snapshot = Snapshot(_with_labels(files, options))
     sizes |= {file: max(stamp[0], sizes.get(file, 0)) for file, stamp in snapshot.stamps.items()}
     sources = _digest([(bytes(file), stamp) for file, stamp in snapshot.stamps.items()])
     if (rows := _open_copy(copy, sources)) is None:
@@ -177,8 +177,26 @@ def _current_copy(source: str | Path, copy: Path, options: Options, sizes: dict[
         if is_fast and is_first:
             raise FileChanged(file)
         notes.add("files that grew during the read, read as far as they went at its start", file=file)
+    for file in sorted(sizes.keys() - snapshot.stamps.keys()):
+        notes.add("files that were removed or renamed during the read", file=file)
+    new_files = [file for file in _files_now(source, options) if file not in snapshot.stamps]
+    if is_first and snapshot.is_outgrown_by(new_files):
+        raise FileChanged(new_files[0])
+    for file in new_files:
+        notes.add("files that appeared during the read, not read", file=file)
     rows.notes = notes.sentences() + rows.notes
     return rows
+
+
+def _files_now(source: str | Path, options: Options) -> list[Path]:
+    try:
+        return _with_labels(find_files(source, options, Notes()), options)
+    except BadInput:  # as for a folder that has just been cleared
+        return []
+
+
+def _with_labels(files: list[Path], options: Options) -> list[Path]:
+    return files + [labels for file in files for labels in label_files(file, options).values()]
 
 
 def _digest(value: object) -> str:

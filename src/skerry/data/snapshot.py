@@ -3,7 +3,7 @@
 import io
 import os
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -47,7 +47,10 @@ class Snapshot:
     def grown(self) -> dict[Path, bool]:
         """The files that have grown, and for each whether by more than a log is likely to."""
         gains = {file: (_size(file) - stamp[0], stamp[0]) for file, stamp in self.stamps.items()}
-        return {file: gain > max(LOG_GROWTH_BYTES, size / 100) for file, (gain, size) in gains.items() if gain > 0}
+        return {file: _is_fast(gain, size) for file, (gain, size) in gains.items() if gain > 0}
+
+    def is_outgrown_by(self, new_files: Iterable[Path]) -> bool:
+        return _is_fast(sum(map(_size, new_files)), sum(stamp[0] for stamp in self.stamps.values()))
 
     def _ends_of(self, file: Path) -> bytes:
         size = self.stamps[file][0]
@@ -61,24 +64,28 @@ class FileChanged(Exception):
         self.file = file
 
 
-def wait_for_writer(file: Path, size_before: int) -> None:
+def wait_for_writer(listing: Callable[[], Iterable[Path]], size_before: int) -> None:
     """An export that is being written looks like a log. One that was larger before is given longer to go on."""
     started = changed = time.monotonic()
-    size = _size(file)
+    size = sum(map(_size, listing()))
     longest_s = SHRUNK_LONGEST_WAIT_S if size < size_before else LONGEST_WAIT_S
     while (now := time.monotonic()) - started < longest_s:
-        if now - changed >= (SHRUNK_QUIET_S if 0 <= size < size_before else QUIET_S):
+        if now - changed >= (SHRUNK_QUIET_S if size < size_before else QUIET_S):
             return
         time.sleep(QUIET_S / 10)
-        if size != (size := _size(file)):
+        if size != (size := sum(map(_size, listing()))):
             changed = time.monotonic()
+
+
+def _is_fast(gain_bytes: int, size_bytes: int) -> bool:
+    return gain_bytes > max(LOG_GROWTH_BYTES, size_bytes / 100)
 
 
 def _size(file: Path) -> int:
     try:
         return file.stat().st_size
     except OSError:
-        return -1
+        return 0
 
 
 @contextmanager

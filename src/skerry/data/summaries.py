@@ -15,7 +15,8 @@ from skerry.data.options import Options, column_key
 from skerry.errors import BadInput
 
 MOST_FOOT_LINES = 10
-_TOTAL = r"(?i)^\s*((grand|sub)[ -]?)?(totals?|sum|(gesamt|zwischen)?summe|gesamt)(\PL|$)"
+_SUM = r"((grand|sub)[ -]?)?(totals?|sum|(gesamt|zwischen)?summe|gesamt)"
+_TOTAL = rf"(?i)^\s*{_SUM}([^\pL\d_-]|$)|(^|\s)({_SUM}|average|mean)[\s:]*$"  # a word of its own, first or last
 _WEEKDAY = r"(mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? +"
 _MONTH_FIRST = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?[-/ ]+\d\d?(st|nd|rd|th)?[-/, ]+\d"
 _TIME = rf"(?i)^\s*({_WEEKDAY})?({STAMP}|{_MONTH_FIRST})"
@@ -39,22 +40,30 @@ class Summaries:
         self._is_unread = keys[self._key] not in read
         self._values = [place for place, key in enumerate(keys) if key in read - words]
         has_digits = bool(first_row and re.search(r"\d", first_row[self._key]))
-        self._captions = [place for place in {0, self._key} if has_digits and keys[place] not in read - {time}]
+        self._is_timed = keys[self._key] == time != "" or bool(first_row and re.match(_TIME, first_row[self._key]))
+        inputs = read - set(map(column_key, options.ordering_columns))
+        self._captions = [place for place in {0, self._key} if has_digits and keys[place] not in inputs]
         self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = self._foot = 0
 
     def among(self, table: Any, is_last: bool) -> NDArray[np.bool_]:
         found = np.zeros(table.num_rows, bool)
         if not self._can_tell:
             return found
-        for place in self._captions:
-            found |= _match(table.column(place), _TOTAL)
         is_time = _match(table.column(self._key), _TIME)
-        found &= ~is_time
+        for place in self._captions:
+            found |= _match(table.column(place), _TOTAL) & (~is_time | (place == self._key))
+        is_called = found.copy()
         firsts, cells = table.select([0, self._key]).filter(~found).columns
         found[~found] = self._unlike_rows(firsts, cells, is_time[~found], is_last)
         if found.any():
             for values in table.select(self._values).columns:
                 found[found] = ~_are_words(values.filter(found))
+            if not self._is_timed and _match(table.column(self._key).filter(found & is_called), r"\d").any():
+                raise BadInput(
+                    f"{self._shown}: column {self._key + 1} has names with a number and a word such as Total, so their "
+                    'lines may be totals or readings. To read them, name that column with group="...". To leave them '
+                    'out, also pass missing="drop" and those names in missing_values=[...], or delete them.'
+                )
         return found
 
     def _unlike_rows(self, firsts: Any, cells: Any, is_time: NDArray[np.bool_], is_last: bool) -> NDArray[np.bool_]:
