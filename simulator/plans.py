@@ -1,6 +1,7 @@
 """Plans for simulated fleets, from the shipped planner, so that its budgets and deadlines are on trial too."""
 
 from dataclasses import dataclass
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -35,6 +36,7 @@ class Setting:
     width: int = 1  # the fewest cells in a turn
     coarse: bool = False  # the fewest pieces, in large batches: the same bytes in far fewer messages
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
+    billing: Literal["sent", "both"] = "sent"
 
     def plan(self) -> Plan:
         plan = self._planned()
@@ -73,5 +75,6 @@ class Setting:
                 split=Split(width=self.width, few_sites=1, few_turns=2, fewest_turns=2),  # small fleets take turns too
                 cell_size=self.cell_size,
                 linger_s=self.linger_s,
+                billing=self.billing,
             )
         )

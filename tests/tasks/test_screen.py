@@ -104,6 +104,18 @@ def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order):
     assert screen(given)[order[2]].min().item() > -100
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no value is taken for real beyond 512 widths")
+def test_a_rare_class_keeps_its_rows_if_they_weigh_2000_times_the_usual():
+    torch.manual_seed(0)
+    screen, given, kept = Screen(), 0, 0
+    screen.has_own_loss = True
+    for seed in range(200):
+        labels = torch.multinomial(torch.tensor([0.7, 0.29, 0.01]), 32, replacement=True)
+        weights = screen([batch(seed)[0], labels, torch.tensor([1, 2.4, 2000])[labels]])[2]
+        given, kept = given + int((labels == 2).sum()), kept + int((weights.numpy() == 2000).sum())
+    assert kept > given / 2
+
+
 @pytest.mark.parametrize("keys", ["xy", "yx", "x"])
 def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys):
     screen = Screen()

@@ -284,6 +284,19 @@ def test_a_large_fleet_seals_a_gain_unless_many_are_away_and_no_judge_has_some_c
     assert Withheld(sites=round(600 * (1 - unseen)), final=final, average=average).covers(unseen) is covers
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a few absent sites of a large fleet pass for ordinary ones"
+)
+def test_a_large_fleet_does_not_seal_a_model_that_has_forgotten_the_class_of_its_few_absent_sites(judge):
+    average, final = linear(torch.eye(3).tolist(), [0.4, 0, 0]), linear(torch.eye(3).tolist(), [0, 0, -9.0])
+    *present, absent = judge([one_class(label) for label in range(3)], average, final)
+    judges = pool(273 * present)
+    everybody = pool([judges, *54 * [absent]])
+    scores = everybody.scores(None, NAMES)
+    ships = judges.improves and judges.covers(1 - judges.weight / everybody.weight)
+    assert scores.final >= scores.average or not ships
+
+
 @pytest.mark.parametrize(("rows", "right", "ships"), [(500, 85, True), (500, 55, False), (24, 85, False)])
 def test_the_adjusted_loss_of_one_forgotten_class_does_not_outvote_a_far_higher_accuracy(rows, right, ships):
     final = Scored(0.6, Tally("classes", [[right] * 7 + [0], [100] * 8]))

@@ -332,6 +332,22 @@ def test_a_loops_guesses_are_right_or_there_are_none(gain, loss, is_known):
     assert all((each.guesses - each.targets).abs().max() < 0.4 for each in guesses)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop's loss is not tried for favouring one side")
+def test_a_loop_with_a_quantile_loss_gives_no_guesses_for_squared_errors_to_judge():
+    def body(model, optimizer, batch, _):
+        errors = batch[1] - model(batch[0])
+        torch.maximum(0.95 * errors, -0.05 * errors).mean().backward()
+        optimizer.step()
+
+    model, withheld = nn.Linear(2, 1), [(x, 10 + x.sum(1, keepdim=True) + y) for x, y in BATCHES]
+    nn.init.ones_(model.weight)
+    nn.init.constant_(model.bias, 11.64)  # the 95% quantile
+    gradients, loop = gradients_of(model, withheld=withheld)
+    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    *_, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
+    assert not guesses
+
+
 @pytest.mark.parametrize(
     ("kind", "constrain", "is_found"),
     [
