@@ -60,7 +60,7 @@ class Machine:
             for event in life["events"]:
                 event["time"] = event.get("time", 0) - life.get("clock_offset_s", 0)
         self.average, self.final = bundle / "average.safetensors", bundle / "final.safetensors"
-        self.ticks = list(read_lines(bundle / "steps.jsonl"))  # the model's count of steps, after each one
+        self.ticks = list(read_lines(bundle / "steps.jsonl"))  # after each step: the true time, and the model's count
         self.gradients = set(read_lines(bundle / "gradients.jsonl"))  # the weights at which it took one, in aligning
 
     def events(self, kind):

@@ -87,7 +87,7 @@ still holds, and now concerns `average.safetensors`. All later sections tell of 
 | D | Two copies of a site contribute once and get one model, also in aligning and the seal | `listed`, `sealed_once` | `turn-two-copies` |
 | D | A fleet that waits says for what | | `turn-long-split`, `seal-split`, `align-even-split` |
 
-The brief also promises the following, which the audit does not check: accuracy within 2 points of a centralized baseline; that no row is
+skerry also promises the following, which the audit does not check: accuracy within 2 points of a centralized baseline; that no row is
 inside the encrypted traffic; that no byte is sent only for the merge's share; that a slow peer is not redialled; that `heldout()` steers
 nothing; that judging gives up after ten minutes; a loop's constraints on its weights; the best earlier model; the summary and the alerts.
 

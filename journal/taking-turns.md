@@ -82,7 +82,7 @@ choosing again could give two. That wait stays, by name, and every site has the 
 
 ## The shape of a pass
 
-The brief expected two hops. That is right at the real size, where a pass has 99 slices and every member is the root of three
+The design expected two hops. That is right at the real size, where a pass has 99 slices and every member is the root of three
 stars. The stand-in's pass is only eight packets, and a star's root must then take in and send out 31 of them while 23 links idle.
 
 | Stand-in, 10.8 kB each way; the floor is 0.53 s | A pass | Bytes a site |

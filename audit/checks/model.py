@@ -180,12 +180,26 @@ def resumed(record):
 
 def ticks_after_fetching(record, site, steps):
     """What the site's counter must be after so many steps of its own, for each model that it has fetched."""
-    given = {ticks for machine in record.machines if machine.site != site for ticks in machine.ticks}
+    peers = [machine.ticks for machine in record.machines if machine.site != site]
     for machine in record.machines_of(site):
-        jumps = {ticks - 1 for before, ticks in itertools.pairwise([0, *machine.ticks]) if ticks != before + 1}
         for event in machine.events("up_to_date"):
-            since = steps - event["steps"]
-            yield from (inherited + since for inherited in (given & jumps if since else given))
+            began = max(each["time"] for each in machine.events("started") if each["time"] <= event["time"])
+            given = set().union(*(counts_between(ticks, began, event["time"]) for ticks in peers))
+            if since := steps - event["steps"]:
+                given &= {count_before_run(machine.ticks, event["time"])}
+            yield from (inherited + since for inherited in given)
+
+
+def counts_between(ticks, first_time, last_time):
+    before = [count for at, count in ticks if at < first_time]
+    return {*before[-1:], *(count for at, count in ticks if first_time <= at <= last_time)}
+
+
+def count_before_run(ticks, time):
+    """The count from which the unbroken run of steps set out that goes on after `time`. A later restart is another."""
+    counts = [count for _, count in ticks[: sum(at <= time for at, _ in ticks) + 1]]
+    jumps = [count - 1 for before, count in itertools.pairwise([None, *counts]) if count - 1 != before]
+    return jumps[-1] if jumps else None
 
 
 def steps_count_once(record):

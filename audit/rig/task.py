@@ -5,6 +5,7 @@ A further number puts that off until so many batches of aligning's passes have f
 
 import os
 import threading
+import time
 from pathlib import Path
 
 import torch
@@ -67,7 +68,7 @@ def note_step(model):
     """The audit's own evidence of which counts of steps a site's model has had."""
     if "AUDIT_STEPS" in os.environ and not Path(os.environ["AUDIT_AVERAGE"]).exists():
         with Path(os.environ["AUDIT_STEPS"]).open("a") as file:
-            print(int(model.ticks), file=file)
+            print([time.clock_gettime(time.CLOCK_REALTIME), int(model.ticks)], file=file)
 
 
 def note_gradient(model, result):

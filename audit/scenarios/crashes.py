@@ -71,6 +71,17 @@ def blackout(stage):
     fleet.start()
 
 
+def later_blackout(stage):
+    """The same, up to a second later: in the sum, as the average is written, or in the first pass."""
+    fleet = stage.fleet(sites=8, width=512, budget="5 models", precision=None, duration_s=100)
+    fleet.start()
+    fleet.at(1)
+    fleet.first_event("manifest")
+    time.sleep(stage.random.uniform(0, 1))
+    fleet.power_cut(fleet.sites)
+    fleet.start()
+
+
 def pauses_and_clocks(stage):
     """Sites freeze in training, across the cutoff and while storing. Others have clocks that are hours off."""
     fleet = stage.fleet(sites=10, cell_size=5)
@@ -110,4 +121,13 @@ def two_copies(stage):
         fleet.claim("one of two copies ends with the model", any(site.finished for site in pair), pair)
 
 
-SCENARIOS = [fleet_restart, blackout, death_after_saved, pauses_and_clocks, two_copies, plain_merge, one_crash]
+SCENARIOS = [
+    fleet_restart,
+    blackout,
+    later_blackout,
+    death_after_saved,
+    pauses_and_clocks,
+    two_copies,
+    plain_merge,
+    one_crash,
+]

@@ -96,6 +96,15 @@ def test_more_precision_never_refuses_what_less_can_hold(bits):
     assert errors[::16].std() < most
 
 
+@pytest.mark.xfail(strict=True, raises=Unfit, reason="a plan of 0.4.0 may cut it, and an infinite mask has no fade")
+def test_a_cut_matrix_with_an_infinite_mask_may_decay_a_lot():
+    layout, initial, state = cut_model("max_norm")
+    initial["table"][0, 0] = -np.inf
+    state["table"] = initial["table"] * np.float32(0.5)
+    final = merge(Codec(layout, 12, 8), [state], initial, [4000])
+    assert (final["table"][1:] - state["table"][1:]).std() < 0.05
+
+
 @pytest.mark.parametrize(("mask", "is_cut"), [(-np.inf, False), (-1e9, False), (-1e4, True)])
 def test_a_wide_matrix_with_a_huge_mask_may_decay_a_lot(mask, is_cut):
     torch.manual_seed(0)
