@@ -56,12 +56,12 @@ def lone(folder, monkeypatch, kind, fails):
 
 @pytest.mark.parametrize("kind", ["Indexed", "Stream"])
 def test_rows_that_become_unreadable_stop_counting(tmp_path, monkeypatch, kind):
-    site = lone(tmp_path, monkeypatch, kind, "is_late and index >= 40")
+    site = lone(tmp_path, monkeypatch, kind, "is_late and index >= 200")
     with pytest.raises(RunFailed, match="most of its 1,000 rows"):
         jobs.train(site.bundle, "cpu")
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
-    assert site.last().label.weight == 40
+    assert site.last().label.weight == 200
 
 
 @pytest.mark.parametrize(
