@@ -8,11 +8,13 @@ bundles with a warning, and nodes refused those bundles. `salvage` did the same 
 **Cause.** On the operator's disk, that looks exactly like the undo of an edit that the sites never got, which must work.
 
 **Fix.** Before it goes back, `provision` asks up to 64 sites under the plan that it last wrote. If more run that plan than another, it refuses and
-writes nothing. `salvage` takes the same way.
+writes nothing. `salvage` takes the same way. At first it asked as `status` does, and an independent test of that fix found that sites
+passed for absent once the observer had used its allowance. It now calls as `finish` does.
 
-**Tests.** `test_after_the_start_the_sites_tell_an_undo_from_a_stale_draft`, `test_a_salvage_that_has_begun_does_not_go_back_to_a_draft`.
+**Tests.** `test_after_the_start_the_sites_tell_an_undo_from_a_stale_draft`, `test_a_salvage_that_has_begun_does_not_go_back_to_a_draft`,
+`test_a_site_that_hangs_up_on_status_still_stops_a_stale_draft`.
 
-**Cost.** One `status` reply from each site that is asked, and the wait for those that are silent.
+**Cost.** One handshake with each site that is asked, and the wait for those that are silent.
 
 **What cannot be known.** If no site answers, it goes back with the warning. Refusing then would block the undo that a node asks for when it exits
 over another plan. Both plans stay on record.

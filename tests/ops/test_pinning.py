@@ -1,14 +1,18 @@
 """No edit, upgrade or backup costs a run its plan."""
 
+import asyncio
 import shutil
 import time
 
 import pytest
 
+from skerry.daemon.calling import HUNG_UP
+from skerry.daemon.inspection import STATUS
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.ops.fetch import planned_weights
+from skerry.ops.observer import observing
 from skerry.ops.task_checks import check_data
 from skerry.tensors.files import write_state
 from skerry.tensors.scales import fold
@@ -212,6 +216,25 @@ def test_after_the_start_the_sites_tell_an_undo_from_a_stale_draft(project, pass
     else:
         project.provision()
         assert project.bundle("north").plan == first
+
+
+def test_a_site_that_hangs_up_on_status_still_stops_a_stale_draft(project, pass_time, tmp_path):
+    project.provision()
+    project.set(linger="2 h")
+    project.provision()
+    start_node(project, shutil.copytree(project.site("north"), tmp_path / "north"))
+
+    async def use_up_the_allowance():
+        for _ in range(1000):
+            async with observing(Bundle.open(project.observer), only_looks=True) as observer:
+                if (await observer.inspect(STATUS, [project.bundle("north").index]))[1] == {"north": HUNG_UP}:
+                    return True
+        return False
+
+    assert asyncio.run(use_up_the_allowance())
+    pass_time(3700)
+    project.set(linger="1 h")
+    assert "has begun at north" in " ".join(project.provision(status=2).split())
 
 
 def test_a_sites_copy_counts_for_more_than_a_plan_that_was_made_without_it(project, pass_time):

@@ -132,7 +132,7 @@ class Daemon:
         self.trainer.align_port = site.align.trainer if site.align else None
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._gossip_relay.follow)
-        self.parent = ParentModel(bundle, site.peers, host.random, self.trainer.record_failure)
+        self.parent = ParentModel(bundle, site.peers, site.account, host.random, self.trainer.record_failure)
         site.route(PullParent, self.parent.answer)
         site.route(Inspect, self._answer_inspection)
         self.snapshot()

@@ -1,7 +1,7 @@
 """Passing the model that a run starts from to a site that lacks it, such as one that is new to the fleet.
 
-The site asks its neighbours in turn for one part each, so that no one budget pays for it all. What has arrived is on
-its disk, and a restart goes on from there.
+The site asks its neighbours in turn for one part each, so that no one budget pays for it all. A neighbour that is
+short of bytes sends a smaller part. What has arrived is on the site's disk, and a restart goes on from there.
 """
 
 import asyncio
@@ -10,16 +10,18 @@ from collections.abc import Callable
 from contextlib import suppress
 from random import Random
 
-from skerry.budget.meter import Purpose
+from skerry.budget.meter import Meter, Purpose
 from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle, file_digest
 from skerry.fleet.cells import Topology
 from skerry.formats.messages import PullParent
+from skerry.merge.keeping.sender import billed_bytes
 from skerry.net.peers import Peers
 from skerry.tensors.files import write_state
 from skerry.waiting import Backoff
 
 FIRST_RETRY_S, RETRY_GROWTH = 1.0, 1.5
+LEAST_PART_BYTES = 8 << 10
 
 
 def lacks_parent(bundle: Bundle) -> bool:
@@ -40,9 +42,11 @@ def _take_over_from_stuck_run(bundle: Bundle) -> None:
 
 
 class ParentModel:
-    def __init__(self, bundle: Bundle, peers: Peers, random: Random, on_problem: Callable[[str], None]) -> None:
+    def __init__(
+        self, bundle: Bundle, peers: Peers, meter: Meter, random: Random, on_problem: Callable[[str], None]
+    ) -> None:
         self._bundle, self._peers, self._random, self._on_problem = bundle, peers, random, on_problem
-        self._part_bytes = bundle.plan.merge.batch_bytes
+        self._meter, self._part_bytes = meter, bundle.plan.merge.batch_bytes
         self._arriving = bundle.fetched_parent_path.with_suffix(".part")
         self.is_here = asyncio.Event()  # also set where the site needs none
 
@@ -52,7 +56,7 @@ class ParentModel:
         while parent is not None and await asyncio.to_thread(lacks_parent, self._bundle):
             await can_send.wait()
             try:
-                if await self._download():
+                if await self._download(parent.digest):
                     if await asyncio.to_thread(file_digest, self._arriving) == parent.digest:
                         self._arriving.replace(self._bundle.fetched_parent_path)
                         continue
@@ -65,9 +69,14 @@ class ParentModel:
         self.is_here.set()
 
     async def answer(self, _: int, request: PullParent) -> bytes | None:
-        return await asyncio.to_thread(self._read, request.start)
+        """A part that is cut off is wasted, so it takes at most half of what the site can spare."""
+        plan, size = self._bundle.plan, self._part_bytes
+        while not self._meter.affords(round(2 * billed_bytes(plan, size)), Purpose.EARLIER_RUN, bulk=True):
+            if (size := size // 2) < LEAST_PART_BYTES:
+                return None
+        return await asyncio.to_thread(self._read, request.start, size)
 
-    async def _download(self) -> bool:
+    async def _download(self, digest: str) -> bool:
         """Whether the last part has arrived."""
         neighbours = Topology(self._bundle.plan.cells).neighbours(self._bundle.index)
         holders = deque(self._random.sample(neighbours, len(neighbours)))
@@ -77,15 +86,17 @@ class ParentModel:
                 part = await self._peers.try_ask(peer, request, bytes | None, Purpose.EARLIER_RUN)  # type: ignore[arg-type]
                 if part is not None:
                     await asyncio.to_thread(file.write, part)
-                    if len(part) < self._part_bytes:
+                    file.flush()
+                    may_be_last = len(part) < self._part_bytes
+                    if not part or (may_be_last and await asyncio.to_thread(file_digest, self._arriving) == digest):
                         return True
                     holders.append(peer)
         return False
 
-    def _read(self, start: int) -> bytes | None:
+    def _read(self, start: int, size: int) -> bytes | None:
         with suppress(OSError):
             if path := self._bundle.find_parent():
                 with path.open("rb") as file:
                     file.seek(start)
-                    return file.read(self._part_bytes)
+                    return file.read(size)
         return None

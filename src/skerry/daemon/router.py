@@ -19,12 +19,12 @@ from skerry.formats.plan import OBSERVER
 from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
 from skerry.merge import chunks
 from skerry.merge.align import stage
-from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.merge import Merge
 from skerry.merge.serve import purpose_of
 from skerry.net.transport import Parcel, Refusal
 
 Routed = TypeVar("Routed", m.Gossip, m.Inspect, m.PullParent)
+ONLY_ORDERS = "this connection is only for orders"
 RESULT = TOTALS_PREFIX, CHUNKS_PREFIX
 REQUESTS: msgspec.msgpack.Decoder[m.Request] = msgspec.msgpack.Decoder(m.Request)
 
@@ -71,7 +71,7 @@ class Router:
             case m.Finish():
                 return
             case _ if peer == m.ORDERER:
-                raise Refusal("this connection is only for orders")
+                raise Refusal(ONLY_ORDERS)
             case m.Hello() | m.Inspect() | m.Pull():
                 return
             case _ if isinstance(request, m.Gossip | m.PullParent | m.Relay | AlignRequest) and peer != OBSERVER:
@@ -123,17 +123,9 @@ class Router:
                 return await self._merge.chunks.answer(request)
             case m.Pull():
                 return await self._merge.commit.server.answer(peer, request)
-            case m.PullParent() if not self._affords_part_of_parent():
-                return None
             case m.Gossip() | m.Inspect() | m.PullParent() if type(request) in self._routes:
                 return await self._routes[type(request)](peer, request)
         return None
-
-    def _affords_part_of_parent(self) -> bool:
-        """A part that is cut off is wasted."""
-        plan = self._context.plan
-        part_bytes = billed_bytes(plan, min(plan.merge.batch_bytes, plan.layout.model_bytes))
-        return self._context.account.affords(round(part_bytes), Purpose.EARLIER_RUN, bulk=True)
 
 
 def _is_for_seal(request: m.Request) -> bool:

@@ -13,6 +13,7 @@ import uvloop
 from skerry import linux
 from skerry.daemon.calling import HUNG_UP, Answers, Caller, calling
 from skerry.daemon.inspection import STATUS
+from skerry.daemon.router import ONLY_ORDERS
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.messages import ORDERER, Inspect
@@ -58,9 +59,18 @@ def _inspect(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
 
 
 def sites_by_plan(bundle: Bundle, sites: Sequence[int]) -> tuple[list[str], list[str]]:
-    """Those that answer under the bundle's plan, and those that have another. The rest are silent."""
-    snapshots, reasons = _inspect_share(bundle.path, STATUS, sites)
-    return list(snapshots), [name for name, reason in reasons.items() if OTHER_RUN in reason]
+    """Those that answer under the bundle's plan, and those that have another. The rest are silent.
+
+    It calls as `finish` does, which a spent allowance does not keep out. Only a site of this plan hears the question.
+    """
+
+    async def ask() -> Answers:
+        async with observing(bundle, ordering=True) as observer:
+            return await observer.inspect(STATUS, sites)
+
+    _, reasons = uvloop.run(ask())
+    running = [name for name, reason in reasons.items() if ONLY_ORDERS in reason]
+    return running, [name for name, reason in reasons.items() if OTHER_RUN in reason]
 
 
 def _inspect_share(bundle_path: Path, question: Inspect, sites: Sequence[int]) -> Answers:
