@@ -200,6 +200,12 @@ def test_healthy_judges_cannot_vouch_for_an_unseen_site_that_may_have_all_the_fa
     assert not Withheld(sites=3, final=final, average=average).covers(0.25)
 
 
+@pytest.mark.parametrize(("faults_found", "ships"), [(93, True), (86, False)])
+def test_a_gain_on_rare_faults_can_make_up_for_one_dead_site_of_twenty(faults_found, ships):
+    final, average = (Scored(1.0, Tally("classes", [[9900, right], [9900, 100]])) for right in (faults_found, 85))
+    assert Withheld(sites=19, final=final, average=average).covers(0.05) == ships
+
+
 def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
     def exploding(model, batch):
         model.weight.data *= 1e6

@@ -26,6 +26,7 @@ LONE_SITES = 4  # among no more, each may be alone in what it knows: see journal
 USUALLY_AWAY = 0.1  # of the weight: if more is, a class that no judge has is taken to be theirs
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
 SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
+_IN_POINTS = "accuracy", "balanced_accuracy", "r2"
 _FEW_ROWS = 8  # a site with so few counts half in the ranking of the worst
 
 
@@ -159,12 +160,12 @@ class Withheld(Struct, frozen=True, array_like=True):
         risk = min(unseen, apart + (unseen - apart) * lone)
         gain, stake, slight = self.gain, FORGOTTEN_LOSS, SLIGHT_SHARE
         if tally and (lacks_class or not self.wanted):
-            final, average = (
-                each.get("accuracy", each.get("r2")) for each in map(self._scores, (self.final, self.average))
-            )
-            if final is not None and average is not None:
-                worst = min(average, 50.0 if tally.kind == "flags" else 0.0)
-                gain, stake, slight = final - average, 100 - worst, SLIGHT_POINTS
+            final, average = self._scores(self.final), self._scores(self.average)
+            names = [name for name in _IN_POINTS if None not in (final.get(name), average.get(name))]
+            # Rare faults hardly move the accuracy. But where much is away, most of them may be there.
+            if names := names if unseen <= USUALLY_AWAY else names[:1]:
+                worst = min(average[names[0]], 50.0 if tally.kind == "flags" else 0.0)
+                gain, stake, slight = max(final[name] - average[name] for name in names), 100 - worst, SLIGHT_POINTS
         return risk * stake <= (1 - unseen) * max(0.0, gain) + slight
 
     @property
