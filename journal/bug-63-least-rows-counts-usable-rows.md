@@ -21,3 +21,4 @@ trained are counted, epoch by epoch. Until one epoch has had `least_rows`, the s
 (`test_a_loop_must_show_the_rows_that_it_states_before_it_contributes`). Counting different rows would have refused data with few values, and passed
 three rows with noise added. A loader whose epochs are shorter than `least_rows` needs a lower limit. Not seen through: a function in place of a loader,
 a sampler that repeats rows, batches without arrays, rows that the loop drops itself, and the passes of a loop that has never trained.
+This count excluded sound sites, and [was narrowed](bug-loop-rows-were-guessed.md).

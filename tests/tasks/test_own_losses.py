@@ -2,7 +2,8 @@
 
 import pytest
 
-from skerry.tasks.scoring import score
+from skerry.data.batches import in_order
+from skerry.tasks.scoring import predictions, score
 from tests.tasks.test_valid_pytorch import SITE, task_with
 
 PERFECT = """
@@ -52,6 +53,30 @@ def loss(model, batch):
     return {errors}.mean()
 """
     assert scores_of(tmp_path, text)["tally"][1][0] == [400] * 5
+
+
+@pytest.mark.parametrize(
+    "errors",
+    [
+        "F.relu(errors.abs() - 5)",
+        "errors.abs().clamp(max=50)",
+        "errors.abs().clamp(5, 50)",
+        "torch.where(batch[1] > 0, F.relu(-errors), errors.abs())",
+    ],
+    ids=["dead band", "cap", "both", "censored"],
+)
+def test_every_target_is_scored_if_the_loss_is_flat_for_some_errors(tmp_path, errors):
+    text = f"""
+Y = (1500 + 100 * torch.randn(400, 5)).masked_fill(gaps, 0)
+X = Y + 1
+def loss(model, batch):
+    errors = model(batch[0]) - batch[1]
+    return {errors}.mean()
+"""
+    task = task_with(tmp_path, PERFECT + text)
+    model, data = task.build_model(), task.site_data(SITE)
+    [scored] = predictions(task.objective(model, data), model, in_order(data, 400))
+    assert scored.targets.isfinite().all()
 
 
 @pytest.mark.parametrize(

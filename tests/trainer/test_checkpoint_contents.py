@@ -342,18 +342,42 @@ def mostly_gaps():
 @pytest.mark.parametrize(
     ("data", "is_refused"),
     [
-        (lambda: DataLoader(TensorDataset(*task.rows(0, 3)), 16), True),
-        (mostly_gaps, True),
-        (lambda: DataLoader(TensorDataset(*task.rows(0, 64)), 2), False),
-        (lambda: [task.rows(0, 64)], False),
+        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 3)), 16), True, id="three rows"),
+        pytest.param(mostly_gaps, True, id="three usable rows"),
+        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 64)), 2), False, id="small batches"),
+        pytest.param(lambda: [task.rows(0, 64)], False, id="one batch"),
+        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 60)), 32, True, drop_last=True), False, id="drop"),
+        pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 48)), 1, True), False, id="just enough"),
+        pytest.param(
+            lambda: [task.rows(0, 3)],
+            True,
+            id="three rows in a list",
+            marks=pytest.mark.xfail(strict=True, reason="only a DataLoader shows how many rows there are"),
+        ),
     ],
-    ids=["three rows", "three usable rows", "small batches", "one batch"],
 )
 def test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused):
     site = lone(steps=400)
     with_stops(site, lambda: loop(site, data(), rows=300), [2])
     assert ("training.least_rows" in (site.last().label.refused or "")) == is_refused
     assert ("training.least_rows" in (site.statuses[-1].problem or "")) == is_refused
+
+
+@pytest.mark.parametrize(
+    "data",
+    [lambda *rows: [rows], lambda *rows: DataLoader(TensorDataset(*rows), 2)],
+    ids=["time first", "items that are tables"],
+)
+def test_a_loop_is_not_refused_for_the_first_axis_of_its_batches(lone, data):
+    site = lone("def build_model(): return nn.Linear(4, 1)", steps=400)
+    site.stop_at, features = 20, torch.randn(12, 200, 4)
+    optimizer = torch.optim.Adam((model := nn.Linear(4, 1)).parameters())
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=200) as run:
+        for inputs, targets in run.batches(data(features, features[..., :1])):
+            optimizer.zero_grad()
+            nn.functional.mse_loss(model(inputs), targets).backward()
+            optimizer.step()
+    assert site.last().label.steps == 20 and not site.last().label.refused
 
 
 def test_a_task_whose_loss_stays_nan_on_sound_weights_fails_so_that_it_is_restarted(lone):

@@ -36,18 +36,30 @@ def ignored_targets(objective: Objective, model: nn.Module, batch: Any, outputs:
         return None
     axis, random = class_axis(outputs, parts[1], objective.classes_first), torch.Generator().manual_seed(0)
 
+    def slopes(wrong: Tensor) -> Tensor:
+        tried = wrong.to(outputs.dtype).requires_grad_()
+        return torch.autograd.grad(loss_if(tried, own_loss, model, batch), tried)[0]
+
     def unused() -> Tensor:
         wrong = torch.rand(outputs.shape, generator=random).to(outputs.device)
         if objective.kind == "quantities":  # with the targets' sign, which a loss may need
             wrong = wrong + (1.25 + wrong) * _in_place_of(outputs, parts[1])
-        tried = wrong.to(outputs.dtype).requires_grad_()
-        is_unused = torch.autograd.grad(loss_if(tried, own_loss, model, batch), tried)[0] == 0
+        is_unused = slopes(wrong) == 0
         return is_unused if axis is None else is_unused.all(axis)
 
     with suppress(Exception), torch.enable_grad():
         if (ignored := unused()).any() and not ignored.all() and ignored.equal(unused()):
+            for wrong in _near_and_far(_in_place_of(outputs, parts[1])) if objective.kind == "quantities" else ():
+                with suppress(Exception):  # the loss may not be defined there
+                    ignored &= slopes(wrong).nan_to_num(0, 0, 0) == 0
             return ignored
     return None
+
+
+def _near_and_far(targets: Tensor) -> list[Tensor]:
+    """Outputs on both sides of them, as a loss may be flat for small errors, for large ones, or for one sign."""
+    largest = targets.abs().max()
+    return [1.0001 * targets, targets - largest / 100, targets + largest, targets - 1000 * largest]
 
 
 def _losses_near(own_loss: Loss, model: nn.Module, batch: Any, *offsets: tuple[float, float]) -> list[float]:

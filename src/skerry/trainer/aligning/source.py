@@ -57,6 +57,7 @@ class GradientSource:
     def batches(self, loader: Loader[Batch]) -> Iterator[Any]:
         """Those to train on, which the passes go on with. A loop's rows are split here, and a task's already are."""
         plan = self._bundle.plan
+        self._trainee.size.take_loader(loader)
         if plan.align and self.loop:
             site = site_info(self._bundle)
             heldout, recall = own_heldout(partial(site_task, self._bundle), site), recall_of(self._bundle)
