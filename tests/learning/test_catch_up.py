@@ -44,6 +44,15 @@ def test_a_wiped_site_fetches_the_model_however_few_the_rounds():
     assert wiped.mixer.may_contribute and distance(wiped, peer) < 0.1 * far
 
 
+def test_a_site_remembers_that_it_has_fetched_the_model_and_one_that_went_ahead_has_not():
+    gossip, (peer, _) = veterans()
+    wiped, founder, restarted = late(gossip), late(gossip), Site(mlp(), gossip)
+    fetch(founder, wiped)
+    fetch(wiped, peer)
+    restarted.mixer.load_state_dict(copy.deepcopy(wiped.mixer.state_dict()))
+    assert restarted.mixer.has_fetched and founder.mixer.may_contribute and not founder.mixer.has_fetched
+
+
 def test_without_gossip_a_late_site_contributes_only_if_it_has_made_up_enough():
     early, last = late(GossipPlan(), 0.4), late(GossipPlan(), 0.9)
     train(early, 0.4, 1)

@@ -6,6 +6,7 @@ from torch import nn
 
 import skerry
 from skerry.errors import BadInput
+from skerry.learning.gossip.mixer import Mixer
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from tests.trainer.lone_site import LoneSite
@@ -78,6 +79,12 @@ HABITS = {
 def test_a_bound_that_standardising_would_break_is_refused(tmp_path, monkeypatch, habit, bias):
     with pytest.raises(BadInput, match=r"holds weight to a bound.*standardize = false"):
         train(tmp_path, monkeypatch, after=HABITS[habit], bias=bias)
+
+
+def test_a_bound_is_not_refused_in_mid_run_at_a_site_that_has_fetched_the_model(tmp_path, monkeypatch):
+    monkeypatch.setattr(Mixer, "has_fetched", True)
+    with pytest.raises(Stopped):
+        train(tmp_path, monkeypatch, after=HABITS["a clamp"])
 
 
 @pytest.mark.parametrize(

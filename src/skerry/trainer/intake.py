@@ -91,7 +91,7 @@ class Intake:
             unscaled = is_in_doubt and is_better_unscaled(
                 task, model, objective, sample, trial_s(plan), in_loop=self._trainee.model
             )
-            if is_in_doubt and not unscaled:
+            if is_in_doubt and not unscaled and not self._trainee.mixer.has_fetched:  # its peers run the same loop
                 self._bounds.check()
         except BadInput:
             StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)  # starting again would not help

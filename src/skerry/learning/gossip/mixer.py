@@ -60,6 +60,7 @@ class Tally(Struct):
     exchanges: int = 0
     last_round: int = 0
     sent_bytes: int = 0
+    has_fetched: bool = False
 
 
 class GossipReport(Struct, frozen=True):
@@ -115,6 +116,11 @@ class Mixer:
     def lacks_model(self) -> bool:
         """It is behind, and has no model of its own to train meanwhile."""
         return self.behind and self._catch_up.lacks
+
+    @property
+    def has_fetched(self) -> bool:
+        """Its weights have been replaced by a model that peers had trained."""
+        return self._tally.has_fetched
 
     @property
     def may_contribute(self) -> bool:
@@ -230,6 +236,7 @@ class Mixer:
         peer = self._meet((yield encode(replace(self._greeting(part=part), scales=self.scales.offer()))), True)
         longest = LONGEST_CATCH_UP * self._drift.own_length()
         if self.behind and self._catch_up.take(part, peer.site, peer.age / AGE_TICKS, peer.body, longest):
+            self._tally.has_fetched = True
             self._buffers.restart()
             self._outer_step.restart()
             self._drift.look()
