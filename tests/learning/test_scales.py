@@ -95,6 +95,29 @@ def test_a_site_far_from_the_fleet_is_named_and_moves_neither_scales_nor_weights
         assert np.allclose(scales(site), [[1000, 1000, 2000], [10, 10, 20]], rtol=0.05)
 
 
+def coded(code):
+    return spoiled(features=lambda x: x.masked_fill((torch.rand(64, 1) < 0.7) & torch.tensor([False, True]), code))
+
+
+def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains():
+    sites = fleet(readings, readings, readings, coded(-9999))
+    play(sites, range(30))
+    assert all(site.mixer.may_contribute and site.mixer.report().exchanges and error(site) < 0.03 for site in sites)
+    assert scales(sites[0])[1, 1] < 50 and all(np.array_equal(scales(site), scales(sites[0])) for site in sites)
+
+
+def test_a_code_that_all_sites_have_in_most_rows_trains_as_it_is():
+    sites = fleet(*[coded(-9999)] * 4)
+    play(sites, range(12))
+    assert all(screened(site.model, site.source())[0].min().item() == -9999 for site in sites)
+
+
+def test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in():
+    sites = fleet(*[readings] * 4)
+    play(sites, range(12))
+    assert all(screened(sites[0].model, coded(-9999)())[0].min().item() > 0 for _ in range(600))
+
+
 def test_a_smaller_unit_is_told_from_an_idle_turbine():
     def power(scale):
         return lambda: (readings()[0], scale * readings(1500, 700)[0][:, :1])

@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.data.nested import leaves
 from skerry.tasks.scaling.screen import Screen
 from skerry.tasks.scaling.tamed import with_gaps
 
@@ -94,12 +95,16 @@ def test_wild_readings_are_real_once_unusual_classes_go_with_them(form, classes,
 @pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
 def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order):
     torch.manual_seed(0)
-    screen = Screen()
+    screen, has_weighed = Screen(), False
     screen.has_own_loss = True
     for seed in range(100):
         labels = torch.multinomial(torch.tensor([0.7, 0.29, 0.01]), 32, replacement=True)
         parts = batch(seed)[0], labels, torch.tensor([1, 2.4, 300])[labels]
-        assert screen(given := [parts[at] for at in order]) is given
+        seen = screen(given := [parts[at] for at in order])
+        assert seen is given or not has_weighed
+        has_weighed |= seen is not given
+        x, labels, weights = (seen[at] for at in order)
+        (nn.functional.cross_entropy(nn.Linear(3, 3)(x), labels, reduction="none") * weights).sum() / weights.sum()
     parts[2][0] = -9999
     assert screen(given)[order[2]].min().item() > -100
 
@@ -112,6 +117,7 @@ def test_a_rare_class_keeps_its_rows_if_they_weigh_2000_times_the_usual():
     for seed in range(200):
         labels = torch.multinomial(torch.tensor([0.7, 0.29, 0.01]), 32, replacement=True)
         weights = screen([batch(seed)[0], labels, torch.tensor([1, 2.4, 2000])[labels]])[2]
+        torch.ones(32, requires_grad=True).exp().mul(weights)
         given, kept = given + int((labels == 2).sum()), kept + int((weights.numpy() == 2000).sum())
     assert kept > given / 2
 
@@ -124,7 +130,54 @@ def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys):
         parts = dict(zip("xy", batch(seed), strict=True))
         parts["x"][::4, 1] = -9999
         seen = screen({key: parts[key] for key in keys})["x"]
-        assert (seen == -9999).equal(parts["x"] == -9999) and seen.min().item() > -100
+        nn.Linear(3, 1)(torch.where(seen == -9999, 0, seen))
+        is_first_sight = seed == 0 and keys == "yx"
+        assert ((seen == -9999).equal(parts["x"] == -9999) or is_first_sight) and seen.min().item() > -100
+
+
+FORMS = {
+    "two inputs": (lambda x, y: (x[:, :2], x[:, 2:], y), lambda a, b, y: (torch.cat([a, b], 1), y)),
+    "wide targets": (lambda x, y: {"x": x, "y": y.repeat(1, 24)}, lambda x, y: (x, y)),
+}
+
+
+@pytest.mark.parametrize("name", FORMS)
+@pytest.mark.parametrize("loss", [nn.functional.mse_loss, lambda out, y: ((y - out).abs() * y).mean()])
+@pytest.mark.parametrize("reading", [65535.5, -9999])
+def test_rows_with_wild_targets_are_left_out_whatever_else_a_batch_holds(name, loss, reading):
+    screen, (form, parts) = Screen(), FORMS[name]
+    screen.has_own_loss = True
+    for seed in range(20):
+        x, y = batch(seed)
+        y[3] = reading
+        x, y = parts(*leaves(screen(form(x, y))))
+        loss(nn.Linear(3, y.shape[1])(x), y)
+        assert (y == 100 * x[:, :1]).all()
+    assert "target" in screen.name(*screen.first_wild, [])
+
+
+@pytest.mark.parametrize("at", [1, 2])
+def test_a_spike_in_a_second_input_or_in_targets_beside_weights_is_pulled_in(at):
+    screen = Screen()
+    screen.has_own_loss = True
+    for seed in range(20):
+        given = [batch(seed)[0], batch(seed + 100)[1], batch(seed + 200)[1], torch.ones(32, 1)]
+        given[at][3] = 65535.5
+        x, second, y, weights = seen = screen(given)
+        ((nn.Linear(4, 1)(torch.cat([x, second], 1)) - y) ** 2 * weights).mean()
+        assert seen[at].max().item() < 5000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a batch's last tensor can cost a row its place")
+def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first():
+    screen = Screen()
+    screen.has_own_loss = True
+    for seed in range(20):
+        x, y = batch(seed)
+        y[3] = -9999
+        seen = screen({"y": y, "x": x})
+        nn.functional.mse_loss(nn.Linear(3, 1)(seen["x"]), seen["y"])
+    assert (seen["y"] == 100 * seen["x"][:, :1]).all()
 
 
 def test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value():

@@ -11,6 +11,7 @@ import torch
 from torch import nn
 from torch.utils.data import IterableDataset, Subset
 
+from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
@@ -32,6 +33,7 @@ from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
 from skerry.trainer.initial import initial_weights, site_task
+from skerry.trainer.tree import unflatten
 
 SCREENED_BATCHES = 8  # from which a new screen learns which readings are wild
 SPOTCHECK_ROWS = 256
@@ -112,6 +114,9 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
     states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
     gradients = TaskGradients(task, model, data := task.site_data(site), site, recall=recall_of(bundle))
     screen_of(model).has_own_loss = task.loss is not None
+    last = Checkpoints.of(bundle).last(gives_up=True)
+    if last and last.rest and (readings := unflatten(last.rest).get("readings")):
+        screen_of(model).load_state_dict(readings[0])  # as training has left it
     with task.blamed("reading training rows"):
         for batch in islice(gradients.batches, SCREENED_BATCHES):
             screened(model, batch)

@@ -176,6 +176,10 @@ class FleetScales:
 
     def _obey(self) -> None:
         far = self._panel.far_column(self.own)
+        if far and self._progress < LATE_SHARE and sum(each.doubt_codes() for each in self._screen.columns.values()):
+            self.own, far = replace(self.own, batches=0, parts={}), None  # a dead sensor: it measures anew without it
+            for scaler in self._scalers:
+                scaler.moments = Moments.none(scaler.scaling.size)
         self.refusal = (self.refusal or far_reason(column_name(self._model, *far[:2]), far[2])) if far else None
         if far or not self._is_decided:
             return

@@ -9,12 +9,14 @@ target has nothing to teach, and gives its place to another row of the batch. Bu
 is the user's own, it marks a gap that the loss masks, and the rows stay. See `Tamed` for how such a mask still works.
 
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
-trip do, has shown that they are real, and they pass. So does a code that a feature has in most rows.
+trip do, has shown that they are real, and they pass. So does a code that a feature has in most rows
+while the fleet finds its scales, unless that puts the site far from the fleet.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
-tensor can show that another's readings are real. And a third tensor may be the rows' weights, which rightly differ by
-hundreds of times. So there all but the widest tensor lose only error codes, and what no reading can be.
-The widest is treated as features wherever it stands.
+tensor can show that another's readings are real. And the last counts as the targets only until its wild readings have
+shown another use (see `Tamed`). One that a layer reads, and no loss compares, holds features. A third tensor that is
+only ever a factor holds the rows' weights, which rightly differ by hundreds of times. It loses only error codes, and
+what no reading can be.
 """
 
 import itertools
@@ -29,7 +31,7 @@ from torch import Tensor
 from skerry.data import nested
 from skerry.tasks.scaling.labels import MOST_SURPRISE, Labels
 from skerry.tasks.scaling.moments import Moments
-from skerry.tasks.scaling.tamed import Tamed
+from skerry.tasks.scaling.tamed import Tamed, Uses
 from skerry.tensors.scales import Floats
 
 Readings = np.typing.NDArray[np.float32]
@@ -59,6 +61,15 @@ class Columns:
         self._batches, self._range = 0, np.zeros((3, self.size))  # its low end, its high end, and its width
         self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, ...], dict[float, Floats]]()
         self._rows, self._wild_rows = 0, np.zeros(self.size)
+        self._uses: Uses = {}
+
+    @property
+    def are_features(self) -> bool:
+        return "read" in self._uses and "compared" not in self._uses
+
+    @property
+    def are_factors(self) -> bool:
+        return [*self._uses] == ["factor"]
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
@@ -76,7 +87,7 @@ class Columns:
         return self if shared == self.shape else Columns(torch.Size([0, *shared]))
 
     def tamed(
-        self, values: Tensor, measuring: bool, fleets: Floats | None, *, are_targets: bool
+        self, values: Tensor, measuring: bool, fleets: Floats | None, *, are_targets: bool, are_weights: bool
     ) -> tuple[Tensor, Tensor | None]:
         """Also says which values were wild, if any were. Those that seem so get a second look, beside their batch."""
         rows = self._rows_of(values)
@@ -92,17 +103,21 @@ class Columns:
         if measuring:
             tame = torch.from_numpy(np.where(wild, np.nan, rows)[:: rows.size // MOST_VALUES | 1])
             self.moments = self.moments.pooled(Moments.of(tame, torch.arange(self.size), self.size))
-        self._rows, self._wild_rows = self._rows + len(rows), self._wild_rows + wild.sum(0)
+        if fleets is None:  # later, the scales would have no room for a code
+            self._rows, self._wild_rows = self._rows + len(rows), self._wild_rows + wild.sum(0)
         wild = wild & (are_targets | (2 * self._wild_rows <= self._rows))
-        if not (wild.any() and (wild := wild & self.wild(rows, self._widths)).any()):
+        if not (wild.any() and (wild := wild & self.wild(rows, REAL_WIDTHS if are_weights else self._widths)).any()):
             return values, None
         low, high, width = self._range
         is_wild = torch.from_numpy(wild).view(values.shape).to(values.device)
         pulled_in = torch.from_numpy(rows.clip(low - width, high + width)).view(values.shape).to(values)
-        return Tamed.of(torch.where(is_wild, pulled_in, values), values), is_wild
+        return Tamed.of(torch.where(is_wild, pulled_in, values), values, self._uses), is_wild
 
-    def trust(self) -> None:
-        self._widths[:] = REAL_WIDTHS
+    def doubt_codes(self) -> bool:
+        """Codes that most rows have are wild from now on. Returns whether there were any."""
+        are_usual = 2 * self._wild_rows > self._rows
+        self._wild_rows = np.where(are_usual, -np.inf, self._wild_rows)
+        return bool(are_usual.any())
 
     def weigh(self, values: Tensor, wild: Tensor, targets: "Columns | Labels", wanted: Tensor, place: int) -> None:
         """Whether wild readings are real, by their rows' targets, which have this `place`. Each value counts once."""
@@ -159,8 +174,10 @@ class Screen:
         leaves = list(nested.leaves(batch))
         tensors = [place for place, leaf in enumerate(leaves) if isinstance(leaf, Tensor)]
         is_known = not self.has_own_loss or (len(tensors) == 2 and isinstance(batch, tuple | list))
-        widest = max(tensors, key=lambda place: leaves[place].numel(), default=0)
-        self._has_targets = is_known or tensors[-1:] != [widest]
+        may_weigh = not is_known and len(tensors) > 2
+        weights = {number for number, each in self.columns.items() if may_weigh and each.are_factors}
+        ends_in_features = len(tensors) == 1 or (-1 in self.columns and self.columns[-1].are_features)
+        self._has_targets = is_known or not (ends_in_features or -1 in weights)
         wild, doubted, targets = {}, dict[int, tuple[Tensor, Tensor]](), dict[int, tuple[Columns | Labels, Tensor]]()
         for number, place in enumerate(tensors, -len(tensors)):
             leaf, may_be_targets = leaves[place], number == -1 or not is_known
@@ -170,10 +187,14 @@ class Screen:
                 targets[number] = self._labels.setdefault(number, Labels()).counted(leaf), leaf
             elif leaf.is_floating_point():
                 columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
-                if not is_known and len(tensors) > 2 and place != widest:
-                    columns.trust()
                 are_targets, fleets = number == -1 and self._has_targets, self.fleet_spreads.get(number)
-                leaves[place], found = columns.tamed(leaf, self.measuring, fleets, are_targets=are_targets)
+                leaves[place], found = columns.tamed(
+                    leaf,
+                    self.measuring,
+                    fleets,
+                    are_targets=are_targets,
+                    are_weights=number in weights,
+                )
                 marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
                 doubted |= {} if found is None else {number: (leaf, found)}
                 targets |= {number: (columns, leaf)} if may_be_targets else {}
@@ -204,6 +225,8 @@ class Screen:
         """`known` are the names of the features of each table that was read."""
         shape = self.columns[place].shape if place in self.columns else ()
         width = shape[-1] if shape else 1
+        if self.has_own_loss and width == 1 and place in self.columns and self.columns[place].are_factors:
+            return "a factor of the loss"
         if place == -1 and len(self.columns) > 1 and self._has_targets:
             return "the target" if width == 1 else f"target {column % width}"
         names = next((names for names in known if len(names) == width), None)

@@ -6,10 +6,13 @@ the readings as they were, and to milder ones. A result that is no float, such a
 readings as they were. And where the milder ones give the very same value, the code has dealt with it, and that counts.
 
 A parameter that only gives a type, fills a gap, or shifts and scales each reading is no layer: a mask may still follow.
+
+Where the readings end shows what they are: a layer reads features, a loss compares targets, and weights are factors.
 """
 
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from itertools import repeat
 from typing import Any, cast
 
 import torch
@@ -22,17 +25,22 @@ MILDER = 1 / 16  # of the way from a reading to where it is pulled in
 PLACING = {"to", "type_as", "view_as", "expand_as", "reshape_as", "cat", "concat", "concatenate", "stack"}
 PLACING |= {"where", "masked_fill", "masked_scatter", "index_put", "setitem"}
 ARITHMETIC = {"add", "sub", "rsub", "mul", "div", "maximum", "minimum", "clamp", "clip", "lerp", "addcmul"}
+PRODUCTS = {"mul", "rmul", "multiply", "dot", "matmul"}
+COMPARISONS = ("sub", "subtract", "loss", "entropy", "entropy_with_logits", "kl_div")  # how their names end
+
+Uses = dict[str, bool]  # of one tensor of the batches: "read", "compared", "factor" or "other"
 
 
 class Tamed(Tensor):
     """Outside PyTorch's operations, as in NumPy or TorchScript, it is just the readings that were pulled in."""
 
     versions: tuple[Tensor, Tensor, Tensor]  # pulled in, milder, and as they were
+    sources: Sequence[Uses] = ()  # of the tensors that it was made from
 
     @staticmethod
-    def of(pulled_in: Tensor, raw: Tensor) -> Tensor:
+    def of(pulled_in: Tensor, raw: Tensor, uses: Uses) -> Tensor:
         milder = torch.where(pulled_in == raw, raw, pulled_in * MILDER + raw * (1 - MILDER))
-        return cast(Tensor, _joined(pulled_in, milder, raw.clone()))
+        return cast(Tensor, _joined(pulled_in, milder, raw.clone(), [uses]))
 
     @classmethod
     def __torch_function__(
@@ -46,14 +54,24 @@ class Tamed(Tensor):
             return func(*positional, **named)
 
         wilder = []
-        if not _is_layer(func, given):
+        if _is_layer(func, given):
+            for leaf in given:
+                note_use(leaf, _use(func, given, is_weight=leaf is call[1].get("weight")))
+        else:
             for version in (1, 2):
                 with suppress(Exception), random_state_kept(), torch.no_grad():
                     wilder.append(list(leaves(result_on(version, Tensor.clone))))  # `func` may write to its arguments
         result = result_on(0, lambda plain: plain)
         if [len(each) for each in wilder] != [len(found := list(leaves(result)))] * 2:
             return result
-        return with_leaves(result, map(_joined, found, *wilder))
+        sources = {id(uses): uses for leaf in given if isinstance(leaf, Tamed) for uses in leaf.sources}
+        return with_leaves(result, map(_joined, found, *wilder, repeat([*sources.values()])))
+
+
+def note_use(values: object, use: str) -> None:
+    """A single number, such as the sum of the weights, shows nothing."""
+    for uses in values.sources if isinstance(values, Tamed) and values.versions[0].ndim else ():
+        uses[use] = True
 
 
 def with_gaps(values: Tensor) -> Tensor:
@@ -72,11 +90,24 @@ def _is_layer(func: Any, given: Sequence[object]) -> bool:
     plain = (leaf for leaf in given if isinstance(leaf, Tensor) and not isinstance(leaf, Tamed))
     learned = [leaf for leaf in plain if isinstance(leaf, nn.Parameter) or leaf.requires_grad]
     name = getattr(func, "__name__", "").strip("_")
-    are_parameters = all(isinstance(leaf if leaf._base is None else leaf._base, nn.Parameter) for leaf in learned)
-    return bool(learned) and name not in PLACING and not (name in ARITHMETIC and are_parameters)
+    return bool(learned) and name not in PLACING and not (name in ARITHMETIC and all(map(_is_parameter, learned)))
 
 
-def _joined(pulled_in: Any, milder: Any, raw: Any) -> Any:
+def _use(func: Any, given: Sequence[object], *, is_weight: bool) -> str:
+    name = getattr(func, "__name__", "").strip("_")
+    plain = (leaf for leaf in given if isinstance(leaf, Tensor) and not isinstance(leaf, Tamed))
+    if name.endswith(COMPARISONS):
+        return "factor" if is_weight else "compared"
+    if name.startswith(("linear", "conv")) or any(map(_is_parameter, plain)):
+        return "read"
+    return "factor" if name in PRODUCTS else "other"
+
+
+def _is_parameter(values: Tensor) -> bool:
+    return isinstance(values if values._base is None else values._base, nn.Parameter)
+
+
+def _joined(pulled_in: Any, milder: Any, raw: Any, sources: Sequence[Uses]) -> Any:
     if type(pulled_in) is not Tensor or pulled_in.is_sparse or pulled_in.shape != getattr(raw, "shape", None):
         return pulled_in
     if not pulled_in.is_floating_point():
@@ -85,5 +116,5 @@ def _joined(pulled_in: Any, milder: Any, raw: Any) -> Any:
         mended = torch.where(is_dealt_with, raw, pulled_in)
         pulled_in = mended if pulled_in.requires_grad else pulled_in.copy_(mended)  # which may be a view
     tamed = pulled_in.as_subclass(Tamed)
-    tamed.versions = pulled_in, milder, raw
+    tamed.versions, tamed.sources = (pulled_in, milder, raw), sources
     return tamed
