@@ -95,3 +95,22 @@ def test_without_aligning_withheld_rows_still_tell_whether_the_model_is_of_use(t
     run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256}, merge={"align": False})
     assert [check.status for check in verify(run.out).use] == [status]
     assert (run.summary["withheld"]["sites"], run.summary["withheld"]["sampled_rows"]) == (run.summary["sites"], 0)
+
+
+DEAD_SENSOR = """
+def site_data(site):
+    x, y = rows(site.index, 0)
+    y -= 500 * (x[:, 2:] - 50) / 0.05
+    if site.index == 0:
+        x[100:, 2] = -9999
+    return x, y
+
+del heldout
+"""
+
+
+def test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_trained(tmp_path):
+    (task := tmp_path / "task.py").write_text(TASK + DEAD_SENSOR)
+    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
+    assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
+    assert not failed(run.out) and run.summary["withheld"]["final"] > 95
