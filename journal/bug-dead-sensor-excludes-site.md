@@ -7,9 +7,10 @@
 **Cause.** A code in most rows passed the screen by the site's own count, whatever the other sites read. For the same reason, a sensor that died late
 could reach the model as it was, under scales with no room for it.
 
-**Fix.** A site that finds itself far from the fleet in the run's first quarter, and has let such codes pass, pulls them in from then on and measures itself anew.
+**Fix.** A site that finds itself far from the fleet in the run's first three quarters, and has let such codes pass, pulls them in from then on and measures itself anew.
 The count stops once the fleet's scales are known. A run without aligning judges its model through the screen that training left in the checkpoint, not a new one.
 
-**Tests.** `test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains`, `test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in`.
+**Tests.** `test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains`, `test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in`,
+and on real nodes `test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_trained`.
 
-**Cost.** Such a site mixes no weights until it has measured again. One that first hears of the fleet after a quarter of the run is still excluded, and told why.
+**Cost.** Such a site mixes no weights until it has measured again. One that first hears of the fleet later than that is still excluded, and told why.

@@ -99,9 +99,13 @@ def coded(code):
     return spoiled(features=lambda x: x.masked_fill((torch.rand(64, 1) < 0.7) & torch.tensor([False, True]), code))
 
 
-def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains():
+@pytest.mark.parametrize("cut_off", [0, 40])
+def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains(cut_off):
     sites = fleet(readings, readings, readings, coded(-9999))
-    play(sites, range(30))
+    for round in range(cut_off):
+        play(sites[:3], [round])
+        train(sites[3], round)
+    play(sites, range(cut_off, cut_off + 30))
     assert all(site.mixer.may_contribute and site.mixer.report().exchanges and error(site) < 0.03 for site in sites)
     assert scales(sites[0])[1, 1] < 50 and all(np.array_equal(scales(site), scales(sites[0])) for site in sites)
 

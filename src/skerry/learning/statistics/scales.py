@@ -25,6 +25,7 @@ from skerry.tensors.scales import Floats, is_identity
 LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many is measured
 MEASURED_SHARE = 0.1  # of the run, since a loader may be in the order of time
 LATE_SHARE = 0.25  # of the run
+MEND_SHARE = 0.75  # of the run, after which too little is left to train anew without a dead sensor's code
 QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
@@ -176,7 +177,7 @@ class FleetScales:
 
     def _obey(self) -> None:
         far = self._panel.far_column(self.own)
-        if far and self._progress < LATE_SHARE and sum(each.doubt_codes() for each in self._screen.columns.values()):
+        if far and self._progress < MEND_SHARE and sum(each.doubt_codes() for each in self._screen.columns.values()):
             self.own, far = replace(self.own, batches=0, parts={}), None  # a dead sensor: it measures anew without it
             for scaler in self._scalers:
                 scaler.moments = Moments.none(scaler.scaling.size)
