@@ -180,6 +180,19 @@ def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first():
     assert (seen["y"] == 100 * seen["x"][:, :1]).all()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what is only ever multiplied passes for rows' weights")
+def test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened():
+    screen = Screen()
+    screen.has_own_loss = True
+    for seed in range(20):
+        x, counts = batch(seed)[0], torch.rand(32, 1, generator=torch.Generator().manual_seed(seed))
+        counts[3] = 200
+        a, b, counts = screen([x[:, :2], x[:, 2:], counts])
+        rates = nn.Linear(3, 1)(torch.cat([a, b], 1))
+        (rates.exp() - counts * rates).mean()
+    assert counts.max().item() < 100
+
+
 def test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value():
     assert code_passes(0.8)
 
