@@ -17,6 +17,5 @@ They can now neither shorten it nor make it wait.
 **Tests.** `test_turns.py::test_a_cell_that_is_back_as_the_closing_begins_takes_part_in_it`, and the first three of `tests/simulator/test_absences.py`.
 
 **Cost.** The other cells send the returning one a hand-over and the totals, as they would have without the fault.
-A cell that counts as dark because one other cannot reach it now joins too, and its broken links cost timeouts. In one run each of the audit's `turn-rivals`, seed 6311, the closing took
-9 s before and over 32 s after, which put that scenario past the rig's limit.
+At first a cell that one other still could not reach joined too, which [held the closing up](bug-half-dark-cell-holds-up-the-closing.md).
 A cell that is back only after the last pass can still only score, and the manifest still says "a cell was dark".

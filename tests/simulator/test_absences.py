@@ -41,6 +41,25 @@ def test_a_cell_that_is_back_in_the_middle_of_the_closing_takes_its_last_passes(
         assert len(sealed(fleet).shaped_by) == heard(fleet, 0)[-1] == 12
 
 
+def test_a_dark_cell_that_reaches_only_one_of_the_others_does_not_hold_up_the_closing():
+    def closing_s(*, is_half_back):
+        with aligning(12, cell_size=4, passes=256, parameters=100_000, budget_models=12) as (fleet, trouble):
+            run_to_turn(fleet, 0)
+            first, second, dark = fleet.topology.cells
+            heals = [trouble.isolate(dark, first), trouble.isolate(dark, second)]
+            run_to_closing(fleet)
+            began_s = fleet.now_s
+            if is_half_back:
+                heals.pop(0)()
+            run_to(fleet, "aligned", site=0)
+            took_s = fleet.now_s - began_s
+            for heal in heals:
+                heal()
+        return took_s
+
+    assert closing_s(is_half_back=True) < 1.25 * closing_s(is_half_back=False)
+
+
 def test_cells_that_come_back_without_bytes_do_not_cut_the_closing_short():
     with aligning(20, cell_size=4, passes=128) as (fleet, trouble):
         run_to_turn(fleet, 0)

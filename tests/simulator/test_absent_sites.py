@@ -5,7 +5,7 @@ import pytest
 from simulator.plans import REGIONS
 from skerry.merge.seal.proposer import UNCOVERED
 from tests.simulator.telling import contributors, run_to
-from tests.simulator.turns import aligning, run_to_pass
+from tests.simulator.turns import aligning, run_to_pass, run_to_turn
 
 SITES = 20
 
@@ -21,3 +21,14 @@ def test_other_regions_do_not_vouch_for_one_that_is_wholly_away(away, ships):
         contributors(fleet)
         manifest = fleet.finals[5].manifest
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain does not cover what the dark cell could lose")
+def test_two_cells_of_three_seal_a_moderate_gain_without_the_third():
+    with aligning(12, cell_size=4) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.8
+        heal = trouble.isolate(run_to_turn(fleet, 2))
+        run_to(fleet, "finished", site=0)
+        heal()
+    manifest = fleet.finals[0].manifest
+    assert manifest.corrections, manifest.cut_short

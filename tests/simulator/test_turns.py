@@ -143,6 +143,26 @@ def test_a_dark_cell_is_named_though_the_closing_then_stops_gaining():
         assert fleet.finals[0].manifest.cut_short == "a cell was dark"
 
 
+def test_a_closing_that_stops_gaining_does_not_blame_the_bytes_for_passes_that_nobody_wants():
+    exchange = TrainerPort.exchange
+
+    async def futile(port, offer):
+        if offer.passes >= 8:
+            offer.done, offer.addends = True, None
+        return await exchange(port, offer)
+
+    with mock.patch.object(TrainerPort, "exchange", futile), aligning(4) as (fleet, _):
+        fleet.loss = lambda passes: 1.1
+        run_to_pass(fleet, 2)
+        for machine in fleet.machines:
+            spent_bytes = machine.incarnation.site.account.ledger.align_room - 20 * fleet.plan.align.pass_bytes
+            machine.incarnation.ask(lambda site, spent=spent_bytes: site.account.record(spent, Purpose.UPKEEP))
+            fleet.record(machine, "FAULT lost bytes")
+        contributors(fleet)
+        assert fleet.events("turn_over")[-1].fields["passes"] == 8
+        assert fleet.finals[0].manifest.cut_short is None
+
+
 def test_a_cell_that_misses_its_last_turn_takes_it_before_the_closing():
     with in_turns(4) as (fleet, trouble):
         last_lap = fleet.plan.align.sums.turns(4) - 4

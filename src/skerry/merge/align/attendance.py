@@ -244,4 +244,11 @@ class Attendance:
             return False
         self._absences += not self._rounds_absent
         self._rounds_absent += 1
-        return self._can_pay(2 * self.pacing.relaying_bytes) and self._rounds_absent >= 1 << self._absences - 1
+        is_due = self._rounds_absent >= 1 << self._absences - 1
+        return is_due and self._can_pay(2 * self.pacing.relaying_bytes) and not self._is_still_dark()
+
+    def _is_still_dark(self) -> bool:
+        """To one of the closing's cells. Counted in, it would get a place in the trees, and hold up every round."""
+        context, log = self._context, self._log
+        column = log.lit.intersection(context.topology.neighbours(context.me)) - log.end.absent
+        return context.me not in log.lit and not all(map(context.peers.is_up, column))

@@ -37,10 +37,11 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
             course = replace(course, spent=course.spent | {cell: course.spent[cell] + min(lacking, spare)})
     if whole.affords is not None and not turn.is_closing:
         course = replace(course, affords=course.affords | dict.fromkeys(turn.cells, whole.affords))
-    ended_early = end.tries < turn.passes and (not result.stopped_gaining if result else end.spent)
-    if ended_early or lacking:  # a little is to be expected of cells that make up for a dark one
+    is_futile = bool(result and result.stopped_gaining)  # so its last try was empty, and no more were wanted
+    ended_early = end.tries < turn.passes and (result or end.spent)
+    if (ended_early or lacking) and not is_futile:  # a little is to be expected of cells that make up for a dark one
         trouble = trouble if baton.dark and not end.spent else SHORT_OF_BYTES
-    elif not result or end.passes < WHOLE_SHARE * end.tries:
+    elif not result or end.passes < WHOLE_SHARE * (end.tries - is_futile):
         trouble = f"no trainer took part in {'much of ' if result else ''}turn {turn.number + 1}"
     if not result:
         return replace(before, course=replace(course, adjusts=before.course.adjusts)), trouble
