@@ -11,5 +11,6 @@ Those rounds cost timeouts, the members dropped out, and then they asked again.
 and its gradients count when they come in time.
 
 **Test.** `test_absences.py::test_a_dark_cell_that_reaches_only_one_of_the_others_does_not_hold_up_the_closing`. That closing takes 22 s, and took 65 s. With the cell wholly dark it takes 19 s.
+`turn-rivals` passed its one run since, on that seed and a crowded machine, with a closing of 12 s. It stays near the rig's limit: each hand-over between the two cells is lost, at about 50 s.
 
 **Cost.** A member of a dark cell that has one broken link, to such a counterpart, may miss the closing's passes. It can still score.
