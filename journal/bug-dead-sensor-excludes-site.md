@@ -14,3 +14,7 @@ The count stops once the fleet's scales are known. A run without aligning judges
 and on real nodes `test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_trained`.
 
 **Cost.** Such a site mixes no weights until it has measured again. One that first hears of the fleet later than that is still excluded, and told why.
+
+**At several sites.** An independent test of that fix gave two sites of four the dead sensor. Neither was far from the fleet, so the column's spread became thousands, and R² fell from 98.6
+to 36. A site now also pulls its code in if some column spreads 12 times as far as at any one other site (`test_a_sensor_that_is_dead_at_several_sites_does_not_blind_the_others`).
+So a code that is usual at some sites and absent at others is pulled in everywhere, as at 3b4e7ea.

@@ -14,7 +14,10 @@ Only such a factor gets the wide limit of weights. The two cases give 99.2 and 1
 **Tests.** `test_rows_with_wild_targets_are_left_out_whatever_else_a_batch_holds`, `test_a_spike_in_a_second_input_or_in_targets_beside_weights_is_pulled_in`.
 
 **Cost.** The first batch with a wild reading in a tensor goes by order alone, so it may lose a row. Checkpoints have one more optional key.
-Targets that a loss only multiplies, as a Poisson loss by hand does, pass for weights in a batch of three.
+
+An independent test of that fix found that the targets of a hand-written Poisson loss passed for weights, since they are only multiplied: R² -121,597 against 95.8.
+A factor now counts as weights only if what it multiplies has been compared since the last layer (`test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened`).
+Weights on a loss that compares nothing, such as a bare softplus, are screened as at 3b4e7ea.
 
 **Still open.** Wild targets that do not stand last are pulled in and not left out, as at 3b4e7ea
 (`test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first`). Leaving them out was not tried: it would cost rows whose gaps a loss masks, which train well now.

@@ -110,6 +110,13 @@ def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_si
     assert scales(sites[0])[1, 1] < 50 and all(np.array_equal(scales(site), scales(sites[0])) for site in sites)
 
 
+@pytest.mark.parametrize("dead", [2, 3])
+def test_a_sensor_that_is_dead_at_several_sites_does_not_blind_the_others(dead):
+    sites = fleet(*[readings] * (4 - dead), *[coded(-9999)] * dead)
+    play(sites, range(30))
+    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 50 for site in sites) and error(sites[0]) < 0.03
+
+
 def test_a_code_that_all_sites_have_in_most_rows_trains_as_it_is():
     sites = fleet(*[coded(-9999)] * 4)
     play(sites, range(12))

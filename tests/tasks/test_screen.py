@@ -180,7 +180,6 @@ def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first():
     assert (seen["y"] == 100 * seen["x"][:, :1]).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what is only ever multiplied passes for rows' weights")
 def test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened():
     screen = Screen()
     screen.has_own_loss = True

@@ -110,6 +110,12 @@ class Panel:
                 return part, column, f"is {usual.spread[column] / spread[column]:,.0f} times smaller than the fleet's"
         return None
 
+    def dwarfs_a_judge(self, profile: Profile) -> bool:
+        """Whether some column spreads far more here than at another site, however many sites it does so at."""
+        own = {part: profile.table(part)[1] for part in profile.parts}
+        others = ((spread, _tables(self.judges, part, len(spread))[:, 1]) for part, spread in own.items())
+        return any(((theirs > 0) & (spread > FAR_SPREADS * theirs)).any() for spread, theirs in others)
+
     def voters(self) -> list[Profile]:
         near = [profile for profile in self.profiles if not self.far_column(profile)]
         return [profile for profile in near if not profile.late] or near

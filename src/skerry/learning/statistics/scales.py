@@ -177,7 +177,8 @@ class FleetScales:
 
     def _obey(self) -> None:
         far = self._panel.far_column(self.own)
-        if far and self._progress < MEND_SHARE and sum(each.doubt_codes() for each in self._screen.columns.values()):
+        may_mend = self._progress < MEND_SHARE and (far or self._panel.dwarfs_a_judge(self.own))
+        if may_mend and sum(each.doubt_codes() for each in self._screen.columns.values()):
             self.own, far = replace(self.own, batches=0, parts={}), None  # a dead sensor: it measures anew without it
             for scaler in self._scalers:
                 scaler.moments = Moments.none(scaler.scaling.size)

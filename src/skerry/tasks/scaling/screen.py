@@ -10,7 +10,7 @@ is the user's own, it marks a gap that the loss masks, and the rows stay. See `T
 
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
 trip do, has shown that they are real, and they pass. So does a code that a feature has in most rows
-while the fleet finds its scales, unless that puts the site far from the fleet.
+while the fleet finds its scales, unless that sets the site apart from another.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
 tensor can show that another's readings are real. And the last counts as the targets only until its wild readings have

@@ -27,6 +27,7 @@ PLACING |= {"where", "masked_fill", "masked_scatter", "index_put", "setitem"}
 ARITHMETIC = {"add", "sub", "rsub", "mul", "div", "maximum", "minimum", "clamp", "clip", "lerp", "addcmul"}
 PRODUCTS = {"mul", "rmul", "multiply", "dot", "matmul"}
 COMPARISONS = ("sub", "subtract", "loss", "entropy", "entropy_with_logits", "kl_div")  # how their names end
+LAYER_NODES, COMPARING_NODES = ("Addmm", "Mm", "Convolution"), ("sub", "loss", "entropy")  # in autograd's names
 
 Uses = dict[str, bool]  # of one tensor of the batches: "read", "compared", "factor" or "other"
 
@@ -95,12 +96,25 @@ def _is_layer(func: Any, given: Sequence[object]) -> bool:
 
 def _use(func: Any, given: Sequence[object], *, is_weight: bool) -> str:
     name = getattr(func, "__name__", "").strip("_")
-    plain = (leaf for leaf in given if isinstance(leaf, Tensor) and not isinstance(leaf, Tamed))
+    plain = [leaf for leaf in given if isinstance(leaf, Tensor) and not isinstance(leaf, Tamed)]
     if name.endswith(COMPARISONS):
         return "factor" if is_weight else "compared"
     if name.startswith(("linear", "conv")) or any(map(_is_parameter, plain)):
         return "read"
-    return "factor" if name in PRODUCTS else "other"
+    return "factor" if name in PRODUCTS and any(map(_is_loss, plain)) else "other"
+
+
+def _is_loss(values: Tensor) -> bool:
+    """Whether something was compared since the last layer. Targets multiply outputs, as in a Poisson loss."""
+    nodes, seen = [values.grad_fn], set()
+    while nodes:
+        if (node := nodes.pop()) is None or node in seen or node.name().startswith(LAYER_NODES):
+            continue
+        if any(word in node.name().lower() for word in COMPARING_NODES):
+            return True
+        seen.add(node)
+        nodes += [earlier for earlier, _ in node.next_functions]
+    return False
 
 
 def _is_parameter(values: Tensor) -> bool:
