@@ -18,3 +18,6 @@ and on real nodes `test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_t
 **At several sites.** An independent test of that fix gave two sites of four the dead sensor. Neither was far from the fleet, so the column's spread became thousands, and R² fell from 98.6
 to 36. A site now also pulls its code in if some column spreads 12 times as far as at any one other site (`test_a_sensor_that_is_dead_at_several_sites_does_not_blind_the_others`).
 So a code that is usual at some sites and absent at others is pulled in everywhere, as at 3b4e7ea.
+
+**Still open,** as at 3b4e7ea: a sensor that is dead in 90% or more of a site's rows excludes it, on real nodes but not in the tests' small fleet,
+and a code in 99% of all sites' rows is refused at the start. No fix was tried.

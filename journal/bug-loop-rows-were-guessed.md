@@ -16,3 +16,6 @@ less one for each batch that failed. Any other loop is taken at its word.
 **Cost.** A loop that overstates `rows` is believed, as at 3b4e7ea, if it has a list, a stream, its own `collate_fn`, items of several axes,
 or a sampler that draws few of the rows. A shape cannot settle it: token ids of `[3, 200]` are 3 rows or 200. The case `three rows in a list`
 is expected to fail. Withheld rows are not tried, so they count even if they are bad.
+
+**Random draws.** An independent test of that fix had a Dataset of 20 items, each of which drew one of a turbine's 100 rows. Every site was excluded. Now only
+the length of an array or a table counts (`test_a_loop_must_show_the_rows_that_it_states_before_it_contributes[draws]`), and more loops are believed.

@@ -230,3 +230,10 @@ def test_a_spreadsheets_subtotals_are_left_out_and_counted(tmp_path, header, row
     rows = read(tmp_path, f"{header},wind,power\n" + f"{part}{total},99,99\n" * 20, **options)
     assert winds(rows) == [1] * 20 * part.count("\n")
     assert rows.notes == ["lines that are unlike the rows, such as totals, left out: 20 (a.csv)"]
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="a subtotal's name may end in that word too")
+@pytest.mark.parametrize("name", ["WTG01 10 min average", "2026-03-{:02} daily average"])
+def test_rows_whose_names_end_in_average_are_read(tmp_path, name):
+    (tmp_path / "a.csv").write_text("name,n\n" + "".join(f"{name.format(day)},{day}\n" for day in range(1, 29)))
+    assert len(read_rows(tmp_path, None, features=["n"])) == 28

@@ -135,6 +135,13 @@ def test_one_turbines_exports_may_revise_a_few_readings(tmp_path, names, first, 
     assert values(tmp_path) == sorted(n for *_, n in log(range(1000), (), stop) + log(revised, revised, stop))
 
 
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="so many revisions could be another turbine's readings")
+def test_one_turbines_exports_may_revise_thirty_readings(tmp_path):
+    write(tmp_path / "a.csv", log(range(600), range(570, 600), ()), "")
+    write(tmp_path / "b.csv", log(range(500, 1000), (), ()), "")
+    assert len(values(tmp_path)) == 1030
+
+
 def test_a_clock_may_be_put_back_at_the_end_of_a_stop(tmp_path):
     readings = [(time - 6 * (time >= 500), 0, n) for time, _, n in log(range(1000), stop=range(490, 503))]
     write(tmp_path / "a.csv", readings, "")

@@ -333,6 +333,14 @@ def test_a_rollback_may_pass_the_step_at_which_a_group_was_added(lone):
     assert site.statuses[-1].rollbacks == 1 and np.isfinite(site.last().weights["0.bias"]).all()
 
 
+class Draws(TensorDataset):
+    def __len__(self):
+        return 20
+
+    def __getitem__(self, index):
+        return super().__getitem__(15 * index + int(torch.randint(15, ())))
+
+
 def mostly_gaps():
     features, labels = task.rows(0, 300)
     features[3:] = torch.nan
@@ -348,6 +356,7 @@ def mostly_gaps():
         pytest.param(lambda: [task.rows(0, 64)], False, id="one batch"),
         pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 60)), 32, True, drop_last=True), False, id="drop"),
         pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 48)), 1, True), False, id="just enough"),
+        pytest.param(lambda: DataLoader(Draws(*task.rows(0, 300)), 10), False, id="draws"),
         pytest.param(
             lambda: [task.rows(0, 3)],
             True,

@@ -1,16 +1,17 @@
 """Whether a user's loop has shown rows enough to hide each of them, where its loader shows how many there are."""
 
 from collections.abc import Sized
-from typing import Any
+from typing import Any, TypeGuard
 
-from torch.utils.data import IterableDataset, default_collate
+from torch.utils.data import Subset, TensorDataset, default_collate
 
+from skerry.data.batches import Table
 from skerry.data.nested import leaves, rows_in
 from skerry.trainer.feed import is_plain
 
 
 class LoopSize:
-    """Rows are known only where a DataLoader stacks flat items of a dataset. Any other loop is taken on trust.
+    """Rows are known only where a DataLoader stacks flat items of an array or a table. Any other loop is believed.
 
     There are enough once an epoch has trained on so many, or so many are left after one for each batch that failed.
     """
@@ -27,7 +28,7 @@ class LoopSize:
 
     def take_loader(self, loader: object) -> None:
         data = loader.dataset if is_plain(loader) and loader.collate_fn is default_collate else None
-        self._items = len(data) if isinstance(data, Sized) and not isinstance(data, IterableDataset) else None
+        self._items = len(data) if _has_fixed_items(data) else None
 
     def offer(self, batch: Any, *, begins_epoch: bool) -> None:
         if self.rows is None:
@@ -43,3 +44,10 @@ class LoopSize:
         if self.rows is not None:
             self._left += 1
             self.rows = None if self.rows + self._offered >= self._least_rows else self.rows + self._offered
+
+
+def _has_fixed_items(data: object) -> TypeGuard[Sized]:
+    """Any other dataset may draw one of many rows for each of its items."""
+    if type(data) is Subset:
+        return _has_fixed_items(data.dataset)
+    return isinstance(data, Table) or type(data) is TensorDataset
