@@ -1,9 +1,14 @@
 """The usual scores count only what a task's own loss asks of the model."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from skerry.data.batches import in_order
+from skerry.formats.score import pooled_scores, tally_in
+from skerry.formats.withheld import Scored, Withheld
 from skerry.tasks.scoring import predictions, score
+from skerry.verify.use import use_checks
 from tests.tasks.test_valid_pytorch import SITE, task_with
 
 PERFECT = """
@@ -119,3 +124,23 @@ def loss(model, batch):
     return ({loss}).mean()
 """
     assert ("tally" in scores_of(tmp_path, text)) == is_pooled
+
+
+def test_r2_is_of_the_pooled_rows_also_where_the_loss_takes_a_side(tmp_path):
+    text = """
+Y = {} + torch.rand(400, 5)
+X = Y + 1
+def loss(model, batch):
+    errors = batch[1] - model(batch[0])
+    return torch.maximum(0.95 * errors, -0.05 * errors).mean()
+"""
+    pooled = pooled_scores([scores_of(tmp_path, text.format(centre)) for centre in (10, 30)])
+    assert pooled["r2"] == pytest.approx(99, abs=0.1) and not tally_in(pooled)
+
+
+def test_squared_errors_on_held_out_rows_do_not_fail_a_model_that_only_a_loops_loss_can_judge(tmp_path):
+    heldout = scores_of(tmp_path, "Y = torch.rand(400, 5)\nX = Y + 1")
+    by_loss = Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)).scores(None, [])
+    for withheld, fails in ((by_loss, False), (None, True)):
+        (check,) = use_checks(SimpleNamespace(parent=None), withheld, heldout, None, trusted=True)
+        assert (check.status == "failed") == fails

@@ -332,7 +332,6 @@ def test_a_loops_guesses_are_right_or_there_are_none(gain, loss, is_known):
     assert all((each.guesses - each.targets).abs().max() < 0.4 for each in guesses)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop's loss is not tried for favouring one side")
 def test_a_loop_with_a_quantile_loss_gives_no_guesses_for_squared_errors_to_judge():
     def body(model, optimizer, batch, _):
         errors = batch[1] - model(batch[0])
@@ -346,6 +345,49 @@ def test_a_loop_with_a_quantile_loss_gives_no_guesses_for_squared_errors_to_judg
     guessing = loop_guesses(model, gradients, Objective("quantities"))
     *_, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
     assert not guesses
+
+
+def test_a_loop_with_a_hinge_gives_no_guesses():
+    def body(model, optimizer, batch, _):
+        (1 - model(batch[0]) * batch[1]).relu().mean().backward()
+        optimizer.step()
+
+    gradients, loop = gradients_of(model := nn.Linear(2, 1), withheld=[(x, y.sign()) for x, y in BATCHES])
+    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    assert not drive(loop, guessing, body, torch.optim.SGD(model.parameters()))[2]
+
+
+def pinball(errors):
+    return torch.maximum(0.9 * errors, -0.1 * errors).mean()
+
+
+@pytest.mark.parametrize("noise", [0, 0.01], ids=["unchanged", "noised"])
+@pytest.mark.parametrize(
+    ("loss", "is_known"),
+    [
+        (lambda outputs, y: pinball(y - outputs), False),
+        (lambda outputs, y: pinball(outputs - y), False),
+        (lambda outputs, y: (y - outputs).relu().square().mean() + 0.1 * (y - outputs).square().mean(), False),
+        (nn.functional.huber_loss, True),
+        (lambda outputs, y: ((y - outputs).abs() - 3).relu().mean(), True),
+        (lambda outputs, y: (outputs - y * outputs.log()).mean(), True),
+        (lambda outputs, y: (outputs.log() - y.log()).square().mean(), True),
+        (lambda outputs, y: ((outputs - y) / y).abs().mean(), True),
+    ],
+    ids=["high", "low", "expectile", "huber", "tube", "poisson", "logarithms", "percent"],
+)
+def test_a_loop_gives_guesses_only_if_its_loss_wants_small_errors(loss, is_known, noise):
+    def body(model, optimizer, batch, _):
+        loss(model(batch[0] + noise * torch.randn_like(batch[0])), batch[1]).backward()
+        optimizer.step()
+
+    model, withheld = nn.Linear(2, 1), [(x, 10 + x.sum(1, keepdim=True) + 0.1 * y) for x, y in BATCHES]
+    nn.init.ones_(model.weight)
+    nn.init.constant_(model.bias, 10.1)
+    gradients, loop = gradients_of(model, withheld=withheld)
+    guessing = loop_guesses(model, gradients, Objective("quantities"))
+    *_, guesses = drive(loop, guessing, body, torch.optim.SGD(model.parameters()))
+    assert bool(guesses) == is_known
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ Better = Literal["higher", "lower"]
 Scores = Mapping[str, Any]
 
 IN_POINTS = ("accuracy", "balanced_accuracy", "r2")  # up to 100; a fleet is held to within 2 of its baseline in each
+TALLY, TALLY_ASIDE = "tally", "tally_aside"  # the second for a loss that wants no small errors: it judges nothing
 _LABELS = {"accuracy": "Accuracy", "balanced_accuracy": "Balanced accuracy", "r2": "100 x R²", "f1": "F1"}
 _AN_ERROR = re.compile(r"loss|err|mse|mae|mape|nll|perplexity|brier|residual", re.IGNORECASE)
 
@@ -72,9 +73,9 @@ def describe_scores(scores: Scores, chosen: Metric | None) -> str:
     return ", ".join(f"{each.words} {each.format(each.of(scores), 2)}" for each in shown(scores, chosen))
 
 
-def tally_in(scores: Scores) -> Tally | None:
+def tally_in(scores: Scores, key: str = TALLY) -> Tally | None:
     with suppress(KeyError, ValidationError):
-        return convert(scores["tally"], Tally)
+        return convert(scores[key], Tally)
     return None
 
 
@@ -84,7 +85,7 @@ def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
     for name in {name: None for scores in of_sites for name in numbers(scores)}:
         known = [(scores["rows"], scores[name]) for scores in of_sites if name in numbers(scores)]
         pooled[name] = sum(rows * value for rows, value in known) / max(1, sum(rows for rows, _ in known))
-    tallied = [(tally, scores) for scores in of_sites if (tally := tally_in(scores))]
+    tallied = [(tally, each) for each in of_sites if (tally := tally_in(each) or tally_in(each, TALLY_ASIDE))]
     if not tallied or len(tallied) < len(of_sites):
         return pooled
     total = reduce(add, (tally for tally, _ in tallied))
@@ -97,7 +98,7 @@ def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
     return (
         pooled
         | {name: value for name, value in total.scores().items() if name not in own}
-        | {"tally": to_builtins(total)}
+        | {TALLY if all(map(tally_in, of_sites)) else TALLY_ASIDE: to_builtins(total)}
     )
 
 

@@ -25,9 +25,13 @@ def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
 def takes_a_side(own_loss: Loss, model: nn.Module, batch: Any) -> bool:
     """Whether it minds errors of one sign far more, as for a quantile. Its best model then has no small errors."""
     with suppress(Exception):
-        best, *others = _losses_near(own_loss, model, batch, (0, 0), (0, NEAR), (0, -NEAR))
-        return max(others) - best > LOPSIDED * (min(others) - best)
+        return is_lopsided(*_losses_near(own_loss, model, batch, (0, 0), (0, NEAR), (0, -NEAR)))
     return False
+
+
+def is_lopsided(best: float, above: float, below: float) -> bool:
+    """Of the losses for the targets, and for outputs on either side of them."""
+    return max(above, below) - best > LOPSIDED * (min(above, below) - best)
 
 
 def ignored_targets(objective: Objective, model: nn.Module, batch: Any, outputs: Tensor) -> Tensor | None:

@@ -16,7 +16,7 @@ from skerry.data.batches import IGNORED, Data, for_model, in_order, row_count, u
 from skerry.data.usable import counted
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
-from skerry.formats.score import Metric, headline, numbers
+from skerry.formats.score import TALLY, TALLY_ASIDE, Metric, headline, numbers
 from skerry.formats.tally import Tally
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
@@ -56,9 +56,7 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
             tally = reduce(add, (tally_of(objective.kind, *each) for each in predictions(objective, model, batches())))
             scores = tally.scores()
             if len(tally.sums[0]) <= MOST_POOLED:
-                scores["tally"] = to_builtins(tally)
-            if not predicts_targets(objective, model, first):
-                scores.pop("tally", None)
+                scores[TALLY if predicts_targets(objective, model, first) else TALLY_ASIDE] = to_builtins(tally)
         if task.metrics is not None:
             scores |= _numbers(task.metrics(_on_cpu(model), unguarded(data)), task)
         return {"rows": sum(rows) or row_count(data), **(scores or _own_loss(task, model, data))}

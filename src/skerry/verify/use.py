@@ -15,7 +15,9 @@ def use_checks(
     manifest: Manifest, withheld: WithheldScores | None, heldout: Scores | None, chosen: Metric | None, *, trusted: bool
 ) -> list[Check]:
     """`heldout` are its scores on held-out rows. Withheld rows may clear it too, unless those are `trusted`."""
-    found = [check for check in (_constant_on_heldout(heldout or {}, chosen), _constant_on_withheld(withheld)) if check]
+    is_by_loss = bool(withheld and withheld.metric == "loss" and withheld.constant is None)
+    on_heldout = _constant_on_heldout(heldout or {}, chosen, is_by_loss=is_by_loss)
+    found = [check for check in (on_heldout, _constant_on_withheld(withheld)) if check]
     found = found if trusted else sorted(found, key=lambda check: check.status == "passed")[::-1]
     checks = found[:1] or [unchecked(USE, "constant", _why_not(withheld))]
     if withheld and withheld.trails_parent is not None:
@@ -42,13 +44,16 @@ def _constant_on_withheld(withheld: WithheldScores | None) -> Check | None:
     return _constant(withheld.beats_constant, describe_withheld(withheld))
 
 
-def _constant_on_heldout(scores: Scores, chosen: Metric | None) -> Check | None:
-    """The outputs may mean something else to a task that gives its own headline, so that never fails here."""
+def _constant_on_heldout(scores: Scores, chosen: Metric | None, *, is_by_loss: bool) -> Check | None:
+    """The outputs may mean something else to a task that gives its own headline, so that never fails here.
+
+    Nor does a model that the sites judged by its loss alone, which for an own loop is unknown to the task.
+    """
     if not (tally := tally_in(scores)) or (beats := tally.beats_constant(scores["rows"])) is None:
         return None
     metric = headline(tally.scores(), None) or Metric.named("rmse")
     is_own = (chosen and chosen.name not in tally.scores()) or metric.of(scores) != metric.of(tally.scores())
-    if is_own and not beats:
+    if (is_own or is_by_loss) and not beats:
         return None
     ours, constant = (metric.format(metric.of(each.scores())) for each in (tally, tally.constant()))
     return _constant(beats, f"{metric.words} {ours} on {scores['rows']:,} held-out rows, and {constant} for a constant")

@@ -70,6 +70,7 @@ class LoopGradients:
         self._loop, self._model, self._constraints = loop, loop.model, loop.watch.constraints
         self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
         self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
+        self.wants_targets: bool | None = None  # as outputs, where they are quantities. None until that was tried
         self._losses = LossWatch()
         self._checked: list[list[Any]] = []
         self._projects = False  # an optimizer has been seen to constrain inside its step

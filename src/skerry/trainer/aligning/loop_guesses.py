@@ -2,7 +2,8 @@
 
 A loop that only makes its rows harder, as mixup does, has a model that does no worse on them as they are. Any other
 must like the rows' targets at least as well as the model's outputs, which it will not if it scales or mixes them.
-Failing both, there are no guesses, and models are judged by the loop's loss alone.
+Failing both, there are no guesses, and models are judged by the loop's loss alone. So they are if that loss does not
+want small errors in its quantities, as for a quantile or a hinge.
 """
 
 import math
@@ -18,6 +19,7 @@ from skerry.data.batches import for_model
 from skerry.learning.align.judging import Tried
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.own_losses import NEAR, is_lopsided
 from skerry.tasks.scoring import Prediction, evaluating, prediction
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 
@@ -38,28 +40,38 @@ def loop_guesses(model: nn.Module, gradients: LoopGradients, objective: Objectiv
     loss = sum(losses) / len(losses) if losses else math.nan
     if not calls:
         return loss, losses, []
-    is_proven = bool(places) and objective.kind != "quantities"
+    are_unchanged, is_quantity, plain = bool(places), objective.kind == "quantities", list[Prediction]()
     if not places:
         with suppress(Exception), evaluating(model), in_spreads(model):
             pairs = [(model(*features), targets) for features, targets in parts]
             if sum(objective.of_outputs(*pair).item() for pair in pairs) / len(pairs) <= loss:
-                return loss, losses, [_guesses(objective, *pair) for pair in pairs]
+                plain = [_guesses(objective, *pair) for pair in pairs]
         places = {call: call * len(losses) // len(calls) % len(parts) for call in range(len(calls))}
-    if not is_proven:
+
+    def loss_off(share: float = 0.0, lift: float = 0.0) -> Generator[Any, None, float]:
+        """For outputs that lie off the targets. Rows that the loop may have mixed are all lifted alike."""
         numbers = count()
 
-        def perfect(_: nn.Module, __: object, outputs: Tensor) -> Tensor:
+        def made_up(_: nn.Module, __: object, outputs: Tensor) -> Tensor:
             with suppress(Exception):
                 wanted = _perfect(objective, outputs, parts[places[next(numbers)]][1]).to(outputs)
-                if objective.kind == "quantities":  # a sum is still counted in spreads
-                    return outputs + (wanted - outputs.detach())
-                return 0 * outputs + wanted
+                if not is_quantity:
+                    return 0 * outputs + wanted
+                size = wanted.abs() if are_unchanged else wanted.abs().nanmean(0)
+                return outputs + ((1 + share) * wanted + lift * size - outputs.detach())  # a sum is still in spreads
             return outputs
 
-        is_proven = sum((yield from gradients.score(_hooked(model, perfect)))) <= sum(losses)
-    firsts = {place: call for call, place in reversed(places.items())} if is_proven else {}
+        return sum((yield from gradients.score(_hooked(model, made_up))))
+
+    best = (yield from loss_off()) if is_quantity or not (plain or are_unchanged) else -math.inf
+    if is_quantity and gradients.wants_targets is None:
+        twice, above, below = (yield from loss_off(1)), (yield from loss_off(0, NEAR)), (yield from loss_off(0, -NEAR))
+        gradients.wants_targets = not (twice <= best < max(above, below) or is_lopsided(best, above, below))
+    if is_quantity and not gradients.wants_targets:
+        return loss, losses, []
+    firsts = {place: call for call, place in reversed(places.items())} if best <= sum(losses) else {}
     with suppress(Exception):
-        return loss, losses, [_guesses(objective, calls[firsts[at]], parts[at][1]) for at in sorted(firsts)]
+        return loss, losses, plain or [_guesses(objective, calls[firsts[at]], parts[at][1]) for at in sorted(firsts)]
     return loss, losses, []
 
 
