@@ -19,5 +19,4 @@ An independent test of that fix found that the targets of a hand-written Poisson
 A factor now counts as weights only if what it multiplies has been compared since the last layer (`test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened`).
 Weights on a loss that compares nothing, such as a bare softplus, are screened as at 3b4e7ea.
 
-**Still open.** Wild targets that do not stand last are pulled in and not left out, as at 3b4e7ea
-(`test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first`). Leaving them out was not tried: it would cost rows whose gaps a loss masks, which train well now.
+Wild targets that did not stand last were still pulled in. That is [fixed too](bug-targets-that-come-first.md).

@@ -13,7 +13,7 @@ code takes a batch that is no pair, every tensor can vouch for every other. With
 **Tests.** `test_wild_readings_are_real_once_unusual_classes_go_with_them`, `test_the_weights_of_rows_pass_and_codes_in_their_place_do_not`.
 
 **Cost.** A count of each batch's labels, which checkpoints keep; older ones start it anew. In a batch of three tensors under an own loss, a spike of
-under 512 widths in a narrow tensor now trains, as it would without skerry. A weight of over 512 times the usual ones is still taken for a bad cell.
+under 512 widths in a narrow tensor now trains, as it would without skerry. Weights of over 512 times the usual ones [came later](bug-huge-row-weights.md).
 
 **What the same test found next.** With rows of `{"y": .., "x": ..}`, every row with a masked code was dropped. The widest tensor of a batch that is no pair
 now counts as features, wherever it stands (`test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand`). If it holds the targets, a bad one is pulled in and not left out.

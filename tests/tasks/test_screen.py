@@ -8,8 +8,11 @@ import torch
 from torch import nn
 
 from skerry.data.nested import leaves
+from skerry.tasks.conversion import convert
+from skerry.tasks.model import layout_of
 from skerry.tasks.scaling.screen import Screen
 from skerry.tasks.scaling.tamed import with_gaps
+from skerry.tasks.tracing.layout import traced
 
 
 def batch(seed, rows=32):
@@ -109,17 +112,20 @@ def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order):
     assert screen(given)[order[2]].min().item() > -100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no value is taken for real beyond 512 widths")
-def test_a_rare_class_keeps_its_rows_if_they_weigh_2000_times_the_usual():
+@pytest.mark.parametrize("weight", [999, 2000, 1e6])
+def test_a_rare_class_keeps_its_rows_if_they_weigh_2000_times_the_usual(weight):
     torch.manual_seed(0)
     screen, given, kept = Screen(), 0, 0
     screen.has_own_loss = True
     for seed in range(200):
         labels = torch.multinomial(torch.tensor([0.7, 0.29, 0.01]), 32, replacement=True)
-        weights = screen([batch(seed)[0], labels, torch.tensor([1, 2.4, 2000])[labels]])[2]
-        torch.ones(32, requires_grad=True).exp().mul(weights)
-        given, kept = given + int((labels == 2).sum()), kept + int((weights.numpy() == 2000).sum())
-    assert kept > given / 2
+        x, seen, weights = screen([batch(seed)[0], labels, torch.tensor([1, 2.4, weight])[labels]])
+        nn.functional.cross_entropy(nn.Linear(3, 3)(x), seen, reduction="none").mul(weights)
+        given, kept = given + int((labels == 2).sum()), kept + int((weights.numpy() == weight).sum())
+    assert kept >= given - 2
+    for code in (-9999, 3e38) if weight > 2000 else (-9999, 65535, 999999, 3e38):
+        weights = torch.ones(32).index_fill(0, torch.tensor(0), code)
+        assert abs(copy.deepcopy(screen)([x, labels, weights])[2].numpy()).max() <= 2 * weight
 
 
 @pytest.mark.parametrize("keys", ["xy", "yx", "x"])
@@ -168,16 +174,32 @@ def test_a_spike_in_a_second_input_or_in_targets_beside_weights_is_pulled_in(at)
         assert seen[at].max().item() < 5000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a batch's last tensor can cost a row its place")
-def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first():
-    screen = Screen()
+LOSSES = {
+    "plain": lambda out, y: nn.functional.mse_loss(out, y),
+    "by hand": lambda out, y: (y - out).abs().mean(),
+    "masked after": lambda out, y: ((out - y).square() * (y != -9999)).mean(),
+    "masked before": lambda out, y: nn.functional.mse_loss(out[y > -9000], y[y > -9000]),
+}
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+@pytest.mark.parametrize("keys", ["yx", "xyw"])
+@pytest.mark.parametrize("is_scaled", [False, True])
+def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first(loss, keys, is_scaled):
+    """Unless the loss masks it, since the row's other targets may be sound."""
+    screen, model = Screen(), nn.Linear(3, 1)
     screen.has_own_loss = True
+    if is_scaled:
+        convert(model, traced(layout_of(model), model))
     for seed in range(20):
-        x, y = batch(seed)
-        y[3] = -9999
-        seen = screen({"y": y, "x": x})
-        nn.functional.mse_loss(nn.Linear(3, 1)(seen["x"]), seen["y"])
-    assert (seen["y"] == 100 * seen["x"][:, :1]).all()
+        parts = dict(zip("xy", batch(seed), strict=True), w=torch.ones(32))
+        parts["y"][3::8] = -9999
+        seen = screen({key: parts[key] for key in keys})
+        LOSSES[loss](model(seen["x"]), seen["y"]).backward()
+    if "masked" in loss:
+        assert seen["x"].equal(parts["x"]) and (seen["y"] == parts["y"]).all()
+    else:
+        assert (seen["y"] == 100 * seen["x"][:, :1]).all() and screen.name(*screen.first_wild, []) == "the target"
 
 
 def test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened():

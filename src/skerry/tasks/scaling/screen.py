@@ -14,14 +14,15 @@ while the fleet finds its scales, unless that sets the site apart from another.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
 tensor can show that another's readings are real. And the last counts as the targets only until its wild readings have
-shown another use (see `Tamed`). One that a layer reads, and no loss compares, holds features. A third tensor that is
-only ever a factor holds the rows' weights, which rightly differ by hundreds of times. It loses only error codes, and
-what no reading can be.
+shown another use (see `Tamed`). One that a layer reads, and no loss compares, holds features. One that no layer reads
+holds targets, wherever it stands, once a loss has learned from a pulled-in value of it. A third tensor that is only
+ever a factor holds the rows' weights, which rightly differ by any factor. It loses only what no weight can be.
 """
 
 import itertools
 import math
 from collections.abc import Iterable, Sequence
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -37,7 +38,8 @@ from skerry.tensors.scales import Floats
 Readings = np.typing.NDArray[np.float32]
 
 WILD_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
-ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999)  # these are wild from one width on
+ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # these are wild from one width on
+HEAVIEST = 2.0**24  # in widths: float32 drops all other rows from a sum with such a weight
 TRIMMED = 0.05  # of the distinct values, at each end
 FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
 USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
@@ -70,6 +72,10 @@ class Columns:
     @property
     def are_factors(self) -> bool:
         return [*self._uses] == ["factor"]
+
+    @property
+    def are_unmasked_targets(self) -> bool:
+        return "unmasked" in self._uses and "read" not in self._uses
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
@@ -106,12 +112,18 @@ class Columns:
         if fleets is None:  # later, the scales would have no room for a code
             self._rows, self._wild_rows = self._rows + len(rows), self._wild_rows + wild.sum(0)
         wild = wild & (are_targets | (2 * self._wild_rows <= self._rows))
-        if not (wild.any() and (wild := wild & self.wild(rows, REAL_WIDTHS if are_weights else self._widths)).any()):
+        if not (wild.any() and (wild := wild & self._unreal(rows, are_weights=are_weights)).any()):
             return values, None
         low, high, width = self._range
         is_wild = torch.from_numpy(wild).view(values.shape).to(values.device)
         pulled_in = torch.from_numpy(rows.clip(low - width, high + width)).view(values.shape).to(values)
         return Tamed.of(torch.where(is_wild, pulled_in, values), values, self._uses), is_wild
+
+    def _unreal(self, rows: Readings, *, are_weights: bool) -> Any:
+        """999 is just what a class with one row in 1,000 weighs."""
+        if not are_weights:
+            return self.wild(rows, self._widths)
+        return (rows < 0) | (self.wild(rows, HEAVIEST) & (rows != ERROR_CODES[0]))
 
     def doubt_codes(self) -> bool:
         """Codes that most rows have are wild from now on. Returns whether there were any."""
@@ -178,6 +190,8 @@ class Screen:
         weights = {number for number, each in self.columns.items() if may_weigh and each.are_factors}
         ends_in_features = len(tensors) == 1 or (-1 in self.columns and self.columns[-1].are_features)
         self._has_targets = is_known or not (ends_in_features or -1 in weights)
+        wanted = {number for number, each in self.columns.items() if each.are_unmasked_targets}
+        wanted |= {-1} if self._has_targets else set()
         wild, doubted, targets = {}, dict[int, tuple[Tensor, Tensor]](), dict[int, tuple[Columns | Labels, Tensor]]()
         for number, place in enumerate(tensors, -len(tensors)):
             leaf, may_be_targets = leaves[place], number == -1 or not is_known
@@ -187,19 +201,18 @@ class Screen:
                 targets[number] = self._labels.setdefault(number, Labels()).counted(leaf), leaf
             elif leaf.is_floating_point():
                 columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
-                are_targets, fleets = number == -1 and self._has_targets, self.fleet_spreads.get(number)
                 leaves[place], found = columns.tamed(
                     leaf,
                     self.measuring,
-                    fleets,
-                    are_targets=are_targets,
+                    self.fleet_spreads.get(number),
+                    are_targets=number in wanted,
                     are_weights=number in weights,
                 )
                 marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
                 doubted |= {} if found is None else {number: (leaf, found)}
                 targets |= {number: (columns, leaf)} if may_be_targets else {}
                 if found is not None and not marks_gaps:
-                    wild[place] = found.reshape(len(leaf), -1).any(1)
+                    wild[number] = found.reshape(len(leaf), -1).any(1)
                     column = int(found.reshape(-1, columns.size).any(0).nonzero()[0])
                     self.first_wild = self.first_wild or (number, column)
         for number, other in itertools.product(doubted, targets):
@@ -208,9 +221,9 @@ class Screen:
         if not any(isinstance(leaf, Tamed) for leaf in leaves):
             return batch
         self.wild_rows += max((int(rows.sum()) for rows in wild.values()), default=0)
-        bad = wild.get(tensors[-1]) if self._has_targets else None
+        spoiled = [rows for number, rows in wild.items() if number in wanted]
         lengths = {getattr(leaf, "shape", ())[:1] for leaf in leaves if leaf is not None}
-        if bad is not None and len(lengths) == 1 and not bad.all():
+        if spoiled and len(lengths) == 1 and not (bad := reduce(torch.logical_or, spoiled)).all():
             order, good = torch.arange(len(bad), device=bad.device), (~bad).nonzero()[:, 0]
             order[bad] = good[order[: int(bad.sum())] % len(good)]
             leaves = [leaf if leaf is None else leaf[order.to(leaf.device)] for leaf in leaves]
@@ -227,7 +240,8 @@ class Screen:
         width = shape[-1] if shape else 1
         if self.has_own_loss and width == 1 and place in self.columns and self.columns[place].are_factors:
             return "a factor of the loss"
-        if place == -1 and len(self.columns) > 1 and self._has_targets:
+        is_last = place == -1 and len(self.columns) > 1 and self._has_targets
+        if is_last or (place in self.columns and self.columns[place].are_unmasked_targets):
             return "the target" if width == 1 else f"target {column % width}"
         names = next((names for names in known if len(names) == width), None)
         return f"the feature {names[column % width]}" if names else f"feature {column % width}"

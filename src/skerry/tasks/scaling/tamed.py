@@ -29,7 +29,7 @@ PRODUCTS = {"mul", "rmul", "multiply", "dot", "matmul"}
 COMPARISONS = ("sub", "subtract", "loss", "entropy", "entropy_with_logits", "kl_div")  # how their names end
 LAYER_NODES, COMPARING_NODES = ("Addmm", "Mm", "Convolution"), ("sub", "loss", "entropy")  # in autograd's names
 
-Uses = dict[str, bool]  # of one tensor of the batches: "read", "compared", "factor" or "other"
+Uses = dict[str, bool]  # of one tensor of the batches: "read", "compared", "unmasked", "factor" or "other"
 
 
 class Tamed(Tensor):
@@ -57,7 +57,10 @@ class Tamed(Tensor):
         wilder = []
         if _is_layer(func, given):
             for leaf in given:
-                note_use(leaf, _use(func, given, is_weight=leaf is call[1].get("weight")))
+                if (use := _use(func, given, is_weight=leaf is call[1].get("weight"))) == "compared":
+                    note_comparison(leaf, *given)
+                else:
+                    _note_use(leaf, use)
         else:
             for version in (1, 2):
                 with suppress(Exception), random_state_kept(), torch.no_grad():
@@ -69,7 +72,24 @@ class Tamed(Tensor):
         return with_leaves(result, map(_joined, found, *wilder, repeat([*sources.values()])))
 
 
-def note_use(values: object, use: str) -> None:
+def note_comparison(targets: object, *others: object) -> None:
+    """A mask may come before or after. Only the outputs' gradient shows whether a pulled-in target has taught them."""
+    _note_use(targets, "compared")
+    if not isinstance(targets, Tamed) or torch.compiler.is_compiling():
+        return
+    is_pulled_in = (targets.versions[0] != targets.versions[2]) & targets.versions[2].isfinite()
+
+    def note(gradient: Tensor | None) -> None:
+        with suppress(RuntimeError):  # of shapes that do not fit
+            if gradient is not None and (is_pulled_in & (gradient != 0)).any():
+                _note_use(targets, "unmasked")
+
+    for outputs in others:
+        if isinstance(outputs, Tensor) and not isinstance(outputs, Tamed) and outputs.grad_fn is not None:
+            outputs.register_hook(note)  # type: ignore[no-untyped-call]
+
+
+def _note_use(values: object, use: str) -> None:
     """A single number, such as the sum of the weights, shows nothing."""
     for uses in values.sources if isinstance(values, Tamed) and values.versions[0].ndim else ():
         uses[use] = True
