@@ -110,3 +110,14 @@ def test_a_buffer_that_starts_at_a_sentinel_is_refused_before_the_run_or_at_its_
 def test_a_buffer_may_start_at_a_value_that_its_change_can_spell():
     model = Lowest(torch.full((64,), 1e10))
     assert traced(layout_of(model), model).own_tensors[-1].changes
+
+
+class Clipping(Lowest):
+    def forward(self, rows):
+        return super().forward(rows) if self.training else nn.Linear.forward(self, rows.maximum(self.lowest))
+
+
+def test_a_sentinel_that_only_evaluating_reads_is_refused_before_the_run():
+    model = Clipping(torch.full((4,), torch.finfo(torch.float32).max))
+    with pytest.raises(BadInput, match="lowest starts with huge values"):
+        traced(layout_of(model), model)

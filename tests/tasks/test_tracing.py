@@ -232,3 +232,24 @@ def test_the_probe_accepts_other_spellings_precisions_and_draws():
     probe = trace(noisy).probe
     torch.manual_seed(99)
     assert probe.results and difference(noisy, None, probe) is None
+
+
+def by_running_spread(m, x):
+    hidden = m.a(x).relu()
+    if m.training:
+        m.spread.lerp_(hidden.detach().std(), 0.1)
+    return m.b(hidden / m.spread)
+
+
+def by_clamped_gain(m, x):
+    with torch.no_grad():
+        m.gain.clamp_(max=100)
+    return m.b(m.a(x).relu() * m.gain)
+
+
+@pytest.mark.parametrize("function", [by_running_spread, by_clamped_gain])
+def test_a_pass_may_write_in_place_to_what_an_earlier_pass_read(function):
+    model = Net(function, a=L(8, 300), b=L(300, 3), gain=nn.Parameter(torch.ones(())))
+    model.register_buffer("spread", torch.ones(()))
+    assert narrowed(model) == {"a": (W, 8), "b": (3, W)}
+    assert ("spread" in [spec.name for spec in trace(model).tensors if spec.changes]) == (function is by_running_spread)

@@ -63,9 +63,14 @@ class Recorder(TorchFunctionMode):
             hooks.register_module_forward_pre_hook(lambda module, _: self._modules.append(module)),
             hooks.register_module_forward_hook(leave),
             torch.enable_grad(),
+            torch.autograd.graph.saved_tensors_hooks(self._kept, lambda tensor: tensor),
             self,
         ):
             (self.losses if is_loss else self.outputs).extend(floats_in(call(model, batch)))
+
+    def _kept(self, tensor: Tensor) -> Tensor:
+        """Gradients are taken after other passes, which may write in place to a buffer or weight that this one read."""
+        return tensor if tensor is self.gate else tensor.detach().clone()
 
     def __torch_function__(
         self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
