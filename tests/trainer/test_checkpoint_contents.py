@@ -341,6 +341,10 @@ class Draws(TensorDataset):
         return super().__getitem__(15 * index + int(torch.randint(15, ())))
 
 
+class Own(TensorDataset):
+    pass
+
+
 def mostly_gaps():
     features, labels = task.rows(0, 300)
     features[3:] = torch.nan
@@ -357,12 +361,10 @@ def mostly_gaps():
         pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 60)), 32, True, drop_last=True), False, id="drop"),
         pytest.param(lambda: DataLoader(TensorDataset(*task.rows(0, 48)), 1, True), False, id="just enough"),
         pytest.param(lambda: DataLoader(Draws(*task.rows(0, 300)), 10), False, id="draws"),
-        pytest.param(
-            lambda: [task.rows(0, 3)],
-            True,
-            id="three rows in a list",
-            marks=pytest.mark.xfail(strict=True, reason="only a DataLoader shows how many rows there are"),
-        ),
+        pytest.param(lambda: [task.rows(0, 3)], True, id="three rows in a list"),
+        pytest.param(lambda: DataLoader(Own(*task.rows(0, 20)), 8, True), True, id="twenty rows in a Dataset"),
+        pytest.param(lambda: DataLoader(Own(*task.rows(0, 60)), 32, True, drop_last=True), False, id="own drop"),
+        pytest.param(lambda: [task.rows(0, 3)] * 100, False, id="rows that repeat"),
     ],
 )
 def test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused):

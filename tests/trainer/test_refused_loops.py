@@ -1,15 +1,21 @@
 """A loop whose work the fleet would lose or spoil is refused at its start, and its sound neighbours are not."""
 
+import threading
+from functools import partial
+
 import pytest
 import torch
 from torch import nn
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 import skerry
 from skerry.errors import BadInput
 from skerry.learning.gossip.mixer import Mixer
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
+from skerry.trainer.projections import overwrites
 from tests.trainer.lone_site import LoneSite
+from tests.trainer.loops import Lookahead, Wrapper
 from tests.trainer.test_loop_habits import Averaging, Projected
 
 TASK = """
@@ -51,12 +57,54 @@ class Following(Master):
         return super().moved(weight, values)
 
 
-def test_an_optimizer_that_overwrites_the_weights_with_its_own_copy_is_refused(tmp_path, monkeypatch):
+class WrappedMaster(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+        self.masters = [weight.detach().clone() for weight in self.param_groups[0]["params"]]
+        self.inner = torch.optim.Adam(self.masters)
+
+    def step(self):
+        for master, weight in zip(self.masters, self.param_groups[0]["params"], strict=True):
+            master.grad = weight.grad
+        self.inner.step()
+        for master, weight in zip(self.masters, self.param_groups[0]["params"], strict=True):
+            weight.data.copy_(master)
+
+
+class Remembering(Projected):
+    def __init__(self, parameters):
+        super().__init__(parameters)
+        self.mean, self.lock = self.param_groups[0]["params"][0].detach().clone(), threading.Lock()
+        self.scheduler = torch.optim.lr_scheduler.StepLR(self, 1)
+
+    def step(self):
+        with self.lock:
+            super().step()
+        self.mean.lerp_(self.param_groups[0]["params"][0].data, 0.1)
+        self.scheduler.step()
+
+
+@pytest.mark.parametrize("kind", [Master, WrappedMaster])
+def test_an_optimizer_that_overwrites_the_weights_with_its_own_copy_is_refused(tmp_path, monkeypatch, kind):
     with pytest.raises(BadInput, match="Master computes the weights from its own state"):
-        train(tmp_path, monkeypatch, kind=Master, spread=1)
+        train(tmp_path, monkeypatch, kind=kind, spread=1)
 
 
-@pytest.mark.parametrize("kind", [Following, Projected, Averaging])
+@pytest.mark.filterwarnings("ignore:Seems like")
+def test_trying_an_optimizer_leaves_no_trace_in_its_hooks_or_attributes():
+    optimizer, calls = Remembering(nn.Linear(4, 1).parameters()), []
+    mean = optimizer.mean.clone()
+    optimizer.register_step_post_hook(lambda *_: calls.append("its own"))
+    with register_optimizer_step_post_hook(lambda *_: calls.append("every optimizer's")):
+        assert not overwrites(optimizer)
+        assert not calls and optimizer.mean.equal(mean) and optimizer.scheduler.last_epoch == 0
+        optimizer.step()
+    assert len(calls) == 2
+
+
+@pytest.mark.parametrize(
+    "kind", [Following, Projected, Averaging, partial(Wrapper, rate=0.01), partial(Lookahead, rate=0.01)]
+)
 def test_an_optimizer_that_goes_on_from_the_weights_is_not(tmp_path, monkeypatch, kind):
     with pytest.raises(Stopped):
         train(tmp_path, monkeypatch, kind=kind, spread=1)

@@ -1,8 +1,10 @@
-"""Whether a user's loop has shown rows enough to hide each of them, where its loader shows how many there are."""
+"""Whether a user's loop has shown rows enough to hide each of them."""
 
 from collections.abc import Sized
 from typing import Any, TypeGuard
 
+import torch
+from torch import Tensor
 from torch.utils.data import Subset, TensorDataset, default_collate
 
 from skerry.data.batches import Table
@@ -11,15 +13,17 @@ from skerry.trainer.feed import is_plain
 
 
 class LoopSize:
-    """Rows are known only where a DataLoader stacks flat items of an array or a table. Any other loop is believed.
+    """Counts the most rows that the batches can have held. A loop whose batches do not show that is believed.
 
-    There are enough once an epoch has trained on so many, or so many are left after one for each batch that failed.
+    There are enough once so many have trained in one epoch, or so many different ones in any epochs, or so many of a
+    table's are left after one for each batch that failed.
     """
 
     def __init__(self, least_rows: int) -> None:
         self._least_rows, self._offered = least_rows, 0
         self._items: int | None = None
         self._left = 0  # items that this epoch has not shown to be bad; none if it began before a restart
+        self._contents, self._trained = set[int](), set[int]()  # of the offered rows, and of all since the start
         self.rows: int | None = 0  # of this epoch so far; None once there have been enough
         self.problem = (
             f"its loop has trained on fewer than {least_rows} rows in an epoch, so peers could read one from what it "
@@ -35,15 +39,22 @@ class LoopSize:
             return
         if begins_epoch:
             self.rows, self._left = None if self._left >= self._least_rows else 0, self._items or 0
-        is_flat = max((getattr(leaf, "ndim", 0) for leaf in leaves(batch)), default=0) == 2
-        self._offered = rows_in(batch) if is_flat and self._items is not None else self._least_rows
+        parts = list(leaves(batch))
+        is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
+        if is_flat and self._items is not None:
+            self._offered, self._contents = rows_in(batch), set()
+        elif _shows_rows(parts) and rows_in(batch) < self._least_rows:
+            self._offered, self._contents = rows_in(batch), set(map(_content, zip(*parts, strict=True)))
+        else:
+            self._offered, self._contents = self._least_rows, set()
         self._left -= 1
 
     def count(self) -> None:
         """The batch that was offered last has trained."""
         if self.rows is not None:
-            self._left += 1
-            self.rows = None if self.rows + self._offered >= self._least_rows else self.rows + self._offered
+            self._left, self.rows = self._left + 1, self.rows + self._offered
+            self._trained |= self._contents
+            self.rows = None if max(self.rows, len(self._trained)) >= self._least_rows else self.rows
 
 
 def _has_fixed_items(data: object) -> TypeGuard[Sized]:
@@ -51,3 +62,23 @@ def _has_fixed_items(data: object) -> TypeGuard[Sized]:
     if type(data) is Subset:
         return _has_fixed_items(data.dataset)
     return isinstance(data, Table) or type(data) is TensorDataset
+
+
+def _shows_rows(parts: list[Any]) -> bool:
+    """Whether only the first axis can be that of the rows: all tensors share it, and no longer one.
+
+    Lone numbers may only name the rows to load, and an item of several axes may be a table, unless it has one label.
+    """
+    if not parts or not all(isinstance(part, Tensor) and part.ndim and _is_dense(part) for part in parts):
+        return False
+    axes, shared = [part.ndim for part in parts], set.intersection(*(set(part.shape) for part in parts))
+    are_rows = max(axes) == 2 or (len(axes) == 2 and axes[0] > axes[1] == 1)
+    return are_rows and {len(part) for part in parts} == {max(shared, default=None)}
+
+
+def _is_dense(part: Tensor) -> bool:
+    return part.layout == torch.strided and not part.is_nested
+
+
+def _content(row: tuple[Tensor, ...]) -> int:
+    return hash(tuple(part.detach().cpu().to(torch.complex128).numpy().tobytes() for part in row))

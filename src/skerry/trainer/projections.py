@@ -3,11 +3,16 @@
 import copy
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from typing import Any
 
 import torch
 from torch import Tensor
+from torch.nn import Module
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
+from skerry.data.nested import leaves
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.optimizers import wrapped_by
 
@@ -36,19 +41,17 @@ def project(optimizer: Optimizer) -> bool:
 
 
 def overwrites(optimizer: Optimizer) -> bool:
-    """Whether it computes most weights from its own state, whatever they were, as one with master copies does."""
-    if _is_torchs(optimizer) or not (weights := _idling_weights(optimizer)):
+    """Whether it computes most weights from its own state, whatever they were, as one with master copies does.
+
+    Only copies of it step, and no hook hears of that.
+    """
+    if all(map(_is_torchs, _nest(optimizer))):
         return False
-    before, gradients, results = _copies(weights), [weight.grad for weight in weights], []
-    with suppress(Exception), random_state_kept():
-        for side in (1, -1):
-            with _state_kept(optimizer):
-                results.append(_idle_step(optimizer, weights, [old + side * (1 + old.abs()) for old in before]))
-    for weight, values, gradient in zip(weights, before, gradients, strict=True):
-        weight.data.copy_(values)
-        weight.grad = gradient
-    same = sum(above.numel() for above, below in zip(*results, strict=True) if above.equal(below)) if results[1:] else 0
-    return 2 * same > sum(map(torch.numel, weights))
+    with suppress(Exception), random_state_kept(), _without_global_hooks():
+        above, below = (_step_from_afar(optimizer, side) for side in (1, -1))
+        same = sum(one.numel() for one, other in zip(above, below, strict=True) if one.equal(other))
+        return 2 * same > sum(map(torch.numel, above))
+    return False
 
 
 def keep_repeated(weights: Sequence[Tensor], results: list[list[Tensor]]) -> bool:
@@ -69,11 +72,55 @@ def _idling_weights(optimizer: Optimizer) -> list[Tensor]:
     """None if it cannot be made to step at a rate of 0."""
     if wrapped_by(optimizer) or not all("lr" in group for group in optimizer.param_groups):
         return []
+    return _weights(optimizer)
+
+
+def _weights(optimizer: Optimizer) -> list[Tensor]:
     return [weight for group in optimizer.param_groups for weight in group["params"] if weight.requires_grad]
 
 
+def _nest(optimizer: Optimizer) -> list[Optimizer]:
+    """It, and all that it wraps."""
+    found = [optimizer]
+    for each in found:
+        found.extend(inner for inner in wrapped_by(each) if inner not in found)
+    return found
+
+
+def _step_from_afar(optimizer: Optimizer, side: int) -> list[Tensor]:
+    weights = _weights(twin := _twin(optimizer))
+    return _idle_step(twin, weights, [old + side * (1 + old.abs()) for old in _copies(weights)])
+
+
+def _twin(optimizer: Optimizer) -> Optimizer:
+    """With weights of its own. `deepcopy` would drop an optimizer's attributes, and copy all that those lead to."""
+    twins = {each: object.__new__(type(each)) for each in _nest(optimizer)}
+    held: dict[Optimizer, dict[str, object]] = {
+        each: {name: {} if name.endswith("_hooks") else value for name, value in vars(each).items() if name != "step"}
+        for each in twins
+    }
+    shared = {id(leaf): leaf for leaf in leaves(held) if not isinstance(leaf, Tensor | Module | LRScheduler)}
+    memo = shared | {id(each): twin for each, twin in twins.items()}
+    for each, twin in twins.items():
+        vars(twin).update(copy.deepcopy(held[each], memo))
+    return twins[optimizer]
+
+
+@contextmanager
+def _without_global_hooks() -> Iterator[None]:
+    registries: list[dict[int, Any]] = [_global_optimizer_pre_hooks, _global_optimizer_post_hooks]
+    kept = [dict(hooks) for hooks in registries]
+    for hooks in registries:
+        hooks.clear()
+    try:
+        yield
+    finally:
+        for hooks, before in zip(registries, kept, strict=True):
+            hooks.update(before)
+
+
 def _idle_step(optimizer: Optimizer, weights: list[Tensor], start: list[Tensor]) -> list[Tensor]:
-    for group in optimizer.param_groups:
+    for group in (group for each in _nest(optimizer) for group in each.param_groups):
         group["lr"] = 0.0
     for weight, values in zip(weights, start, strict=True):
         weight.data.copy_(values)
