@@ -20,4 +20,4 @@ turbines that mostly stand still, in 17 of 4,000 seeds. No clash is allowed now 
 Names are not compared across files, since two exports may spell or number them differently.
 
 **Cost.** Several turbines that stop, in a file that does not name them, are refused until `group=` is given or `time=`
-is dropped. So are events that often coincide on one date.
+is dropped. So are events that often coincide on one date. [A later fix](bug-farm-in-a-stop-refused.md) reads most such farms.

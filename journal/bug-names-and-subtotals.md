@@ -15,5 +15,4 @@ times, could be either, and is refused.
 **Cost.** A turbine called `Total Lindsey 2`, in a file without times, needs `group=`. Where rows have neither times nor
 numbered names, nothing marks a subtotal, and it is still a row.
 
-**Still open.** An independent test of the fix found sound files that are now refused, and that 3b4e7ea read: first columns such as `WTG01 10 min average`
-(`test_rows_whose_names_end_in_average_are_read`), and a footer `Total records: 1000` under numeric ids. No further fix was tried.
+**What it broke.** See [averages and footers](bug-averages-and-footers-refused.md).

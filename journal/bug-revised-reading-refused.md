@@ -18,5 +18,4 @@ So three values in a row must differ. One name in a turbine column is no proof: 
 
 **Cost.** An unnamed second turbine that differs from the first in so few readings passes for a revised export.
 
-**Still open.** An independent test of the fix revised 30 of 100 overlapping readings, which is refused, where 12 pass. 3b4e7ea read them. No further fix was tried
-(`test_one_turbines_exports_may_revise_thirty_readings`).
+**What it left.** See [many revised readings](bug-many-revisions-refused.md).

@@ -220,7 +220,6 @@ def test_rows_stay_the_same_when_a_newer_copy_takes_their_place(tmp_path):
     assert [numbers(training), numbers(heldout)] == list(map(numbers, kept)) == [list(range(10, 18)), [18, 19]]
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="with no column for the turbine, they could be copies")
 def test_turbines_that_all_stand_still_and_have_no_names_are_read(tmp_path):
     text = "".join(f"{time},{(3 * time + n) * bool(time % 5)},0\n" for time in range(1, 20) for n in range(3))
     (tmp_path / "a.csv").write_text("time,n,y\n" + text)

@@ -232,8 +232,46 @@ def test_a_spreadsheets_subtotals_are_left_out_and_counted(tmp_path, header, row
     assert rows.notes == ["lines that are unlike the rows, such as totals, left out: 20 (a.csv)"]
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="a subtotal's name may end in that word too")
 @pytest.mark.parametrize("name", ["WTG01 10 min average", "2026-03-{:02} daily average"])
 def test_rows_whose_names_end_in_average_are_read(tmp_path, name):
     (tmp_path / "a.csv").write_text("name,n\n" + "".join(f"{name.format(day)},{day}\n" for day in range(1, 29)))
     assert len(read_rows(tmp_path, None, features=["n"])) == 28
+
+
+def test_averages_are_left_out_only_where_they_stand_among_other_rows(tmp_path):
+    days = "".join(f"2026-03-{day:02} daily mean,{day},1\n" for day in range(1, 29))
+    assert winds(read(tmp_path, f"{HEADER}{days}Average,99,99\n")) == list(range(1, 29))
+    assert winds(read(tmp_path, f"{HEADER}2026-03-01 Average,99,99\n{lines(range(9))}")) == list(range(9))
+    with pytest.raises(BadInput, match="may be totals or readings"):
+        read(tmp_path, "turbine,wind,power\nT01 Average,99,99\n" + "T01,1,1\n" * 9)
+
+
+@pytest.mark.parametrize("count", [3, 1000])
+@pytest.mark.parametrize(("name", "values"), [("{}", ","), ("{}", "99,99"), ("WTG{}", ",")])
+def test_a_footer_may_count_the_records(tmp_path, name, values, count):
+    text = "".join(f"{name.format(number)},{number},1\n" for number in range(count))
+    rows = read(tmp_path, f"id,wind,power\n{text}Total records: {count},{values}\n")
+    assert winds(rows) == list(range(count))
+    assert rows.notes == ["lines that are unlike the rows, such as totals, left out: 1 (a.csv)"]
+
+
+def test_a_name_that_comes_again_under_plain_numbers_is_no_footer(tmp_path):
+    with pytest.raises(BadInput, match="may be totals or readings"):
+        read(tmp_path, "turbine,wind,power\n" + "1,1,1\n" * 20 + "Total Lindsey 2,1,1\n" * 3)
+
+
+@pytest.mark.parametrize("above", [0, 9])
+@pytest.mark.parametrize(
+    ("comment", "delimiter"),
+    [("# power wind", ","), ("# power wind", " "), ("# Columns: power (kW); wind (m/s)", ","), ("# power,speed", ",")],
+)
+def test_a_comment_may_not_list_the_columns_in_another_order_than_names(tmp_path, comment, delimiter, above):
+    row = f"7{delimiter}1000\n"
+    with pytest.raises(BadInput, match="order"):
+        read(tmp_path, f"{row * above}{comment}\n{row * 9}", names=["wind", "power"])
+
+
+@pytest.mark.parametrize("delimiter", ", ")
+@pytest.mark.parametrize("comment", ["# wind power", "# Power curve", "# power against wind", "## wind (m/s) power"])
+def test_other_comments_leave_names_as_they_are(tmp_path, comment, delimiter):
+    assert winds(read(tmp_path, f"{comment}\n7{delimiter}1000\n", names=["wind", "power"])) == [7]

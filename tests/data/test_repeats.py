@@ -45,8 +45,11 @@ def test_readings_that_are_alike_by_chance_are_never_thinned(tmp_path, kind):
     readings, times_over = FARMS[kind]
     for column in ("", "who"):
         write(tmp_path / "a.csv", readings * times_over, column)
-        with pytest.raises(BadInput, match=UNCLEAR):
-            values(tmp_path)
+        if kind in ("four and two alike", "three and three alike", "stops"):  # most times show all the turbines
+            assert values(tmp_path) == sorted(n for *_, n in readings)
+        else:
+            with pytest.raises(BadInput, match=UNCLEAR):
+                values(tmp_path)
     assert values(tmp_path, group="who") == sorted(n for *_, n in readings)
 
 
@@ -135,7 +138,6 @@ def test_one_turbines_exports_may_revise_a_few_readings(tmp_path, names, first, 
     assert values(tmp_path) == sorted(n for *_, n in log(range(1000), (), stop) + log(revised, revised, stop))
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="so many revisions could be another turbine's readings")
 def test_one_turbines_exports_may_revise_thirty_readings(tmp_path):
     write(tmp_path / "a.csv", log(range(600), range(570, 600), ()), "")
     write(tmp_path / "b.csv", log(range(500, 1000), (), ()), "")
@@ -154,3 +156,54 @@ def test_a_refusal_says_what_to_pass_for_one_turbine(tmp_path):
     with pytest.raises(BadInput, match='group="<folder>" if each folder holds one turbine'):
         values(tmp_path)
     assert values(tmp_path, group="<folder>") == [0] * 60 + [5000] * 2
+
+
+@pytest.mark.parametrize("names", ["ab", "aa"])
+def test_exports_may_revise_every_other_reading_of_their_overlap(tmp_path, names):
+    readings = [(time, 0, time) for time in range(1000)]
+    revised = [(time, 0, -1 - n) for time, _, n in readings[500:600:2]]
+    exports = {name: [] for name in names}
+    exports[names[0]] += readings[:500] + readings[501:600:2] + revised
+    exports[names[1]] += readings[500:]
+    for name, lines in exports.items():
+        write(tmp_path / f"{name}.csv", lines, "")
+    assert values(tmp_path) == sorted(n for *_, n in readings + revised)
+
+
+def test_files_that_agree_in_part_all_along_could_be_one_turbines_or_two(tmp_path):
+    """A second export with revised faults reads like a second turbine under the same farm's wind."""
+    for name, faults in (("a", range(0)), ("b", range(300, 600))):
+        text = "".join(f"{time},{time},{int(time in faults)}\n" for time in range(1000))
+        (tmp_path / f"{name}.csv").write_text("time,wind,label\n" + text)
+    with pytest.raises(BadInput, match=UNCLEAR):
+        read_rows(tmp_path, features=["wind"], time="time")
+    counts = [len(read_rows(tmp_path, features=["wind"], time="time", group=by)) for by in ("<folder>", "<file>")]
+    assert counts == [1300, 2000]
+
+
+@pytest.mark.parametrize("again", [range(20, 21), range(18, 24)])
+def test_a_farms_repeated_lines_do_not_pass_for_turbines_in_a_stop(tmp_path, again):
+    readings = farm(3, stopping)
+    write(tmp_path / "a.csv", readings + [each for each in readings if each[0] in again], "")
+    with pytest.raises(BadInput, match=UNCLEAR):
+        values(tmp_path)
+
+
+@pytest.mark.parametrize("options", [{}, {"group": "turbine"}])
+@pytest.mark.parametrize("spelling", ["WTG 1", "wtg-01", "WTG_001"])
+def test_a_turbine_whose_name_is_spelt_in_two_ways_counts_once(tmp_path, spelling, options):
+    readings = [(time, "WTG01", time) for time in range(60)] + [(time, spelling, time) for time in range(30, 90)]
+    write(tmp_path / "a.csv", readings, "turbine")
+    assert values(tmp_path, **options) == list(range(90))
+
+
+def test_names_that_differ_in_more_than_their_spelling_are_other_turbines(tmp_path):
+    names = ["T1", "T10", "T1-1", "T11", "T1.1", "T1.01", "T1a"]
+    write(tmp_path / "a.csv", [(time, name, time) for time in range(9) for name in names], "turbine")
+    assert len(values(tmp_path, group="turbine")) == 9 * len(names)
+
+
+def test_equal_readings_that_are_kept_are_counted(tmp_path):
+    write(tmp_path / "a.csv", log(range(100)) + log(range(50, 100)) + log([99], [99]), "")
+    notes = read_rows(tmp_path, None, features=["n"], time="time").notes
+    assert "equal readings of one time, taken for readings of their own: 1" in notes

@@ -21,7 +21,7 @@ from skerry.data.columns import Converter, Records
 from skerry.data.fields import Chunk
 from skerry.data.files import label_files
 from skerry.data.options import BY_FILE, BY_FOLDER, Notes, Options
-from skerry.data.repeats import Repeats
+from skerry.data.repeats import NoCopiesWithinFiles, Repeats
 from skerry.data.snapshot import Snapshot
 from skerry.data.sources import read_chunks
 from skerry.data.timeline import Timeline, Windows, has_gap
@@ -30,6 +30,7 @@ from skerry.fleet.units import list_names
 from skerry.storage.files import opened, replacing
 
 COPY_VERSION = 6
+RULES_VERSION = 1  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 CHECKED_BYTES = 1 << 20  # at a time
@@ -53,6 +54,15 @@ class Summary(msgspec.Struct):
 
 
 def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options) -> None:
+    try:
+        _copy(copy, sources, source, files, snapshot, options, thins_files=True)
+    except NoCopiesWithinFiles:
+        _copy(copy, sources, source, files, snapshot, options, thins_files=False)
+
+
+def _copy(
+    copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options, *, thins_files: bool
+) -> None:
     shutil.rmtree(copy.parent)  # an older copy, or what a crash left of one
     copy.parent.mkdir(0o700)
     notes, converter = Notes(), Converter(options)
@@ -61,7 +71,8 @@ def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot
         read = _records(_chunks(files, snapshot, options, notes, Path(scratch)), converter, options)
         chunks = _without_copies(read, options, notes)
         if options.needs_order:
-            repeats = _write_in_order((each for _, each in chunks), writer, source, options, notes, Path(scratch))
+            repeats = Repeats(options, notes, thins_files)
+            _write_in_order((each for _, each in chunks), writer, repeats, source, options, notes, Path(scratch))
             repeats.check(converter.files)
         else:
             for _, records in chunks:
@@ -172,8 +183,14 @@ class _Writer:
 
 
 def _write_in_order(
-    chunks: Iterable[Records], writer: _Writer, source: str, options: Options, notes: Notes, scratch: Path
-) -> Repeats:
+    chunks: Iterable[Records],
+    writer: _Writer,
+    repeats: Repeats,
+    source: str,
+    options: Options,
+    notes: Notes,
+    scratch: Path,
+) -> None:
     def placed(records: Records) -> Records:
         has_place = writer.usable(records, ("time", "group"))
         records = records if has_place.all() else records[has_place]
@@ -186,7 +203,7 @@ def _write_in_order(
         timeline.fill()
     windows = Windows(options, options.every_s or (timeline.usual_interval() if options.window else 1), notes)
     with (scratch / "starts").open("w+b") as all_starts:
-        parts, repeats = timeline.drain(), Repeats(options, notes)
+        parts = timeline.drain()
         for records in repeats.without_copies(parts) if options.time else parts:
             kept, starts = windows.advance(records, writer.usable(records))
             writer.write(kept, starts + (options.window or 1) - 1 - writer.summary.readings)
@@ -194,4 +211,3 @@ def _write_in_order(
         windows.finish(source, writer.summary.rows)
         all_starts.seek(0)
         shutil.copyfileobj(all_starts, writer.out)
-    return repeats

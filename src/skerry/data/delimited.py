@@ -19,7 +19,7 @@ import pyarrow.csv
 from numpy.typing import NDArray
 
 from skerry.data.fields import BOOLEANS, Chunk
-from skerry.data.header import STAMP, Header, find_header, moves_a_name, split_rows
+from skerry.data.header import STAMP, Header, find_header, lists_another_order, moves_a_name, split_rows
 from skerry.data.options import Notes, Options, column_key
 from skerry.data.summaries import MOST_FOOT_LINES, Summaries
 from skerry.errors import BadInput
@@ -199,9 +199,12 @@ class _Body:
             if found["quoted"]:
                 return found[0]
             cells = next(split_rows([found[0].lstrip("\n# ")], delimiter), (0, []))[1]
-            if lines is _COMMENT and len(cells) == len(names):
-                if moves_a_name(cells, names):
-                    raise self._fault(block[1:], found.start(), "the columns change their order. Split the file here")
+            is_as_wide = len(cells) == len(names)
+            if lines is _COMMENT and (
+                (is_as_wide and moves_a_name(cells, names)) or lists_another_order(found[0], names, delimiter)
+            ):
+                raise self._fault(block[1:], found.start(), "the columns change their order. Split the file here")
+            if lines is _COMMENT and is_as_wide:
                 is_struck_out = column_key(names[0]) in self._read or re.match(rf"\n#([\s#]|{STAMP})", found[0])
                 if not is_struck_out:
                     return found[0]  # a row whose first cell is a name such as #4001

@@ -51,10 +51,15 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
     names, first = header.names, next((cells for _, cells in below[len(under) :]), None)
 
     wanted, place = set(map(column_key, options.named_columns)), len(above) - 1
-    for number, (_, cells) in enumerate(under, len(above)):
-        if wanted and wanted <= set(map(column_key, cells)):  # so what stood above it was a title
+    for number, (line, cells) in enumerate(under, len(above)):
+        is_comment = cells[0].startswith("#")
+        are_columns = not (is_comment and header.delimiter == " ")  # spaces cut a comment into its words
+        if are_columns and wanted and wanted <= set(map(column_key, cells)):  # so what stood above it was a title
             names, place = cells, number
-        elif options.names and moves_a_name(cells, names):
+        elif options.names and (
+            (are_columns and moves_a_name(cells, names))
+            or (is_comment and lists_another_order(head[line - 1], names, header.delimiter))
+        ):
             raise BadInput(f"{shown}: its header has another order than names=[...]. Mend the header, or drop names=.")
     words = [cells for _, cells in under if not cells[0].startswith("#")]
     if options.names and names is header.names and words and not any(_confirms(each, names, options) for each in words):
@@ -85,6 +90,17 @@ def moves_a_name(cells: list[str], names: list[str]) -> bool:
     keys = list(map(column_key, names))
     spellings = map(_spellings, cells)
     return any(key not in own and not own.isdisjoint(keys) for own, key in zip(spellings, keys, strict=False))
+
+
+def lists_another_order(comment: str, names: list[str], delimiter: str) -> bool:
+    """Whether a comment lists the columns, and moves a name. One name is enough only among the rows' own delimiters."""
+    listed, keys = re.sub(r"^[\s#]*([^:]*:)?|[(\[][^)\]]*[)\]]", "", comment).strip(), set(map(column_key, names))
+    for mark in (*DELIMITERS, None):
+        cells = [cell.strip(' "') for cell in listed.split(mark)]
+        is_list = len(cells) == len(names) and (mark == delimiter or len(keys.intersection(map(column_key, cells))) > 1)
+        if is_list and moves_a_name(cells, names):
+            return True
+    return False
 
 
 def _spellings(cell: str) -> set[str]:
@@ -154,7 +170,7 @@ def _stated_header(head: list[str], shown: Path, options: Options) -> Header:
     """Commas and spaces come last, since they also stand within numbers and times."""
     names = list(options.names or ())
     for delimiter in "\t;|" + (" ," if options.decimal == "," else ", "):
-        rows = (cells for _, cells in split_rows(head, delimiter) if not " ".join(cells).startswith("# "))
+        rows = (cells for _, cells in split_rows(head, delimiter) if not re.match("#+ ", " ".join(cells)))
         for cells in itertools.islice(rows, 1):
             if len(cells) >= len(names) and not any(cells[len(names) :]) and (len(names) > 1 or delimiter in ", "):
                 return Header(delimiter, names, 0)

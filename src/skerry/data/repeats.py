@@ -4,8 +4,10 @@ Turbines in a stop read alike, and so do events of one date. So equal readings o
 another file holds as many, or if their file holds all readings of that time as many times over. That too can be chance.
 `Repeats.check` looks for its signs in the source as a whole: other readings of one time differ, and more often than
 revised readings or a clock that is put back explain. Copies that change in step speak against chance.
+Where the signs are there, and a file is plainly a farm's, its equal readings are all kept.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -18,17 +20,59 @@ from skerry.data.options import Notes, Options
 from skerry.data.timeline import MOST_CLASHING_SHARE, TWICE, has_gap
 from skerry.errors import BadInput
 
+ALIKE = "equal readings of one time, taken for readings of their own"
 MOST_BYTES_A_TIME = 32 << 20
 MOST_REVISED_SHARE = 0.01  # of the readings that have a time to themselves
 
 Numbers = NDArray[np.int64]
 
 
+class NoCopiesWithinFiles(Exception):
+    """The readings that were thinned are several turbines' own, so the source must be read again."""
+
+
+class _Farms:
+    """Tells whether the files that seem to repeat themselves hold several turbines, which are alike at times.
+
+    Most times of such a file have several readings and cannot be doubled. The others have no more readings than those,
+    as copies would. Their values come again at other times, and never run through a change in step.
+    """
+
+    def __init__(self) -> None:
+        self._lead: Counter[int] = Counter()  # by file: the times that cannot be doubled, less all others
+        self._most: dict[bool, dict[int, int]] = {False: {}, True: {}}  # readings of a slot, by thinning and file
+        self._has_steps, self._alike = False, Counter[bytes]()  # at how many times each thinned reading stands
+
+    def add(self, files: Numbers, sizes: Numbers, is_thinned: NDArray[np.bool_]) -> None:
+        """Each argument has an entry for each slot."""
+        order = np.argsort(files, kind="stable")
+        for slots in filter(len, np.split(order, np.flatnonzero(np.diff(files[order])) + 1)):
+            file, own, thinned = int(files[slots[0]]), sizes[slots], is_thinned[slots]
+            self._lead[file] += 2 * int(((own > 1) & ~thinned).sum()) - len(own)
+            for kind, most in self._most.items():
+                most[file] = int(own[thinned == kind].max(initial=most.get(file, 0)))
+
+    def add_alike(self, times: Numbers, values: Numbers, contents: NDArray[Any]) -> None:
+        self._has_steps = self._has_steps or _steps(times, values) > 0
+        if not self._has_steps:
+            self._alike.update(
+                map(bytes, contents[values[_ranks(_numbered(times, values)) == 0]] if len(times) else ())
+            )
+
+    @property
+    def explain_all(self) -> bool:
+        thinned = {file: most for file, most in self._most[True].items() if most}
+        is_chance = not self._has_steps and min(self._alike.values(), default=0) > 1
+        return is_chance and all(
+            self._lead[file] > 0 and most <= self._most[False][file] for file, most in thinned.items()
+        )
+
+
 class Repeats:
     """Follows sorted readings. A slot is one time of one file, and of one turbine where the file names it."""
 
-    def __init__(self, options: Options, notes: Notes) -> None:
-        self._options, self._notes = options, notes
+    def __init__(self, options: Options, notes: Notes, thins_files: bool) -> None:
+        self._options, self._notes, self._thins_files, self._farms = options, notes, thins_files, _Farms()
         self._slots = self._lone_slots = self._mixed_slots = 0  # all, those of one reading, and of differing ones
         self._times = self._agreeing_times = self._disagreeing_times = 0  # the last two are in several files
         self._copies = self._common_copies = 0  # the latter equal a reading of another time too
@@ -57,11 +101,12 @@ class Repeats:
         explained = share * self._lone_slots + MOST_CLASHING_SHARE * self._steps_within
         is_crowded = self._mixed_slots > (MOST_CLASHING_SHARE * self._slots if has_group else explained)
         lone_times = self._times - self._agreeing_times - self._disagreeing_times
-        files_differ = (
-            self._disagreeing_times > MOST_REVISED_SHARE * lone_times + MOST_CLASHING_SHARE * self._steps_across
-        )
+        share = share if self._steps_across else MOST_REVISED_SHARE  # one or two rare copies may be chance
+        files_differ = self._disagreeing_times > share * lone_times + MOST_CLASHING_SHARE * self._steps_across
         nothing_differs = len(self._values) == 1 and self._times > 1 and not has_group
         if self._thinned_file is not None and ((is_crowded and (self._shows_chance or are_common)) or nothing_differs):
+            if self._farms.explain_all:
+                raise NoCopiesWithinFiles
             file = files[self._thinned_file]
         elif self._overlapping_file is not None and ((files_differ and not has_group) or nothing_differs):
             file = files[self._overlapping_file]
@@ -82,15 +127,16 @@ class Repeats:
         is_shared = np.bincount(times)[times] > 1
         lone = int((~is_shared).sum())
         self._times, self._slots, self._lone_slots = self._times + lone, self._slots + lone, self._lone_slots + lone
+        self._farms.add(file_numbers(records)[whole[~is_shared]], np.ones(lone, np.int64), np.zeros(lone, bool))
         if len(whole) and len(self._values) < 2:
             contents = _contents(records[whole])
             self._values.update(map(bytes, [contents[0], *contents[contents != contents[0]][:1]]))
         if not len(shared := whole[is_shared]):
             return records
         readings, times = records[shared], times[is_shared]
-        files, values = file_numbers(readings), np.unique(_contents(readings), return_inverse=True)[1]
+        files, (distinct, values) = file_numbers(readings), np.unique(_contents(readings), return_inverse=True)
         turbines = readings["turbine"] if "turbine" in (readings.dtype.names or ()) else np.zeros_like(files)
-        kept = self._within_files(times, files, turbines, values)
+        kept = self._within_files(times, files, turbines, values, distinct)
         kept[kept] = self._across_files(times[kept], files[kept], values[kept])
         self._copies += int((~kept).sum())
         self._common_copies += int((_distinct_by(values, times)[values[~kept]] > 1).sum())
@@ -99,13 +145,18 @@ class Repeats:
         self._notes.add(TWICE, int((~kept).sum()))
         return np.delete(records, shared[~kept])
 
-    def _within_files(self, times: Numbers, files: Numbers, turbines: Numbers, values: Numbers) -> NDArray[np.bool_]:
+    def _within_files(
+        self, times: Numbers, files: Numbers, turbines: Numbers, values: Numbers, contents: NDArray[Any]
+    ) -> NDArray[np.bool_]:
         """Which readings stay, if each slot that is there several times over is there once."""
         slots = _numbered(times, files, turbines)
         kinds = _numbered(slots, values)
         counts, firsts = np.bincount(kinds), np.unique(kinds, return_index=True)[1]
         np.gcd.at(times_over := np.zeros(slots.max() + 1, np.int64), slots[firsts], counts)
+        if not self._thins_files:
+            times_over[:] = 1
         wanted, distinct = counts // times_over[slots[firsts]], np.bincount(slots[firsts])
+        self._notes.add(ALIKE, 0 if self._options.window else int((wanted - 1).sum()))
         self._slots += len(distinct)
         self._lone_slots += int((np.bincount(slots) == 1).sum())
         self._mixed_slots += int((distinct > 1).sum())
@@ -114,6 +165,9 @@ class Repeats:
         are_all_alike = is_thinned & (distinct[slots] == 1)
         self._shows_chance |= bool((wanted > 1).any() or are_all_alike.any())
         self._steps_within += _steps(times[are_all_alike], values[are_all_alike])
+        slot_files = files[np.unique(slots, return_index=True)[1]]
+        self._farms.add(slot_files, np.bincount(slots), times_over > 1)
+        self._farms.add_alike(times[is_thinned], values[is_thinned], contents)
         if self._thinned_file is None and is_thinned.any():
             self._thinned_file = int(files[is_thinned][0])
         return np.asarray(_ranks(kinds) < wanted[kinds])

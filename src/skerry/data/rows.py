@@ -19,7 +19,7 @@ import numpy as np
 from blake3 import blake3
 
 from skerry.data import agreement
-from skerry.data.copying import COPY_VERSION, first_features, make_copy
+from skerry.data.copying import COPY_VERSION, RULES_VERSION, first_features, make_copy
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options, column_key
@@ -162,7 +162,7 @@ def _current_copy(source: str | Path, copy: Path, options: Options, sizes: dict[
     files = find_files(source, options, notes := Notes())
     snapshot = Snapshot(_with_labels(files, options))
     sizes |= {file: max(stamp[0], sizes.get(file, 0)) for file, stamp in snapshot.stamps.items()}
-    sources = _digest([(bytes(file), stamp) for file, stamp in snapshot.stamps.items()])
+    sources = _digest([RULES_VERSION, *((bytes(file), stamp) for file, stamp in snapshot.stamps.items())])
     if (rows := _open_copy(copy, sources)) is None:
         snapshot.prepare()
         if moved := set(find_files(source, options, Notes())) ^ set(files):

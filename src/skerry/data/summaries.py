@@ -16,7 +16,8 @@ from skerry.errors import BadInput
 
 MOST_FOOT_LINES = 10
 _SUM = r"((grand|sub)[ -]?)?(totals?|sum|(gesamt|zwischen)?summe|gesamt)"
-_TOTAL = rf"(?i)^\s*{_SUM}([^\pL\d_-]|$)|(^|\s)({_SUM}|average|mean)[\s:]*$"  # a word of its own, first or last
+_TOTAL = rf"(?i)^\s*{_SUM}([^\pL\d_-]|$)|(^|\s){_SUM}[\s:]*$"  # a word of its own, first or last
+_AVERAGE = r"(?i)(^|\s)(average|mean)[\s:]*$"
 _WEEKDAY = r"(mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? +"
 _MONTH_FIRST = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?[-/ ]+\d\d?(st|nd|rd|th)?[-/, ]+\d"
 _TIME = rf"(?i)^\s*({_WEEKDAY})?({STAMP}|{_MONTH_FIRST})"
@@ -26,6 +27,7 @@ class Summaries:
     """They begin with a word where rows begin with a time, or end the file and lack a time or number that rows have.
 
     Many such lines in a row must be called totals, or they could as well be rows, and are refused.
+    Averages of no other lines are the rows themselves.
     A line with a word among its values is none: it may be the header of columns in another order.
     """
 
@@ -43,6 +45,8 @@ class Summaries:
         self._is_timed = keys[self._key] == time != "" or bool(first_row and re.match(_TIME, first_row[self._key]))
         inputs = read - set(map(column_key, options.ordering_columns))
         self._captions = [place for place in {0, self._key} if has_digits and keys[place] not in inputs]
+        self._rows_are_averages: dict[int, bool] = {}  # by column, as the first block shows it
+        self._has_plain_numbers = True  # in every row so far
         self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = self._foot = 0
 
     def among(self, table: Any, is_last: bool) -> NDArray[np.bool_]:
@@ -51,20 +55,42 @@ class Summaries:
             return found
         is_time = _match(table.column(self._key), _TIME)
         for place in self._captions:
-            found |= _match(table.column(place), _TOTAL) & (~is_time | (place == self._key))
+            found |= self._are_called(table.column(place), place) & (~is_time | (place == self._key))
         is_called = found.copy()
         firsts, cells = table.select([0, self._key]).filter(~found).columns
         found[~found] = self._unlike_rows(firsts, cells, is_time[~found], is_last)
+        self._has_plain_numbers &= bool(_match(table.column(self._key).filter(~found), r"^\s*\d+\s*$").all())
         if found.any():
             for values in table.select(self._values).columns:
                 found[found] = ~_are_words(values.filter(found))
-            if not self._is_timed and _match(table.column(self._key).filter(found & is_called), r"\d").any():
+            if not self._is_timed and self._could_be_rows(table, found & is_called, is_last):
                 raise BadInput(
                     f"{self._shown}: column {self._key + 1} has names with a number and a word such as Total, so their "
                     'lines may be totals or readings. To read them, name that column with group="...". To leave them '
                     'out, also pass missing="drop" and those names in missing_values=[...], or delete them.'
                 )
         return found
+
+    def _are_called(self, cells: Any, place: int) -> NDArray[np.bool_]:
+        is_total, is_average = _match(cells, _TOTAL), _match(cells, _AVERAGE)
+        if not (self._rows_are_averages.get(place, True) and len(cells)):
+            return is_total | is_average
+        is_numbered = _match(cells, r"\d") & ~is_total
+        if self._rows_are_averages.setdefault(place, bool(is_numbered.any() and is_average[is_numbered].all())):
+            is_average &= ~is_numbered
+        return is_total | is_average
+
+    def _could_be_rows(self, table: Any, is_called: NDArray[np.bool_], is_last: bool) -> bool:
+        """Whether such a line has a number in its name, and a value, and is no footer under plain numbers."""
+        lines = table.filter(is_called)
+        if self._has_plain_numbers and is_last:  # a turbine's name would come again
+            is_in_foot = np.arange(table.num_rows)[is_called] >= table.num_rows - MOST_FOOT_LINES
+            if len(lines.column(self._key).filter(is_in_foot).unique()) == is_in_foot.sum():
+                lines = lines.filter(~is_in_foot)
+        has_value = np.full(lines.num_rows, not self._values)
+        for values in lines.select(self._values).columns:
+            has_value |= ~_are_gaps(values)
+        return bool((_match(lines.column(self._key), r"\d") & has_value).any())
 
     def _unlike_rows(self, firsts: Any, cells: Any, is_time: NDArray[np.bool_], is_last: bool) -> NDArray[np.bool_]:
         found, has_digit = np.zeros(len(cells), bool), _match(cells, r"\d")
@@ -99,6 +125,9 @@ def _match(cells: Any, pattern: str) -> NDArray[np.bool_]:
     return np.array(pc.match_substring_regex(cells, pattern), bool)
 
 
+def _are_gaps(cells: Any) -> NDArray[np.bool_]:
+    return np.array(pc.is_in(pc.utf8_lower(pc.utf8_trim_whitespace(cells)), pa.array(GAPS)), bool)
+
+
 def _are_words(cells: Any) -> NDArray[np.bool_]:
-    is_gap = pc.is_in(pc.utf8_lower(pc.utf8_trim_whitespace(cells)), pa.array(GAPS))
-    return np.array(pc.and_not(pc.match_substring_regex(cells, r"^\s*\pL"), is_gap), bool)
+    return _match(cells, r"^\s*\pL") & ~_are_gaps(cells)

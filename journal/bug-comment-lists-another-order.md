@@ -1,0 +1,14 @@
+# A comment could list the columns in another order than `names`
+
+**Found by** following a lead from an independent test of reading files.
+
+**How it showed.** With `names=["wind", "power"]`, a file that began with `# power wind` or `# power,speed` was read with its columns
+swapped. `# wind power` over columns that spaces divide, as `numpy.savetxt` writes it, was refused.
+
+**Cause.** A comment was cut only at the rows' delimiter, and its `#` stayed in the first name, or became a column.
+
+**Fix.** `data/header.py` reads a comment as a list under any delimiter, without its caption and units, and refuses one that moves a name.
+
+**Tests.** `test_a_comment_may_not_list_the_columns_in_another_order_than_names` and the one after it.
+
+**Cost.** A remark that happens to be such a list is refused.
