@@ -1,6 +1,7 @@
 """What a loop or a model does besides descending its loss holds in the passes, also after a restart."""
 
 import copy
+import itertools
 from unittest.mock import MagicMock
 
 import pytest
@@ -14,7 +15,7 @@ from skerry.tasks.tracing.layout import traced
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
 from tests.trainer.loops import loss_of, plain
-from tests.trainer.test_loop_gradients import Recorder, drive, gradients_of, new_model, trained
+from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model, trained
 
 
 def clamps(least, every):
@@ -68,13 +69,33 @@ def test_what_is_handed_on_keeps_to_the_constraints(kind, body, loss, least):
     assert repr(optimizer.state_dict()) == repr(before)
 
 
-@pytest.mark.xfail(strict=True, reason="a loop is tried for two periods of at most 16 batches")
 def test_a_clamp_that_runs_rarely_holds_too():
     model, body = new_model(), clamps(0, every=100)
     optimizer = torch.optim.SGD(model.parameters())
     gradients, loop = gradients_of(model, trained(model, optimizer, body))
     drive(loop, gradients.settle(), body, optimizer)
     assert model[2].weight.min() >= 0
+
+
+def test_a_rare_clamp_holds_beside_a_frequent_one_and_costs_the_passes_nothing():
+    def body(model, optimizer, batch, _):
+        clamps(0, every=100)(model, optimizer, batch, next(numbers))
+        model[0].weight.data.clamp_(max=0.1)
+
+    model, numbers = new_model(), itertools.count(1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    gradients, loop = gradients_of(model)
+    with loop.watch.watching():
+        for number in range(250):
+            model[0].weight.data[0, 0], model[2].weight.data[0, 0] = 1, -1  # as gossip might
+            loop.watch.begin_batch(number, True)
+            body(model, optimizer, BATCHES[0], number)
+            loop.watch.end_batch()
+    model[0].weight.data[0, 0], model[2].weight.data[0, 0] = 9, -9
+    drive(loop, gradients.settle(is_brief=True), body, optimizer)
+    assert loop.watch.constraints.batches == 252
+    drive(loop, gradients.settle(), body, optimizer)
+    assert model[2].weight.min() == 0 and model[0].weight.max() == 0.1
 
 
 def test_a_validation_leaves_batchnorm_in_eval_mode():

@@ -99,7 +99,7 @@ def test_trying_an_optimizer_leaves_no_trace_in_its_hooks_or_attributes():
         assert not overwrites(optimizer)
         assert not calls and optimizer.mean.equal(mean) and optimizer.scheduler.last_epoch == 0
         optimizer.step()
-    assert len(calls) == 2
+    assert set(calls) == {"its own", "every optimizer's"}
 
 
 @pytest.mark.parametrize(

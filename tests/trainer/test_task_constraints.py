@@ -1,9 +1,14 @@
 """A clamp in a task's optimizer or loss holds in the model that the fleet ships."""
 
+import copy
+
 import pytest
+import torch
 
 from skerry.tensors.files import read_state
+from skerry.trainer.projections import project
 from tests.trainer import sites as real
+from tests.trainer.loops import Lookahead, Wrapper
 from tests.trainer.sites import running_fleet, wait_until
 
 CLAMPS = """
@@ -34,3 +39,58 @@ def test_a_correction_keeps_to_a_tasks_clamps(sites):
     final = read_state(sites[0].bundle.final_path)
     assert sites[0].manifest.corrections
     assert final["3.weight"].min() > -1e-3 and final["0.bias"].max() < 0.01
+
+
+def patched(optimizer, weight):
+    def both(step=optimizer.step):
+        step()
+        weight.data.clamp_(min=0)
+
+    optimizer.step = both
+    return optimizer
+
+
+class Clamping(Wrapper):
+    def step(self):
+        self.inner.step()
+        self.param_groups[0]["params"][0].data.clamp_(min=0)
+
+
+class LookingAhead(Lookahead):
+    def step(self):
+        self.inner.step()
+        self.count, weight = self.count + 1, self.param_groups[0]["params"][0]
+        if self.count % 5 == 0:
+            weight.data.copy_(self.slow[0].lerp_(weight.data, 0.5))
+        weight.data.clamp_(min=0)
+
+
+@pytest.mark.parametrize("steps", range(5))
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda weight: Clamping([weight], 0.1),
+        lambda weight: LookingAhead([weight], 0.1),
+        lambda weight: patched(torch.optim.AdamW([weight]), weight),
+    ],
+    ids=["wrapper", "lookahead", "replaced step"],
+)
+def test_a_clamp_around_another_optimizers_step_is_applied_and_nothing_else_changes(build, steps):
+    optimizer = build(weight := torch.nn.Parameter(torch.ones(3)))
+    for _ in range(steps):
+        weight.grad = torch.ones(3)
+        optimizer.step()
+    weight.data.copy_(torch.tensor([-1.0, 2, 3]))
+
+    def state():
+        return copy.deepcopy([optimizer.state_dict(), *map(vars(optimizer).get, ("slow", "count"))])
+
+    before = state()
+    assert project(optimizer) and weight.tolist() == [0, 2, 3]
+    assert repr(state()) == repr(before)
+
+
+@pytest.mark.parametrize("kind", [torch.optim.AdamW, Lookahead])
+def test_an_optimizer_without_a_clamp_moves_nothing(kind):
+    optimizer = kind([weight := torch.nn.Parameter(-torch.ones(3))], 0.1)
+    assert not project(optimizer) and weight.tolist() == [-1] * 3

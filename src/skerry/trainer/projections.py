@@ -2,7 +2,7 @@
 
 import copy
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
 
 import torch
@@ -16,6 +16,8 @@ from skerry.data.nested import leaves
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.optimizers import wrapped_by
 
+TRIES = 3  # of three steps each, since one step in a few may do more, as Lookahead's does
+
 
 def project(optimizer: Optimizer) -> bool:
     """Returns whether a weight has moved. Call it between batches.
@@ -23,17 +25,21 @@ def project(optimizer: Optimizer) -> bool:
     The optimizer takes steps at a rate of 0, with gradients of 0. A projection does the same to the same weights every
     time, and nothing to its own result. Any other change is undone.
     """
-    has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
-    if (_is_torchs(optimizer) and not has_hooks) or not (weights := _idling_weights(optimizer)):
+    nest = _nest(optimizer)
+    has_rates = all("lr" in group for each in nest if not wrapped_by(each) for group in each.param_groups)
+    if not has_rates or all(_is_torchs(each) and not _is_hooked(each) for each in nest):
         return False
-    before = kept = _copies(weights)
-    with suppress(Exception), _state_kept(optimizer):  # it may need a closure
-        first = _idle_step(optimizer, weights, before)
-        tries = zip(first, _idle_step(optimizer, weights, before), _idle_step(optimizer, weights, first), strict=True)
-        kept = [
-            new if new.allclose(again) and new.dist(twice) <= 0.01 * new.dist(old) else old
-            for old, (new, again, twice) in zip(before, tries, strict=True)
-        ]
+    before = kept = _copies(weights := _weights(optimizer))
+    with suppress(Exception), ExitStack() as undo:  # it may need a closure
+        for each in nest:
+            undo.enter_context(_state_kept(each))
+        for _ in range(TRIES):
+            first = _idle_step(optimizer, weights, before)
+            again, twice = _idle_step(optimizer, weights, before), _idle_step(optimizer, weights, first)
+            holds = [*map(_is_projection, before, first, again, twice)]
+            kept = [new if is_held else old for old, new, is_held in zip(kept, first, holds, strict=True)]
+            if all(holds):
+                break
     for weight, values in zip(weights, kept, strict=True):
         weight.data.copy_(values)
         weight.grad = None
@@ -68,11 +74,18 @@ def _is_torchs(optimizer: Optimizer) -> bool:
     return type(optimizer).step.__module__.startswith("torch.optim.")
 
 
-def _idling_weights(optimizer: Optimizer) -> list[Tensor]:
-    """None if it cannot be made to step at a rate of 0."""
-    if wrapped_by(optimizer) or not all("lr" in group for group in optimizer.param_groups):
-        return []
-    return _weights(optimizer)
+def _is_hooked(optimizer: Optimizer) -> bool:
+    """Whether the user has added to the step of one of torch's. A scheduler also replaces it, to count the steps."""
+    step: Any = vars(optimizer).get("step")
+    while getattr(step, "__globals__", {}).get("__name__", "").startswith("torch.optim."):
+        step = getattr(step, "__wrapped__", None)
+        if step is type(optimizer).step:
+            step = None
+    return bool(step or optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
+
+
+def _is_projection(old: Tensor, new: Tensor, again: Tensor, twice: Tensor) -> bool:
+    return new.allclose(again) and bool(new.dist(twice) <= 0.01 * new.dist(old))
 
 
 def _weights(optimizer: Optimizer) -> list[Tensor]:
@@ -121,7 +134,7 @@ def _without_global_hooks() -> Iterator[None]:
 
 def _idle_step(optimizer: Optimizer, weights: list[Tensor], start: list[Tensor]) -> list[Tensor]:
     for group in (group for each in _nest(optimizer) for group in each.param_groups):
-        group["lr"] = 0.0
+        group.update({"lr": 0.0} if "lr" in group else {})
     for weight, values in zip(weights, start, strict=True):
         weight.data.copy_(values)
         weight.grad = torch.zeros_like(weight)
@@ -132,16 +145,22 @@ def _idle_step(optimizer: Optimizer, weights: list[Tensor], start: list[Tensor])
 @contextmanager
 def _state_kept(optimizer: Optimizer) -> Iterator[None]:
     state, groups = dict(optimizer.state), [dict(group) for group in optimizer.param_groups]
-    attributes = dict(vars(optimizer))
+    held = [*leaves([value for name, value in vars(optimizer).items() if name != "state"])]
+    tensors = [each for each in held if isinstance(each, Tensor)]
+    owners = [optimizer, *(each for each in held if isinstance(each, LRScheduler))]
+    attributes, values = [dict(vars(owner)) for owner in owners], _copies(tensors)
     optimizer.state.update({weight: copy.deepcopy(each) for weight, each in state.items()})
     try:
         yield
     finally:
-        vars(optimizer).update(attributes)
+        for owner, kept in zip(owners, attributes, strict=True):
+            vars(owner).update(kept)
         optimizer.state.clear()
         optimizer.state.update(state)
         for group, settings in zip(optimizer.param_groups, groups, strict=True):
             group.update(settings)
+        for tensor, old in zip(tensors, values, strict=True):
+            tensor.data.copy_(old)
 
 
 def _copies(weights: Iterable[Tensor]) -> list[Tensor]:
