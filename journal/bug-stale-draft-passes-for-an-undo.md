@@ -16,5 +16,7 @@ passed for absent once the observer had used its allowance. It now calls as `fin
 
 **Cost.** One handshake with each site that is asked, and the wait for those that are silent.
 
-**What cannot be known.** If no site answers, it goes back with the warning. Refusing then would block the undo that a node asks for when it exits
-over another plan. Both plans stay on record.
+**If no site answers.** Until ea43cdd it went back with only a warning, so that a node which had exited over another plan could get its undo.
+Now it refuses unless a site's own `state/plan.json` is that draft: in `--out`, or copied to `authority/sites-plan.json`
+(`test_if_no_site_answers_only_a_sites_copy_tells_an_undo_from_a_stale_draft`). That costs such an undo one copied file.
+The observer's `plan.json` would not do, since an older `--out` holds the draft too.

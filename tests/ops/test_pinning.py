@@ -92,6 +92,7 @@ def test_a_run_that_has_begun_refuses_a_change_before_it_writes(project, pass_ti
 def test_undoing_an_early_edit_gives_the_plan_back_after_the_deadline(project, pass_time):
     project.provision()
     plan = project.bundle("north").plan
+    shutil.copy(project.observer / "plan.json", project.folder / "authority/sites-plan.json")
     project.set(start="in 2 h")
     project.provision()
     pass_time(10 * 3600)
@@ -216,6 +217,25 @@ def test_after_the_start_the_sites_tell_an_undo_from_a_stale_draft(project, pass
     else:
         project.provision()
         assert project.bundle("north").plan == first
+
+
+@pytest.mark.parametrize("place", ["authority/sites-plan.json", "bundles/sites/north/state/plan.json"])
+def test_if_no_site_answers_only_a_sites_copy_tells_an_undo_from_a_stale_draft(project, pass_time, place):
+    project.provision()
+    first, draft = project.bundle("north").plan, (project.observer / "plan.json").read_bytes()
+    project.set(linger="2 h")
+    project.provision()
+    pass_time(3700)
+    project.set(linger="1 h")
+    (copy := project.folder / place).parent.mkdir(exist_ok=True)
+    for _ in ("without a copy", "with that of the later plan"):
+        before = contents(project.out, project.folder / "authority")
+        assert "sites-plan.json" in project.provision(status=2)
+        assert contents(project.out, project.folder / "authority") == before
+        shutil.copy(project.observer / "plan.json", copy)
+    copy.write_bytes(draft)
+    project.provision()
+    assert project.bundle("north").plan == first
 
 
 def test_a_site_that_hangs_up_on_status_still_stops_a_stale_draft(project, pass_time, tmp_path):

@@ -177,8 +177,11 @@ def test_a_change_to_a_salvage_is_named_and_can_be_undone(project, pass_time):  
     project.provision()
     salvage(project)
     plan = project.bundle("north").plan
+    kept = (project.observer / "plan.json").read_bytes()
     assert "The plan has changed" in salvage(project, "--without", "hill")
     pass_time(10 * 3600)
+    assert "sites-plan.json" in salvage(project, status=2)
+    (project.folder / "authority/sites-plan.json").write_bytes(kept)
     salvage(project)
     assert project.bundle("north").plan == plan
 

@@ -45,7 +45,7 @@ def command(fleet_path: Path, out: Path, replace: tuple[str, ...], as_json: bool
 
 
 def warn_of_change(earlier: Record | None, plan: Plan) -> None:
-    """Going back to an earlier plan is refused only if sites answer that they run the later one."""
+    """Going back to an earlier plan takes the word of the sites that answer, or of one site's copy."""
     if earlier is None or earlier.plan == plan:
         return
     click.echo(

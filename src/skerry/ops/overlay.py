@@ -12,12 +12,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from blake3 import blake3
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.overlay import KEEPALIVE_S, SITE_PORT, OverlayTable
 from skerry.fleet.units import format_address
+from skerry.formats.documents import read_json
+from skerry.storage.files import write_atomically
 
 CONFIG_FILE = "nebula.yml"
+_LOST_FILE = "blocked.json"
 _MTU_BYTES = 1388  # with the most that Nebula adds, 1500
 _RELAY = "@relay-"
 _LIFETIME = "876000h"  # a century; a key is retired by the blocklist instead
@@ -45,6 +49,46 @@ def issued_keys(folder: Path) -> list[Key]:
     ]
 
 
+def adopt_key(folder: Path, name: str, generation: int, certificate: str, key: str) -> None:
+    """Takes back a key that was issued after the backup that `folder` comes from."""
+    write_atomically(draft := folder / "adopted.crt", certificate.encode())
+    printed = _nebula_cert(folder, "print", "-json", "-path", draft).decode()
+    draft.unlink()
+    for host, prefix in re.findall(r'"(?:ips|networks)":\["([\d.]+)/(\d+)"', printed)[:1]:
+        path = folder / "hosts" / name / f"{generation}-{host}-{prefix}.crt"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if path.exists():  # a second one is kept only to be retired with the first
+            path = path.with_name(f"{path.stem}-{blake3(certificate.encode()).hexdigest(4)}.crt")
+        write_atomically(path.with_suffix(".key"), key.encode(), mode=0o600)
+        write_atomically(path, certificate.encode())
+
+
+def keep_blocked(folder: Path, fingerprints: set[str]) -> None:
+    """Remembers those whose certificates are lost. The others are blocked for as long as their keys are retired."""
+    fingerprints = fingerprints - set(lost := _lost(folder))
+    for key in issued_keys(folder):
+        if fingerprints:
+            fingerprints -= set(_fingerprints(_nebula_cert(folder, "print", "-json", "-path", key.certificate)))
+    if fingerprints:
+        write_atomically(folder / _LOST_FILE, msgspec.json.encode([*lost, *sorted(fingerprints)]))
+
+
+def _lost(folder: Path) -> list[str]:
+    return read_json(folder / _LOST_FILE, list[str]) if (folder / _LOST_FILE).exists() else []
+
+
+def _fingerprints(printed: bytes) -> list[str]:
+    """Nebula prints one certificate until 1.9, and from 1.10 a list with one for each of its formats."""
+    return re.findall(r'"fingerprint":"(\w+)"', printed.decode())
+
+
+def _nebula_cert(folder: Path, *arguments: str | Path) -> bytes:
+    done = subprocess.run(["nebula-cert", *arguments], cwd=folder, capture_output=True, check=False)
+    if done.returncode:
+        raise RunFailed(f"`nebula-cert` failed in {folder}: {done.stderr.decode(errors='replace').strip()}")
+    return done.stdout
+
+
 class Overlay:
     """Keeps its keys in `folder`, so that provisioning again gives each machine the same configuration."""
 
@@ -69,9 +113,8 @@ class Overlay:
             fingerprint
             for name, generation, host, path in issued_keys(folder)
             if generation < generations.get(name, math.inf) or (holders or {}).get(host, name) != name
-            # Nebula prints one certificate until 1.9, and from 1.10 a list with one for each of its formats.
-            for fingerprint in re.findall(r'"fingerprint":"(\w+)"', self._run("print", "-json", "-path", path).decode())
-        ]
+            for fingerprint in _fingerprints(self._run("print", "-json", "-path", path))
+        ] + _lost(folder)
 
     def relay_config(self, number: int) -> bytes:
         _, port = self._table.relays[number - 1]
@@ -134,7 +177,4 @@ class Overlay:
         return msgspec.json.format(msgspec.json.encode({"pki": pki, **sections})) + b"\n"
 
     def _run(self, *arguments: str | Path) -> bytes:
-        done = subprocess.run(["nebula-cert", *arguments], cwd=self._folder, capture_output=True, check=False)
-        if done.returncode:
-            raise RunFailed(f"`nebula-cert` failed in {self._folder}: {done.stderr.decode(errors='replace').strip()}")
-        return done.stdout
+        return _nebula_cert(self._folder, *arguments)

@@ -30,7 +30,7 @@ from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
-from skerry.fleet.state_owner import StateOwner, check_owner
+from skerry.fleet.state_owner import STATE_DIR, StateOwner, check_owner
 from skerry.fleet.task_folder import content_digest, unlisted
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
@@ -40,6 +40,7 @@ from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.overlay_places import Places, overlay_folder
+from skerry.ops.overlay_recovery import GivenKeys
 from skerry.ops.pinning import pinned
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
@@ -59,6 +60,7 @@ log = logging.getLogger(__name__)
 
 UNIT_FILE = "skerry.service"
 ALERTS_FILE = "alerts.yml"
+SITES_PLAN_FILE = "sites-plan.json"
 MOST_ASKED_SITES = 64
 MOST_COPIED_BYTES = 16_000_000  # of all copies of the plan; a larger fleet's bundles share the lists of its sites
 
@@ -142,7 +144,9 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
 
     authority = open_authority(fleet, out)
     if (last := last_record(fleet, plan.name)) and last.plan != plan and last.may_have_begun:
-        _check_undo(last.plan, listed, bundles, authority)
+        _check_undo(fleet, last.plan, listed, bundles, authority)
+    if fleet.overlay:
+        GivenKeys.found_in(out, overlay_folder(fleet)).keep()
     for name in replaced:
         authority.replace(name)
     if places:
@@ -154,7 +158,9 @@ def provision(fleet: Fleet, record: Record, out: Path, replace: Sequence[str] = 
     bundles.write()
 
 
-def _check_undo(present: Plan, listed: Mapping[str, Site], bundles: "_Bundles", authority: Authority) -> None:
+def _check_undo(
+    fleet: Fleet, present: Plan, listed: Mapping[str, Site], bundles: "_Bundles", authority: Authority
+) -> None:
     """An earlier plan is either an undo of an edit that the sites never got, or a stale draft. Only they know which."""
     known = {name: site.address for name, site in listed.items() if site.address}
     sites = [index for index, site in enumerate(present.sites) if site.name in known]
@@ -169,6 +175,16 @@ def _check_undo(present: Plan, listed: Mapping[str, Site], bundles: "_Bundles", 
             f'the run "{present.name}" has begun at {list_names(running)} under the plan that it was last given, and '
             "this asks for an earlier draft. Nothing was written. Undo that to go on with the run, or give it a new "
             "name to start afresh. If the other sites have that draft, stop these nodes first"
+        )
+    wanted, copy = bundles.plan, authority_folder(fleet) / SITES_PLAN_FILE
+    if len(others) > len(running) or all(each.plan != wanted for each in earlier_records(fleet, wanted.name)):
+        return  # the latter is no draft, but a plan that a restored authority has found in the observer's bundle
+    kept = [copy, *(site_folder(bundles.out, site.name) / STATE_DIR / PLAN_FILE for site in wanted.sites)]
+    if not any(read_plan(path) == wanted for path in kept if path.exists()):
+        raise BadInput(
+            f'this asks for an earlier draft of the run "{present.name}", which has begun, and no site shows that it '
+            "has that draft. Nothing was written. Undo that to go on with the plan that was last provisioned. If the "
+            f"sites began under the draft, copy one's {STATE_DIR}/{PLAN_FILE} to {copy}, and repeat this"
         )
 
 
