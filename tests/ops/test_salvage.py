@@ -88,6 +88,7 @@ def test_provision_mends_a_salvage_and_never_puts_the_stuck_run_back(project):
 def test_a_small_budget_lowers_the_precision_until_it_is_refused_by_name(project):
     edit(project.folder / "task.py", "nn.ReLU()", "nn.ReLU(), nn.Linear(256, 2048), nn.Linear(2048, 256)")
     project.set(budget="5 models", duration="10 min")
+    edit(project.fleet, "[merge]", "[gossip]\ncore = false\n[merge]")
     project.provision()
     salvage(project, "--budget", "1.1 models")
     assert project.bundle("north").plan.merge.bits <= 4
@@ -195,3 +196,15 @@ def test_a_salvage_that_has_begun_does_not_go_back_to_a_draft(project, pass_time
     pass_time(3700)
     assert "earlier draft" in " ".join(salvage(project, start="in 2 h", status=2).split())
     assert project.bundle("north").plan == plan
+
+
+@pytest.mark.parametrize("budget", ["5 models", "0.8 models"])
+def test_a_wide_model_keeps_its_core_and_so_its_precision_and_its_passes(project, budget):
+    edit(project.folder / "task.py", "256), nn.ReLU(), nn.Linear(256,", "1024), nn.Linear(1024, 1024), nn.Linear(1024,")
+    project.set(budget=budget, duration="1 h")
+    project.provision()
+    stuck = project.bundle("north").plan
+    assert stuck.align and any(tensor.core for tensor in stuck.layout.tensors)
+    salvage(project)
+    plan = project.bundle("north").plan
+    assert (plan.layout.tensors, plan.merge.bits, bool(plan.align)) == (stuck.layout.tensors, stuck.merge.bits, True)

@@ -6,6 +6,7 @@ where the new run finds the model or the checkpoints that it starts from. Runs b
 than their final model, and only the last few keep that.
 """
 
+import bisect
 import fcntl
 import os
 import shutil
@@ -68,6 +69,12 @@ class StuckPlace(Struct, frozen=True):
     plan: str  # its digest
     index: int
     count: int
+    gone: tuple[int, ...] = ()  # the indexes there of the sites that the salvage leaves out, in order
+
+    def index_now(self, index: int, sites: int) -> int:
+        """Of a site of the stuck run, in a salvage of so many `sites`. Those that are gone come after all of them."""
+        before = bisect.bisect_left(self.gone, index)
+        return sites + before if self.gone[before : before + 1] == (index,) else index - before
 
 
 class Settings(Struct, frozen=True, kw_only=True):

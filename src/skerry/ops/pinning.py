@@ -50,7 +50,7 @@ _KEYS = {
     "linger_s": "merge.linger",
 }
 _COMPARED_APART = {"name", "sites", "layout", "initial_digest", "parent"}
-_PLANNERS_OWN = {"split", "most_passes"}
+_PLANNERS_OWN = {"split", "most_passes", "trained_core_values"}
 _SITE_KEYS = {"region": "region", "budget_bytes": "budget", "up_bytes_s": "link.up", "down_bytes_s": "link.down"}
 
 

@@ -35,7 +35,7 @@ from skerry.fleet.task_folder import content_digest, unlisted
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
 from skerry.formats.migration import read_plan
-from skerry.formats.plan import OBSERVER, Plan
+from skerry.formats.plan import OBSERVER, Plan, SitePlan
 from skerry.net.tls.identity import OBSERVER_NAME, Authority
 from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
@@ -85,7 +85,9 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     task, paths = collect_task_files(fleet)
     files = {str(path): content for path, content in paths.items()}
     if last and (name := salvaged_in(out, last.plan)) and (stuck := last_record(fleet, name)):  # by an earlier release
-        return dataclasses.replace(last, inputs=as_salvage(_inputs(fleet, task, files), fleet, stuck.plan))
+        return dataclasses.replace(
+            last, inputs=as_salvage(_inputs(fleet, task, files), fleet, stuck.plan, last.plan.sites)
+        )
     record = pinned(fleet, observer_folder(out), files)
     inputs = _inputs(fleet, task, files)
     if record.plan.version > 1:
@@ -99,10 +101,12 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     return dataclasses.replace(record, inputs=inputs)
 
 
-def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan) -> Inputs:
+def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePlan]) -> Inputs:
     places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
     places |= {site.name: (index, len(stuck.sites)) for index, site in enumerate(stuck.sites)}
-    return msgspec.structs.replace(inputs, salvages=(stuck.name, stuck.digest), places=places)
+    names = {site.name for site in sites}
+    gone = tuple(index for index, site in enumerate(stuck.sites) if site.name not in names)
+    return msgspec.structs.replace(inputs, salvages=(stuck.name, stuck.digest), places=places, gone=gone)
 
 
 def salvaged_in(out: Path, plan: Plan | None = None) -> str | None:
@@ -259,7 +263,7 @@ class _Bundles:
         )
         machines = [(observer_folder(self.out), observer)]
         for index, site in enumerate(() if only_observer else self.plan.sites):
-            stuck = StuckPlace(inputs.salvages[1], *inputs.places[site.name]) if inputs.salvages else None
+            stuck = StuckPlace(inputs.salvages[1], *inputs.places[site.name], inputs.gone) if inputs.salvages else None
             settings = msgspec.structs.replace(observer, index=index, data=inputs.data[site.name], stuck=stuck)
             machines.append((site_folder(self.out, site.name), settings))
         files = {f"{TASK_DIR}/{name}": content for name, content in inputs.task_files.items()} | dict(self.extras)

@@ -34,6 +34,7 @@ class Inputs(Struct, frozen=True):
     columns: list[str] | None = None
     salvages: tuple[str, str] | None = None  # the name of the stuck run, and its plan's digest
     places: dict[str, tuple[int, int]] = {}  # each site's index in that run, and the number of its sites
+    gone: tuple[int, ...] = ()  # the indexes there of the sites that are left out
 
 
 @dataclass(frozen=True)

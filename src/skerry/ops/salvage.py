@@ -26,6 +26,7 @@ from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.provision import as_salvage, present_run, salvaged_in
 from skerry.ops.run_records import Record, authority_folder, earlier_records, last_record
+from skerry.planning.core import with_core
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.options import LEAST_TRAINING_SHARE
 from skerry.planning.planner import plan_for
@@ -47,7 +48,7 @@ def plan_salvage(
     sites = _sites(fleet, stuck, without)
     rosters = _with_budgets(stuck.plan, sites, budget)
     data = {site.name: site.data for site in fleet.sites} | stuck.inputs.data
-    inputs = as_salvage(replace(stuck.inputs, data=data), fleet, stuck.plan)
+    inputs = as_salvage(replace(stuck.inputs, data=data), fleet, stuck.plan, sites)
     last = last_record(fleet, name)
     for known in (*filter(None, [last]), *earlier_records(fleet, name)):
         is_of_this_run = known.inputs is None or known.inputs.salvages == inputs.salvages
@@ -108,6 +109,8 @@ def _with_budgets(stuck: Plan, sites: tuple[SitePlan, ...], budget: Budget | Non
 def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]) -> PlanRequest:
     plan = stuck.plan
     structure = plan.layout.structure and replace(plan.layout.structure, held=())  # sites have agreed on those
+    core_values = plan.gossip.core_values or None
+    is_planned = with_core(plan.layout, core_values) == plan.layout  # early releases left the core to each site
     return dataclasses.replace(
         stuck.request,
         name=name,
@@ -118,6 +121,7 @@ def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]
         standardize=plan.training.standardize,
         gossip_method="none",
         gossip_bytes=None,
+        trained_core_values=core_values if is_planned and any(spec.core for spec in plan.layout.tensors) else None,
         align=plan.align is not None,
         align_s=plan.align.duration_s if plan.align else None,
         linger_s=None if plan.merge.stays_until_told else plan.merge.linger_s,

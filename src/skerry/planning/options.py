@@ -76,16 +76,18 @@ class Options:
         if self._request.align and not option.plan.align:
             option = self._with_core(bits, aligning=False)
         lacking_bytes = round(LEAST_LEARNING_MODELS * self._request.layout.model_bytes) - option.learning_bytes
-        if lacking_bytes > 0 and option.spare_bytes >= 0 and self._at(bits, 0, False).spare_bytes < 0:
+        learns = not self._request.trained_core_values
+        if learns and lacking_bytes > 0 and option.spare_bytes >= 0 and self._at(bits, 0, False).spare_bytes < 0:
             return replace(option, spare_bytes=-lacking_bytes)
         return option
 
     def _with_core(self, bits: float | None, *, aligning: bool) -> Option:
         """Twice round that circle, from the smallest core, gives one that is only a little smaller than it could be."""
-        largest = self._at(bits, 1, aligning).plan.gossip.core_values or 0
-        core_values = self._at(bits, largest, aligning).plan.gossip.core_values or 0
+        if not (core_values := self._request.trained_core_values):
+            largest = self._at(bits, 1, aligning).plan.gossip.core_values or 0
+            core_values = self._at(bits, largest, aligning).plan.gossip.core_values or 0
         option = self._at(bits, core_values, aligning)
-        if not option.plan.gossip.rounds:
+        if not (option.plan.gossip.rounds or self._request.trained_core_values):
             return self._at(bits, 0, aligning)
         gossip = msgspec.structs.replace(option.plan.gossip, core_values=core_values)
         return replace(option, plan=msgspec.structs.replace(option.plan, gossip=gossip))

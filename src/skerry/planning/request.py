@@ -60,6 +60,7 @@ class PlanRequest:
     gossip_method: Method = "sketch"
     gossip_bytes: int | None = None
     gossip_core: bool = True
+    trained_core_values: int | None = None  # in a salvage, whose checkpoints have moved only within that core
     precision: Precision | None = None
     align: bool = True
     align_s: float | None = None
