@@ -14,6 +14,10 @@ weights do grow along themselves, with restarts, cycles and tenfold jumps of the
 in a model of under 256 weights, meets only the first limit. A checkpoint taken before the alarm keeps what growth it has. Holding back gossip and
 checkpoints on any surge would cover more, but could cut off a whole fleet for a long stretch after an honest jump of its rate.
 
+**A try that failed.** An alarm when the weights have grown 2.5 times along their initial values, at a cosine above 0.98, would stop that growth. It also stopped all six honest runs that were tried, between steps 50 and 56:
+tied linear autoencoders, and layers that learn outputs of unit variance, under plain SGD from small weights. They grow by 2% a step, and triple by step 70 at a cosine of 0.986 to 0.997, while their loss falls.
+So the weights cannot tell the two apart (`test_honest_weights_may_swell_from_the_first_step`), and an own loop need not report its loss.
+
 **Tests.** `test_weights_that_swell_by_two_percent_a_step_are_stopped_before_they_double`, and for what is open
 `test_weights_that_swell_from_the_first_step_are_stopped_before_they_triple`.
 

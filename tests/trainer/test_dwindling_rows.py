@@ -1,5 +1,7 @@
 """A trainer that loses most of its rows fails, so that the next one opens them anew and counts them."""
 
+from contextlib import suppress
+
 import pytest
 import torch
 
@@ -38,9 +40,9 @@ def site_data(site):
 """
 
 
-def lone(folder, monkeypatch, kind, fails):
+def lone(folder, monkeypatch, kind, fails, more=""):
     """It is late from the twentieth step on."""
-    (folder / "task.py").write_text(TASK.format(kind=kind, fails=fails))
+    (folder / "task.py").write_text(TASK.format(kind=kind, fails=fails) + more)
     site, add, steps = LoneSite(folder, monkeypatch, folder / "task.py", steps=400), jobs.Stepper.add, []
 
     def add_and_count(*arguments):
@@ -78,3 +80,26 @@ def test_rows_that_were_never_readable_or_are_few_stop_nothing(tmp_path, monkeyp
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
     assert site.last().label.steps > 250
+
+
+LONG = """
+class Long(torch.utils.data.IterableDataset):
+    __len__ = lambda self: 2000
+
+    def __iter__(self):
+        for index in range(2000):
+            if index == {bad}:
+                raise ValueError("corrupt file")
+            yield X[index % 1000], {target}
+"""
+
+
+@pytest.mark.parametrize(("bad", "target"), [(600, "X[index % 1000, :2]"), (600, "index % 2"), (1200, "index % 2")])
+def test_a_stream_that_always_fails_past_its_first_rows_is_counted(tmp_path, monkeypatch, bad, target):
+    site = lone(tmp_path, monkeypatch, "Long", "False", LONG.format(bad=bad, target=target))
+    with suppress(RunFailed, Stopped):
+        jobs.train(site.bundle, "cpu")
+    site.stop_at = 350
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert site.last().label.weight == bad

@@ -69,6 +69,21 @@ def test_weights_that_swell_from_the_first_step_are_stopped_before_they_triple(m
     assert growth_let_through(model, 1, lambda: grow(model, 1.02)) < 3
 
 
+def test_honest_weights_may_swell_from_the_first_step():
+    """A layer that learns outputs of unit variance grows by 2% a step, along the direction that it starts with."""
+    torch.manual_seed(0)
+    nn.init.normal_((model := nn.Linear(256, 64, bias=False)).weight, std=0.01)
+    soundness, first = settled(model, 1), model.weight.detach().flatten().clone()
+    optimizer = torch.optim.SGD(model.parameters(), 0.005)
+    for step in range(1, 71):
+        optimizer.zero_grad()
+        (model(torch.randn(1024, 256)).square().mean(0) - 1).square().sum().backward()
+        optimizer.step()
+        assert soundness.holds(step)
+    last = model.weight.detach().flatten()
+    assert last.norm() > 3 * first.norm() and torch.cosine_similarity(last, first, 0) > 0.99
+
+
 def test_the_fastest_honest_growth_is_sound(model):
     """Every weight moves the same way at every step, at a rate that is still warming up."""
     soundness = settled(model, 1)

@@ -1,6 +1,7 @@
 """How many of a site's rows can be used. That is its weight, and what hides each row among the others."""
 
 from collections.abc import Iterator
+from itertools import islice
 from typing import Any
 
 from torch.utils.data import Subset
@@ -20,16 +21,25 @@ def counted(data: Data, size: int) -> Iterator[tuple[int, Any]]:
     return ((rows_in(batch) if guard is None else guard.last_rows, batch) for batch in in_order(data, size))
 
 
-def usable_rows(data: Data) -> int:
-    """All rows are read only if some are known to be bad, or if a sample shows one."""
+def usable_rows(data: Data, *, reads_all: bool = False) -> int:
+    """By default all rows are read only if some are known to be bad, or if a sample shows one.
+
+    A stream's sample is its first rows, which say nothing of the others. And a stream may never end.
+    """
     if _guard(data) is None:
         return row_count(data)
     next(shuffled(data, min(TRIED_ROWS, row_count(data)), [0]))
-    return sum(rows for rows, _ in counted(data, TRIED_ROWS)) if skipped_rows(data).count else row_count(data)
+    batches = islice(counted(data, TRIED_ROWS), row_count(data) // TRIED_ROWS + 1)
+    found = sum(rows for rows, _ in batches) if reads_all or skipped_rows(data).count else 0
+    return found if skipped_rows(data).count else row_count(data)
+
+
+class RowsGone(RunFailed):
+    pass
 
 
 class RowWatch:
-    """Raises `RunFailed` once under half of the `rows` that `usable_rows` found can still be read."""
+    """Raises `RowsGone` once under half of the `rows` that `usable_rows` found can still be read."""
 
     def __init__(self, data: Data, rows: int) -> None:
         self._guard, self._rows = _guard(data), rows
@@ -54,7 +64,7 @@ class RowWatch:
 
     def _check(self, has_most: bool) -> None:
         if not has_most:
-            raise RunFailed(f"most of its {self._rows:,} rows can no longer be read")
+            raise RowsGone(f"most of its {self._rows:,} rows can no longer be read")
 
 
 def _guard(data: Data) -> Guarded | None:

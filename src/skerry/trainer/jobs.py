@@ -8,9 +8,10 @@ from functools import partial
 
 import torch
 
+from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
-from skerry.data.batches import in_order, label_counts
-from skerry.data.usable import usable_rows
+from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
+from skerry.data.usable import RowsGone, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -64,7 +65,7 @@ def train(bundle: Bundle, device: str) -> None:
         data = task.site_data(site_info(bundle))
         next(in_order(data, 1))
         with task.blamed(f"reading the data of {bundle.name}"), random_state_kept():
-            rows = usable_rows(data)
+            rows = _usable_rows(bundle, data)
     objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
         unscaled = plan.training.standardize and is_better_unscaled(
@@ -72,6 +73,8 @@ def train(bundle: Bundle, device: str) -> None:
         )
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None
+        if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
+            rows = usable_rows(data)
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
@@ -80,7 +83,7 @@ def train(bundle: Bundle, device: str) -> None:
     )
     data, gradients.objective = gradients.training_rows, objective
     stepper = Stepper(model, recipe, data, [each.name for each in plan.layout.tensors if each.changes])
-    with join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
+    with _recounting(bundle), join(bundle, model, recipe.optimizer, rows=rows, extra={"recipe": recipe}) as run:
         if run.await_rows(partial(_count_rows, task, bundle)):
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
@@ -104,7 +107,22 @@ def train(bundle: Bundle, device: str) -> None:
 
 def _count_rows(task: Task, bundle: Bundle) -> int:
     with _reading_data():
-        return usable_rows(task.site_data(site_info(bundle)))
+        return _usable_rows(bundle, task.site_data(site_info(bundle)))
+
+
+def _usable_rows(bundle: Bundle, data: Data) -> int:
+    return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists())
+
+
+@contextmanager
+def _recounting(bundle: Bundle) -> Iterator[None]:
+    """Or the next trainer could miss the same rows, and fail in the same way."""
+    try:
+        yield
+    except RowsGone:
+        with suppress(OSError):
+            StateFolder(bundle.state_dir).recount.touch()
+        raise
 
 
 @contextmanager

@@ -1,0 +1,14 @@
+# A stream with one corrupt file made its trainer fail again and again
+
+**Found by** an independent test of task files, on four real nodes.
+
+**How it showed.** The fourth of a site's ten files was corrupt, so 600 of 2,000 rows could be read. Its trainer failed 11 times in 31 s, and contributed 54 steps at a weight of 2,000, where the others had 1,500 steps.
+
+**Cause.** A stream's first 512 rows were taken for a sample of it. So each new trainer counted 2,000, found [most of them gone](bug-dwindling-rows-keep-their-weight.md), and failed.
+
+**Fix.** A trainer that fails for that reason leaves the file `state/recount`, and later ones count every row. A classifier's trainer reads all labels at its start, and now counts its rows again if that meets a bad one.
+
+**Test.** `test_a_stream_that_always_fails_past_its_first_rows_is_counted`.
+
+**Cost.** Such a site reads its data once more at each start. A stream of quantities still fails once, and keeps its stated weight if over half of it can be read.
+Reading every stream in full at every start would mend that, and delay each restart of a sound site by a pass over its data.
