@@ -208,3 +208,31 @@ def test_a_wide_model_keeps_its_core_and_so_its_precision_and_its_passes(project
     salvage(project)
     plan = project.bundle("north").plan
     assert (plan.layout.tensors, plan.merge.bits, bool(plan.align)) == (stuck.layout.tensors, stuck.merge.bits, True)
+
+
+@pytest.mark.parametrize("waited_s", [0, 7200])
+@pytest.mark.parametrize("command", ["provision", "salvage"])
+def test_an_authority_from_before_a_salvage_takes_it_from_the_bundles(project, pass_time, command, waited_s):  # noqa: F811
+    add_sites(project, "hill")
+    project.provision()
+    salvage(project, "--without", "hill")
+    before = project.bundle("north")
+    (project.folder / "authority/runs/first-run-salvage.json").unlink()
+    pass_time(waited_s)
+    edit(project.folder / "sites.csv", "127.0.0.1", "127.0.0.2")
+    if command == "provision":
+        project.set(name="first-run-salvage")
+        project.provision()
+    else:
+        salvage(project, "--without", "hill")
+    north = project.bundle("north")
+    assert (north.plan, north.settings.salvages, north.addresses[0][0]) == (before.plan, "first-run", "127.0.0.2")
+    assert north.settings.stuck == before.settings.stuck
+
+
+def test_an_authority_that_lacks_the_stuck_run_too_leaves_a_salvage_as_it_is(project):
+    project.provision()
+    salvage(project)
+    shutil.rmtree(project.folder / "authority/runs")
+    project.set(name="first-run-salvage")
+    assert "later backup" in " ".join(project.provision(status=2).split())

@@ -87,6 +87,13 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
     return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
 
 
+def requested_sites(plan: Plan) -> tuple[SitePlan, ...]:
+    return tuple(
+        SitePlan(site.name, site.region, site.billed_budget_bytes, site.up_bytes_s, site.down_bytes_s)
+        for site in plan.sites
+    )
+
+
 def _request(fleet: Fleet, plan: Plan) -> PlanRequest:
     return request_of(fleet, plan.layout, plan.initial_digest, plan.parent)
 
@@ -97,10 +104,7 @@ def _found_in(observer: Path, fleet: Fleet) -> Record | None:
         if (plan := read_plan(observer / PLAN_FILE)).name == fleet.run.name:
             request = dataclasses.replace(
                 _request(fleet, plan),
-                sites=tuple(
-                    SitePlan(site.name, site.region, site.billed_budget_bytes, site.up_bytes_s, site.down_bytes_s)
-                    for site in plan.sites
-                ),
+                sites=requested_sites(plan),
                 seed=plan.seed,
                 start_unix_s=plan.start_unix_s,
                 duration_s=plan.duration_s,

@@ -41,7 +41,7 @@ from skerry.ops.observer import sites_by_plan
 from skerry.ops.overlay import CONFIG_FILE, Overlay, require_nebula
 from skerry.ops.overlay_places import Places, overlay_folder
 from skerry.ops.overlay_recovery import GivenKeys
-from skerry.ops.pinning import pinned
+from skerry.ops.pinning import pinned, requested_sites
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
     Inputs,
@@ -79,7 +79,7 @@ def relay_folder(out: Path, number: int) -> Path:
 
 def present_run(fleet: Fleet, out: Path) -> Record:
     """The run that the fleet file names, with today's task and data. A salvage keeps those of the stuck run."""
-    last = last_record(fleet)
+    last = last_record(fleet) or unrecorded_salvage(fleet, out, fleet.run.name)
     if last and last.inputs and last.inputs.salvages:
         return last
     task, paths = collect_task_files(fleet)
@@ -101,12 +101,27 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     return dataclasses.replace(record, inputs=inputs)
 
 
+def unrecorded_salvage(fleet: Fleet, out: Path, name: str) -> Record | None:
+    """The salvage of that name in `out`, for an authority whose backup is older than it."""
+    if not (salvaged := salvaged_in(out)) or (plan := Bundle.open(observer_folder(out)).plan).name != name:
+        return None
+    stuck, place = last_record(fleet, salvaged), Bundle.open(site_folder(out, plan.sites[0].name)).settings.stuck
+    if not (stuck and stuck.inputs and place and place.plan == stuck.plan.digest):
+        raise BadInput(
+            f'{out} holds "{name}", which salvages "{salvaged}", but {authority_folder(fleet)} lacks the records of '
+            "both. Restore it from a later backup"
+        )
+    request = dataclasses.replace(stuck.request, name=name, start_unix_s=plan.start_unix_s, sites=requested_sites(plan))
+    return Record(plan, None, request, as_salvage(stuck.inputs, fleet, stuck.plan, plan.sites))
+
+
 def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePlan]) -> Inputs:
     places = {site.name: (index, len(fleet.sites)) for index, site in enumerate(fleet.sites)}
     places |= {site.name: (index, len(stuck.sites)) for index, site in enumerate(stuck.sites)}
     names = {site.name for site in sites}
     gone = tuple(index for index, site in enumerate(stuck.sites) if site.name not in names)
-    return msgspec.structs.replace(inputs, salvages=(stuck.name, stuck.digest), places=places, gone=gone)
+    data = {site.name: site.data for site in fleet.sites} | inputs.data
+    return msgspec.structs.replace(inputs, data=data, salvages=(stuck.name, stuck.digest), places=places, gone=gone)
 
 
 def salvaged_in(out: Path, plan: Plan | None = None) -> str | None:

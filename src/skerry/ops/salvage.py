@@ -24,7 +24,7 @@ from skerry.fleet.config import Fleet, Start
 from skerry.fleet.schema import site_index
 from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
-from skerry.ops.provision import as_salvage, present_run, salvaged_in
+from skerry.ops.provision import as_salvage, present_run, salvaged_in, unrecorded_salvage
 from skerry.ops.run_records import Record, authority_folder, earlier_records, last_record
 from skerry.planning.core import with_core
 from skerry.planning.gossip import gossip_bytes
@@ -47,9 +47,9 @@ def plan_salvage(
         raise BadInput(f'--name: "{name}" is the stuck run; give the new run a name of its own')
     sites = _sites(fleet, stuck, without)
     rosters = _with_budgets(stuck.plan, sites, budget)
-    data = {site.name: site.data for site in fleet.sites} | stuck.inputs.data
-    inputs = as_salvage(replace(stuck.inputs, data=data), fleet, stuck.plan, sites)
-    last = last_record(fleet, name)
+    inputs, last = as_salvage(stuck.inputs, fleet, stuck.plan, sites), last_record(fleet, name)
+    if not last and (found := unrecorded_salvage(fleet, out, name)):
+        last = dataclasses.replace(found, delay_s=start.delay_s)  # a plan does not show how its start was given
     for known in (*filter(None, [last]), *earlier_records(fleet, name)):
         is_of_this_run = known.inputs is None or known.inputs.salvages == inputs.salvages
         if is_of_this_run and known.request.sites in rosters and known.starts_at(start):
@@ -67,7 +67,7 @@ def plan_salvage(
 
 def _stuck_record(fleet: Fleet, out: Path) -> Record:
     """Of the run that trained, if the stuck one is itself a salvage."""
-    if (record := last_record(fleet)) is None:
+    if (record := last_record(fleet) or unrecorded_salvage(fleet, out, fleet.run.name)) is None:
         raise BadInput(f'{authority_folder(fleet)} has no record of a run "{fleet.run.name}"; use its fleet file')
     salvages = record.inputs and record.inputs.salvages
     if trained := salvages[0] if salvages else salvaged_in(out, record.plan):
