@@ -5,7 +5,10 @@ from collections import Counter
 from random import Random
 from types import SimpleNamespace
 
+import pytest
+
 from skerry.daemon.gossip_relay import MOST_FOLLOWING, GossipRelay
+from skerry.errors import BadInput
 from skerry.formats.gossip import GossipPlan
 from skerry.net.transport import Unreachable
 from skerry.planning.gossip import partner
@@ -116,3 +119,11 @@ def test_a_site_that_is_behind_spreads_its_catching_up_over_its_neighbours():
     fleet = run(parts_missing=9)
     assert Counter(peer for peer, said in fleet[0].asked if said == b"help") == {1: 3, 2: 3, 3: 3}
     assert all(len(site.open) <= MOST_FOLLOWING for site in fleet)
+
+
+def test_a_key_that_is_refused_in_a_round_ends_the_relay_as_bad_input():
+    async def ask(*_, **__):
+        raise BadInput("this key is retired")
+
+    with pytest.raises(BadInput, match="retired"):
+        run(ask=ask)

@@ -66,7 +66,10 @@ class GossipRelay:
 
     async def run(self) -> None:
         """Call once the run's clock is known. Returns by the cutoff."""
-        await race(self._lead_rounds(), self._clock.until_cutoff())
+        try:
+            await race(self._lead_rounds(), self._clock.until_cutoff())
+        except ExceptionGroup as errors:  # a node's exit status goes by the kind of error
+            raise errors.exceptions[0] from errors.exceptions[0].__cause__
 
     async def follow(self, peer: int, message: Gossip) -> bytes | None:
         key, opening = (peer, message.round), message.turn == 0
