@@ -28,7 +28,7 @@ Fewer passes at 2, 2.5 and 3 bits gave `digits` 79.9, 68.6 and 64.1.
 ## A loop with AdamW, in cells of four
 
 **Cause.** On five models it is neither the loop nor the cells. It scores 84.0 against a baseline of 87.4, and the default recipe 84.2 on the same plan. Both run out of passes, after 101, while their withheld loss still falls.
-With 6 and 8 models the loop scores 85.4 and 84.9. Its average stays near 62, where the recipe's is 76: see [a user's own AdamW](own-optimizers.md).
+With 6 and 8 models the loop scores 85.4 and 84.9, and with 8 the recipe scores 85.8. Its average stays near 62, where the recipe's is 76: see [a user's own AdamW](own-optimizers.md).
 
 **A try that failed.** Hand-overs take 46% of aligning's bytes here, so passes of all sites would number 120. Planned that way, the loop scored 84.0 again, and the recipe 84.9.
 

@@ -126,6 +126,32 @@ def loss(model, batch):
     assert ("tally" in scores_of(tmp_path, text)) == is_pooled
 
 
+@pytest.mark.parametrize("quiet", [300, 400])
+@pytest.mark.parametrize(
+    ("errors", "is_scored", "is_pooled"),
+    [
+        ("(outputs - targets.log1p()).square()", False, False),
+        ("outputs.exp() - targets * outputs", False, False),
+        ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets))", True, False),
+        ("(outputs - targets).square()", True, True),
+        ("F.relu((outputs - targets).abs() - 0.5)", True, True),
+    ],
+    ids=["logarithm", "Poisson", "quantile", "squares", "dead band"],
+)
+def test_a_quiet_spell_at_the_start_does_not_change_what_is_scored(tmp_path, quiet, errors, is_scored, is_pooled):
+    text = f"""
+Y = (1 + 5 * torch.rand(400, 5)) * (torch.arange(400) >= {quiet})[:, None]
+X = Y + 1
+def loss(model, batch):
+    outputs, targets = model(batch[0]), batch[1]
+    return ({errors}).mean()
+"""
+    task = task_with(tmp_path, PERFECT + text)
+    task.kind = "quantities"  # as the fleet has voted
+    scores = score(task, task.build_model(), task.site_data(SITE))
+    assert ("rmse" in scores, "tally" in scores) == (is_scored, is_pooled)
+
+
 def test_r2_is_of_the_pooled_rows_also_where_the_loss_takes_a_side(tmp_path):
     text = """
 Y = {} + torch.rand(400, 5)

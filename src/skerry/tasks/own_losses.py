@@ -10,6 +10,7 @@ from skerry.data.batches import for_model
 from skerry.tasks.objective import Loss, Objective, class_axis, loss_if, split
 
 NEAR, LOPSIDED = 0.2, 2.0  # so far off, the Poisson and gamma losses favour a side by 1.3 and 1.7
+MADE_UP_TARGET = 4.0  # where a batch has none but 0
 
 
 def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
@@ -20,6 +21,11 @@ def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
         best, *others = _losses_near(own_loss, model, batch, (0, 0), (-0.5, 0), (1, 0))
         return not (min(others) <= best and max(others) != min(*others, best))  # it may not call the model at all
     return True
+
+
+def is_quiet(batch: Any) -> bool:
+    """Whether all its targets are 0 or gaps. Half or twice those is the same, so they show nothing of a loss."""
+    return (parts := split(batch)) is not None and not parts[1].nan_to_num(0, 0, 0).any()
 
 
 def takes_a_side(own_loss: Loss, model: nn.Module, batch: Any) -> bool:
@@ -69,6 +75,9 @@ def _near_and_far(targets: Tensor) -> list[Tensor]:
 def _losses_near(own_loss: Loss, model: nn.Module, batch: Any, *offsets: tuple[float, float]) -> list[float]:
     """For outputs that lie off the targets by a share of each, and by a share of its size."""
     arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
+    if arguments[0] is not targets and is_quiet(batch):
+        targets = torch.full_like(targets, MADE_UP_TARGET)
+        batch = [*arguments, targets]
     right = _in_place_of(model(*arguments), targets)
     tries = (right + share * right + lift * right.abs() for share, lift in offsets)
     return [loss_if(outputs, own_loss, model, batch).item() for outputs in tries]

@@ -20,7 +20,7 @@ from skerry.formats.score import TALLY, TALLY_ASIDE, Metric, headline, numbers
 from skerry.formats.tally import Tally
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
-from skerry.tasks.own_losses import aims_at_targets, ignored_targets, takes_a_side
+from skerry.tasks.own_losses import aims_at_targets, ignored_targets, is_quiet, takes_a_side
 from skerry.tasks.undo import modes_kept
 
 BATCH_ROWS = 256
@@ -52,7 +52,7 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
                 rows.append(count)
                 yield batch
 
-        if objective.kind is not None and aims_at_targets(objective, model, first := next(in_order(data, BATCH_ROWS))):
+        if objective.kind is not None and aims_at_targets(objective, model, first := _telling_batch(data)):
             tally = reduce(add, (tally_of(objective.kind, *each) for each in predictions(objective, model, batches())))
             scores = tally.scores()
             if len(tally.sums[0]) <= MOST_POOLED:
@@ -124,6 +124,14 @@ def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> 
         errors, targets = torch.where(known, guesses - targets, 0), torch.where(known, targets, 0)
         terms = [known.double(), errors.square(), errors.abs(), targets, targets.square()]
     return Tally(kind, torch.stack(terms).sum(1).tolist())
+
+
+def _telling_batch(data: Data) -> Any:
+    """The first that is not quiet, or else the last."""
+    for batch in in_order(data, BATCH_ROWS):
+        if not is_quiet(batch):
+            break
+    return batch
 
 
 def _own_loss(task: Task, model: nn.Module, data: Data) -> Scores:
