@@ -6,7 +6,7 @@
 
 **Cause.** Withheld rows had twins in training, which no rule on the training rows can tell from signatures that recur. The task's `site_heldout()` says what unseen rows are, and was not asked.
 
-**Fix.** Each site also compares the candidate with the average on a sample of those rows. They have no say unless they show a loss, or less of a gain than the withheld rows, by two standard errors.
+**Fix.** Each site also compares the candidate with the average on a sample of those rows. They have no say unless they show a loss by two standard errors, or less of a gain than the withheld rows by three.
 Then the candidate must pass the usual test on them too, or the fleet keeps its average and says why. It does not matter why the withheld rows misled, so this also covers twins at two sites, big or slow sites, and streams.
 
 Simulated with 4 sites of 6,000 rows and 600 held-out ones, 512 steps and 5 models. True accuracies:
@@ -20,12 +20,13 @@ Simulated with 4 sites of 6,000 rows and 600 held-out ones, 512 steps and 5 mode
 **Options that lost.**
 
 - Judging or steering by the held-out rows alone. They can be few, and the sites' reported scores would flatter what they had picked. A veto chooses among at most four models, and only when the two kinds of rows disagree.
-- Counting each held-out row as an observation. Those of a slow log are twins of each other, and a loss of 2.6 points passed for a gain of 2.1 standard errors. A site's rows now count as 8 stretches.
+- Counting each held-out row as an observation. Those of a slow log are twins of each other, and a loss of 2.6 points passed for a gain of 2.1 standard errors.
+- Counting 8 stretches at each site. Where all sites held out the same 48 rows, that refused 14% of true gains of 4 points. The stretches are now summed over the fleet, which also allows for days that all sites hold out.
 - Using `heldout()` too. It is the one score that no decision has touched, and stays so.
 
 **Tests.** `tests/trainer/test_heldout_rows.py`.
 
-**Cost.** For each candidate, a site reads `site_heldout()` and runs two models over at most 96 of its rows, or its share of 8,192. An assessment grows by about 130 bytes, and holds sums of errors and losses, but none of targets.
+**Cost.** For each candidate, a site reads `site_heldout()` and runs two models over at most 96 of its rows, or its share of 8,192. An assessment grows by about 280 bytes, and holds sums of errors and losses, but none of targets.
 A site with fewer than `least_rows` such rows sends nothing of them. An unlucky draw of held-out rows can cost a gain that they do not show.
 
 **Still open.** A task without `site_heldout()`, for which no fix is possible, as that entry shows. The withheld scores in the manifest still flatter both models on such logs, and the sites' own scores do not. The passes are still steered by twins, so a real gain can be lost.

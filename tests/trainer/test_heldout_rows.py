@@ -130,6 +130,15 @@ def test_otherwise_the_withheld_rows_decide(site_heldout):
     assert shipped(site_heldout).improves
 
 
+def test_rows_that_every_site_holds_out_are_no_more_evidence_than_at_one():
+    def found(sites):
+        return judged(task_of(lambda _: rows), sites * [rows], LEANING, GOOD).heldout.lead.standard_errors
+
+    torch.manual_seed(0)
+    rows = one_class(1, 500)
+    assert found(3) == pytest.approx(found(1))
+
+
 def test_the_fleets_held_out_rows_have_no_say():
     assert shipped(None, heldout=lambda: contrary(500)).improves
 

@@ -8,6 +8,7 @@ import heapq
 import math
 from collections.abc import Iterable, Sequence
 from functools import reduce
+from itertools import zip_longest
 from typing import TypeVar
 
 import numpy as np
@@ -31,12 +32,23 @@ _FEW_ROWS = 8  # a site with so few counts half in the ranking of the worst
 
 
 class Paired(Struct, frozen=True, array_like=True):
-    """The differences between two models on the same rows: their weighted sum, and the sum of their squares."""
+    """The differences between two models on the same rows: their weighted sum, and the sum of their squares.
+
+    Rows that err together are summed in `stretches`, each of which is one observation for the whole fleet.
+    """
 
     total: float = 0.0
     squares: float = 0.0
+    stretches: tuple[float, ...] = ()
+
+    @classmethod
+    def of_stretches(cls, sums: Iterable[float]) -> "Paired":
+        sums = tuple(sums)
+        return cls(sum(sums), sum(each * each for each in sums), sums if any(sums) else ())
 
     def __add__(self, other: "Paired") -> "Paired":
+        if (self.stretches or not self.squares) and (other.stretches or not other.squares):
+            return Paired.of_stretches(map(sum, zip_longest(self.stretches, other.stretches, fillvalue=0.0)))
         return Paired(self.total + other.total, self.squares + other.squares)
 
     def __neg__(self) -> "Paired":
@@ -152,7 +164,7 @@ class Withheld(Struct, frozen=True, array_like=True):
         if not ((rows := self.heldout) and rows.average and 2 * rows.weight > self.loss_weight):
             return False
         found = rows.average.excess
-        is_at_odds = min(found.standard_errors, (found + -self.expected).standard_errors) < -CLEARLY
+        is_at_odds = found.standard_errors < -CLEARLY or (found + -self.expected).standard_errors < -MOST_DOUBT
         return is_at_odds and self._leads and not rows.improves
 
     @property

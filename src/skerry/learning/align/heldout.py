@@ -25,7 +25,7 @@ from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 from skerry.tasks.undo import random_state_kept
 
-STRETCHES = 8  # of a site's rows, each of which is one observation, since neighbours in a log err together
+STRETCHES = 8  # neighbours in a log err together, and so do sites that hold out the same days or the very same rows
 
 
 class HeldoutRows:

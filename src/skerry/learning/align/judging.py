@@ -205,7 +205,7 @@ def _excess(errors: Mapping[str, Tensor], name: str, repeats: float = 1.0, *, ro
     """Over the final model's, where these errors stand for so many rows. A row that repeats is no more evidence."""
     excess = rows / len(errors[name]) * (errors[name] - errors["final"]).nan_to_num(0, 1e100, -1e100)
     if stretches:
-        excess = torch.stack([each.sum() for each in excess.tensor_split(stretches)])
+        return Paired.of_stretches(float(each.sum()) for each in excess.tensor_split(stretches))
     return Paired(float(excess.sum()), repeats * float(excess @ excess))
 
 
