@@ -9,9 +9,10 @@ from torch import nn
 
 from skerry.learning.statistics import panel
 from skerry.learning.statistics.panel import Profile
-from skerry.tasks.conversion import convert, scalers_of, screened
+from skerry.tasks.conversion import convert, scalers_of, screen_of, screened
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
+from skerry.trainer.tree import flatten, unflatten
 from tests.learning.fleet import Site, exchange, plan_for, play_round
 
 ROUNDS = 100
@@ -95,13 +96,13 @@ def test_a_site_far_from_the_fleet_is_named_and_moves_neither_scales_nor_weights
         assert np.allclose(scales(site), [[1000, 1000, 2000], [10, 10, 20]], rtol=0.05)
 
 
-def coded(code):
-    return spoiled(features=lambda x: x.masked_fill((torch.rand(64, 1) < 0.7) & torch.tensor([False, True]), code))
+def coded(code, share=0.7):
+    return spoiled(features=lambda x: x.masked_fill((torch.rand(64, 1) < share) & torch.tensor([False, True]), code))
 
 
-@pytest.mark.parametrize("cut_off", [0, 40])
-def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains(cut_off):
-    sites = fleet(readings, readings, readings, coded(-9999))
+@pytest.mark.parametrize(("cut_off", "share"), [(0, 0.7), (40, 0.7), (0, 0.1), (0, 0.5), (0, 0.98)])
+def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains(cut_off, share):
+    sites = fleet(readings, readings, readings, coded(-9999, share))
     for round in range(cut_off):
         play(sites[:3], [round])
         train(sites[3], round)
@@ -121,6 +122,40 @@ def test_a_code_that_all_sites_have_in_most_rows_trains_as_it_is():
     sites = fleet(*[coded(-9999)] * 4)
     play(sites, range(12))
     assert all(screened(site.model, site.source())[0].min().item() == -9999 for site in sites)
+
+
+@pytest.mark.parametrize("first", [lambda x: 1000 + (x - 1000) / 20, lambda x: x.masked_fill(x > 1000, -9999)])
+def test_a_quiet_or_dead_sensor_at_one_site_costs_no_other_column_its_code(first):
+    def odd_one():
+        x, y = coded(-9999)()
+        return torch.stack([first(x[:, 0]), x[:, 1]], 1), y
+
+    sites = fleet(*[coded(-9999)] * 3, odd_one)
+    play(sites, range(20))
+    for site in sites:
+        x = screened(site.model, site.source())[0].numpy()
+        assert x[:, 0].min() > 0 and x[:, 1].min() == -9999 and site.mixer.may_contribute
+
+
+def test_a_site_that_has_the_code_too_rarely_to_pass_it_takes_it_from_no_other():
+    sites = fleet(*[coded(-9999, 0.1)] * 3, coded(-9999, 0.01))
+    play(sites, range(12))
+    assert all(site.mixer.may_contribute for site in sites)
+    assert screened(sites[0].model, coded(-9999)())[0].min().item() == -9999
+
+
+def test_the_model_reads_a_code_that_all_sites_have_in_a_tenth_of_their_rows_and_the_readings_beside_it():
+    def source():
+        x, _ = readings()
+        is_coded = torch.rand(64, 1) < 0.1
+        return x.masked_fill(is_coded & torch.tensor([False, True]), -999), 2 * x[:, 1:].masked_fill(is_coded, 1000)
+
+    sites = fleet(*[source] * 4)
+    for site in sites:
+        site.optimizer = torch.optim.Adam(site.model.parameters(), 0.01)
+    play(sites, range(60))
+    x, y = map(torch.cat, zip(*(source() for _ in range(16)), strict=True))
+    assert nn.functional.mse_loss(sites[0].model.eval()(x), y) < 0.1 * y.var()
 
 
 def test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in():
@@ -194,10 +229,11 @@ def test_a_late_or_cut_off_site_takes_the_fleets_scales(trained_alone):
     assert trained_alone or np.array_equal(scales(late), settled)
 
 
-@pytest.mark.parametrize("rounds", [1, 12])
-def test_a_restarted_site_goes_on_from_its_checkpoint(rounds):
-    *sites, restarted = fleet(*[readings] * 5)
+@pytest.mark.parametrize(("rounds", "source"), [(1, readings), (12, readings), (1, coded(-9999, 0.2))])
+def test_a_restarted_site_goes_on_from_its_checkpoint(rounds, source):
+    *sites, restarted = fleet(*[source] * 5)
     play(sites, range(rounds))
+    screen_of(restarted.model).load_state_dict(unflatten(flatten(screen_of(sites[0].model).state_dict())))
     load_state(restarted.model, state_of(sites[0].model))
     restarted.mixer.load_state_dict(copy.deepcopy(sites[0].mixer.state_dict()))
     for each in (sites[0], restarted):

@@ -128,6 +128,25 @@ def test_a_rare_class_keeps_its_rows_if_they_weigh_2000_times_the_usual(weight):
         assert abs(copy.deepcopy(screen)([x, labels, weights])[2].numpy()).max() <= 2 * weight
 
 
+BY_HAND = {
+    "gathered": lambda z, y: -z.log_softmax(1).gather(1, y[:, None])[:, 0],
+    "soft labels": lambda z, y: -(torch.eye(3)[y] * z.softmax(1).log()).sum(1),
+    "summed exponentials": lambda z, y: z.logsumexp(1) + (-z)[range(32), y],
+    "flags": lambda z, y: -torch.where(y == 2, z[:, 0], -z[:, 0]).sigmoid().log(),
+    "margins": lambda z, y: nn.functional.softplus(-(y - 1) * z[:, 0]).flatten(),
+}
+
+
+@pytest.mark.parametrize("loss", BY_HAND)
+def test_weights_are_known_beside_a_loss_that_is_written_by_hand(loss):
+    screen, labels = Screen(), torch.tensor([2] + [0, 1] * 15 + [0])
+    screen.has_own_loss = True
+    for seed in range(4):
+        x, y, weights = screen([batch(seed)[0], labels, torch.tensor([1, 2, 100.0])[labels]])
+        (BY_HAND[loss](nn.Linear(3, 3)(x), y) * weights).mean()
+    assert y.equal(labels) and weights[0].item() == 100
+
+
 @pytest.mark.parametrize("keys", ["xy", "yx", "x"])
 def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys):
     screen = Screen()
@@ -202,14 +221,15 @@ def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first(loss, ke
         assert (seen["y"] == 100 * seen["x"][:, :1]).all() and screen.name(*screen.first_wild, []) == "the target"
 
 
-def test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened():
+@pytest.mark.parametrize("link", [lambda out: out, lambda out: nn.functional.softplus(out).log()])
+def test_a_spike_in_targets_that_the_loss_only_multiplies_is_screened(link):
     screen = Screen()
     screen.has_own_loss = True
     for seed in range(20):
         x, counts = batch(seed)[0], torch.rand(32, 1, generator=torch.Generator().manual_seed(seed))
         counts[3] = 200
         a, b, counts = screen([x[:, :2], x[:, 2:], counts])
-        rates = nn.Linear(3, 1)(torch.cat([a, b], 1))
+        rates = link(nn.Linear(3, 1)(torch.cat([a, b], 1)))
         (rates.exp() - counts * rates).mean()
     assert counts.max().item() < 100
 
@@ -218,19 +238,46 @@ def test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value():
     assert code_passes(0.8)
 
 
-@pytest.mark.xfail(strict=True, reason="one site cannot tell such a code from its own broken sensor")
 def test_a_code_in_a_fifth_of_the_rows_trains_as_the_final_model_will_meet_it():
-    assert code_passes(0.2)
+    assert code_passes(0.2, has_room=True) and code_passes(0.05, has_room=True)
 
 
-def code_passes(share):
-    torch.manual_seed(0)
+@pytest.mark.xfail(strict=True, reason="only a fleet's first batches can make room in its scales for a rarer code")
+@pytest.mark.parametrize(("share", "has_room"), [(0.015, True), (0.2, False)])
+def test_a_rare_or_late_code_trains_as_the_final_model_will_meet_it(share, has_room):
+    assert code_passes(share, has_room=has_room)
+
+
+def test_a_code_that_passes_lets_no_other_wild_reading_through():
     screen = Screen()
-    for seed in range(40):
+    for seed in range(20):
+        x, y = batch(seed)
+        x[8:, 1] = -9999
+        if seed == 19:
+            x[0, 1], x[1, 0] = 1e6, -9999
+        seen = screen((x, y))[0].numpy()
+    assert (seen[8:, 1] == -9999).all() and abs(seen[:8]).max() < 5000
+
+
+def test_a_code_that_hid_the_range_in_the_first_batches_leaves_no_mark_on_the_moments():
+    screen = Screen()
+    screen.measuring = True
+    for seed in range(32):
+        x, y = batch(seed)
+        x[1:, 1] = -9999
+        screen((x, y))
+    assert screen.columns[-2].moments.spread == pytest.approx([3, 200, 5e-5], rel=0.4)
+
+
+def code_passes(share, *, has_room=False):
+    torch.manual_seed(0)
+    screen, passed = Screen(), []
+    screen.has_room = has_room
+    for seed in range(50):
         x, y = batch(seed)
         x[torch.rand(32) < share, 0] = 999
-        seen = screen((x, y))[0]
-    return (seen.numpy() == x.numpy()).all()
+        passed.append((screen((x, y))[0].numpy() == x.numpy()).all())
+    return all(passed[32:])
 
 
 HONEST = {
@@ -319,7 +366,7 @@ def with_codes(screen, seed, code=-9999):
 
 @pytest.mark.parametrize("name", MASKS)
 def test_weights_meet_what_the_users_own_code_makes_of_a_code(name):
-    check_mask(MASKS[name])
+    check_mask(MASKS[name], Screen())
 
 
 def into_a_plain_tensor(x):
@@ -328,14 +375,28 @@ def into_a_plain_tensor(x):
     return MASKS["where"](padded)
 
 
-@pytest.mark.xfail(strict=True, reason="only the pulled-in readings get out of a batch's tensor")
-@pytest.mark.parametrize("mask", [lambda x: MASKS["where"](torch.from_numpy(x.numpy())), into_a_plain_tensor])
+LEAVING = [
+    lambda x: MASKS["where"](torch.from_numpy(x.numpy())),
+    into_a_plain_tensor,
+    lambda x: torch.jit.trace(MASKS["where"], torch.ones(32, 3))(x),
+]
+
+
+@pytest.mark.parametrize("mask", LEAVING)
 def test_a_mask_sees_a_code_after_the_readings_have_left_their_tensor(mask):
-    check_mask(mask)
-
-
-def check_mask(mask):
     screen = Screen()
+    screen.has_room = True
+    with_codes(screen, 8)
+    check_mask(mask, screen)
+
+
+@pytest.mark.xfail(strict=True, reason="only the pulled-in readings get out of a batch's tensor")
+@pytest.mark.parametrize("mask", LEAVING[:2])
+def test_a_mask_sees_a_rare_or_late_code_after_the_readings_have_left_their_tensor(mask):
+    check_mask(mask, Screen())
+
+
+def check_mask(mask, screen):
     for seed in range(8):
         results, gradients = [], []
         for x in with_codes(screen, seed):

@@ -29,8 +29,9 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     """In place. The model keeps its parameters, its state dict, and what it computes in eval mode."""
     vars(model)[_LAYOUT] = layout
     accept_single_rows(model)
-    nesting, scalers = Nesting(), [(OutputScaler if each.outputs else InputScaler)(each) for each in layout.scalings]
-    vars(model).update({_SCALERS: scalers, _SCREEN: Screen()})
+    nesting, screen = Nesting(), Screen()
+    scalers = [(OutputScaler if each.outputs else InputScaler)(each, screen) for each in layout.scalings]
+    vars(model).update({_SCALERS: scalers, _SCREEN: screen})
     vars(model)[_SPREADS] = Spreads([each for each in scalers if isinstance(each, OutputScaler)], nesting)
     for scaler in scalers:
         for path in scaler.scaling.modules:
@@ -51,6 +52,10 @@ def scalers_of(model: nn.Module) -> list[InputScaler | OutputScaler]:
 
 def is_scaled(model: nn.Module) -> bool:
     return not all(is_identity(scaler.values.numpy()) for scaler in scalers_of(model))
+
+
+def scales_inputs(model: nn.Module) -> bool:
+    return any(not (scaler.scaling.outputs or scaler.scaling.fixed) for scaler in scalers_of(model))
 
 
 def screen_of(model: nn.Module) -> Screen:
@@ -82,8 +87,10 @@ def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adop
     """Outside any fleet. No weight moves."""
     for scaler in scalers_of(model):
         scaler.measuring, scaler.follows_own = True, adopt
+    screen_of(model).has_room = scales_inputs(model)
     for batch in batches:
         torch.autograd.backward(loss(model, screened(model, batch)))
+    screen_of(model).has_room = False
     for scaler in scalers_of(model):
         scaler.measuring = False
     model.zero_grad()

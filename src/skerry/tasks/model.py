@@ -221,7 +221,7 @@ def _measured(task: Task, model: nn.Module, layout: Layout, sources: Iterable[Ca
                 batches = (for_model(batch, model) for batch in islice(shuffled(data, 32, [0]), MEASURED_BATCHES))
                 measure_scales(trial, task.objective(model, data).loss, batches, adopt=False)
                 for scaler in scalers_of(trial):
-                    scaler.adopt(scaler.moments)
+                    scaler.adopt(scaler.fitting)
                 return {each.scaling.name: tuple(map(tuple, each.values.tolist())) for each in scalers_of(trial)}
     return {}
 

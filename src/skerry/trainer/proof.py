@@ -65,9 +65,12 @@ def is_better_unscaled(
     A model that fails on standardised rows, such as one that reads a category from a column, has no measure to miss.
     """
     screen, trials = Screen(), None
-    screen.measuring = True
+    screen.measuring, screen.passes_codes = True, False  # no scales by hand would suit a code
     with suppress(Exception), random_state_kept(), torch.enable_grad():
         raw = [screen(for_model(batch, model)) for batch in batches]
+        if screen.first_wild:  # which may have passed for tame in the first batches
+            screen.measuring = False
+            raw = [screen(for_model(batch, model)) for batch in batches]
         if not all(is_identity(columns.moments.scales()) for columns in screen.columns.values()):
             trials = _Trials(task, model, objective, raw, [_by_hand(batch, screen) for batch in raw])
     if trials is None:

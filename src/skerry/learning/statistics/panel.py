@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from skerry.learning.coding import BadTurn
 from skerry.tasks.scaling.moments import SPARSE_VARIANCE, Moments
@@ -37,6 +38,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
     unscaled: bool = False  # its check found that the model trains better on raw readings
     late: bool = False  # the fleet has long been training on scales that it must not move
     kept: bool = False  # by `keep_outliers`: it is not judged, judges nobody, and the scales make room for it
+    wild: dict[str, bytes] = {}  # for a tensor of a batch, a bit for each column: whether it may have a code
 
     @property
     def key(self) -> bytes:
@@ -44,7 +46,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @property
     def size_bytes(self) -> int:
-        return sum(map(len, self.parts.values()))
+        return sum(map(len, [*self.parts.values(), *self.wild.values()]))
 
     def table(self, part: str) -> Floats:
         values = np.frombuffer(self.parts[part], np.float32)
@@ -110,11 +112,15 @@ class Panel:
                 return part, column, f"is {usual.spread[column] / spread[column]:,.0f} times smaller than the fleet's"
         return None
 
-    def dwarfs_a_judge(self, profile: Profile) -> bool:
-        """Whether some column spreads far more here than at another site, however many sites it does so at."""
-        own = {part: profile.table(part)[1] for part in profile.parts}
-        others = ((spread, _tables(self.judges, part, len(spread))[:, 1]) for part, spread in own.items())
-        return any(((theirs > 0) & (spread > FAR_SPREADS * theirs)).any() for spread, theirs in others)
+    def dwarfs_a_judge(self, profile: Profile, part: str) -> NDArray[np.bool_]:
+        """Whether each column spreads far more here than at another site, however many sites it does so at."""
+        theirs = _tables(self.judges, part, len(spread := profile.table(part)[1]))[:, 1]
+        return np.asarray(((theirs > 0) & (spread > FAR_SPREADS * theirs)).any(0))
+
+    def wild_everywhere(self, part: str, size: int) -> NDArray[np.bool_]:
+        """Whether each column of a batch's tensor has had wild readings at every judge."""
+        bits = (np.frombuffer(each.wild.get(part, b"").ljust(size // 8 + 1, b"\0"), np.uint8) for each in self.judges)
+        return np.asarray(np.all([np.ones(size), *(np.unpackbits(each, count=size) for each in bits)], 0))
 
     def voters(self) -> list[Profile]:
         near = [profile for profile in self.profiles if not self.far_column(profile)]

@@ -18,8 +18,9 @@ from torch import nn
 from skerry.formats.gossip import GossipPlan
 from skerry.learning.coding import decode
 from skerry.learning.statistics.panel import LEAST_JUDGES, REFUSED_READINGS, Panel, Profile, far_reason, packed, pooled
-from skerry.tasks.conversion import column_name, scalers_of, screen_of
+from skerry.tasks.conversion import column_name, scalers_of, scales_inputs, screen_of
 from skerry.tasks.scaling.moments import Moments
+from skerry.tasks.scaling.screen import Columns, Flags
 from skerry.tensors.scales import Floats, is_identity
 
 LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many is measured
@@ -48,8 +49,11 @@ class FleetScales:
         self._is_new = True  # its scales come from nowhere yet
         self._began: float | None = None
         self._progress = 0.0
-        for each in (*self._scalers, *self._screen.columns.values()):
-            each.moments = Moments.none(len(each.moments.mass))
+        self._has_room = scales_inputs(model) and gossip.rounds >= AMPLE_ROUNDS  # in which a dead sensor shows
+        for columns in self._screen.columns.values():
+            columns.moments = Moments.none(columns.size)
+        for scaler in self._scalers:
+            scaler.forget()
         self.vote(self.own)
 
     def vote(self, blank: Profile) -> None:
@@ -118,9 +122,11 @@ class FleetScales:
             self._quiet += not self._hear(answered).profiles and self._is_decided
 
     def state_dict(self) -> dict[str, Any]:
-        own = {name: np.stack([each.mass, each.mean, each.variance]) for name, each in self._moments().items()}
+        moments = self._moments() | {each.scaling.name: each.moments for each in self._scalers if each.real}
+        own = {name: np.stack([each.mass, each.mean, each.variance]) for name, each in moments.items()}
+        real = {each.scaling.name: each.real.state_dict() for each in self._scalers if each.real}
         profiles = np.frombuffer(encode([self.own, *self._panel.profiles]), np.uint8).copy()
-        return {"own": own, "profiles": profiles, "counts": [self._batches, self._began]}
+        return {"own": own, "real": real, "profiles": profiles, "counts": [self._batches, self._began]}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """An earlier release's state has no profiles. Its scales stay until the site has measured anew."""
@@ -128,6 +134,8 @@ class FleetScales:
             self._is_new = scaler.follows_own = self._is_new and "profiles" in state
             if (table := state.get("own", {}).get(scaler.scaling.name)) is not None:
                 scaler.moments = Moments(*np.asarray(table))
+            real = state.get("real", {}).get(scaler.scaling.name)
+            scaler.real = real and Columns.of_state(real)
         if "profiles" in state:
             self.own, *profiles = decode(np.asarray(state["profiles"]).tobytes(), list[Profile])
             self._batches, self._began = state["counts"]
@@ -138,6 +146,8 @@ class FleetScales:
         """Compiled code can neither measure readings nor find targets, so compiling waits for the first steps."""
         self._is_measuring = is_measuring
         self._screen.measuring = is_measuring and not (self.own.batches and self._batches % MEASURE_EVERY)
+        is_first = is_measuring and not self.own.batches and self._progress < LATE_SHARE
+        self._screen.has_room = self._has_room and is_first and not self.own.unscaled
         for scaler in self._scalers:
             scaler.measuring = self._screen.measuring
         is_eager = is_measuring and bool(self._scalers) and not self.own.batches
@@ -148,7 +158,7 @@ class FleetScales:
     def _moments(self) -> dict[str, Moments]:
         """The batches' columns come first, since a user knows those by name."""
         found = {str(place): columns.moments for place, columns in self._screen.columns.items()}
-        found |= {scaler.scaling.name: scaler.moments for scaler in self._scalers}
+        found |= {scaler.scaling.name: scaler.fitting for scaler in self._scalers}
         return {name: moments for name, moments in found.items() if moments.mass.any()}
 
     def _sum_up(self, progress: float) -> None:
@@ -159,7 +169,9 @@ class FleetScales:
         sample = blake3(b"".join(each.mean.tobytes() for each in moments.values())).digest(4)
         site = own.site if own.site >= 0 else int.from_bytes(sample)
         parts = {name: packed(each) for name, each in moments.items()}
-        self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE)
+        found = {str(place): each.had_wild for place, each in self._screen.columns.items()}
+        wild = {part: np.packbits(each).tobytes() for part, each in found.items() if each.any()}
+        self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE, wild=wild)
         self._is_announced, self._quiet = False, 0
         self._panel.add([self.own])
         self._obey()
@@ -175,13 +187,25 @@ class FleetScales:
         """A site that finds too few others does not wait for ever."""
         return len(self._panel.judges) >= LEAST_JUDGES or (self._progress >= LATE_SHARE and self.own.batches > 0)
 
+    def _dead_sensors(self, *, is_far: bool) -> dict[int, Flags]:
+        """The columns whose codes set this site apart. One that the model masks has widened no layer's scales."""
+        own, panel = self.own, self._panel
+        widened = {each.scaling.name: each.real.had_wild for each in self._scalers if each.real}
+        dwarfing = ((panel.dwarfs_a_judge(own, part) & widened[part]).any() for part in own.parts if part in widened)
+        coded = {place: each.coded for place, each in self._screen.columns.items() if each.codes}
+        if not (is_far or any(dwarfing)):
+            return {}
+        unshared = {place: each & ~panel.wild_everywhere(str(place), len(each)) for place, each in coded.items()}
+        return unshared if any(each.any() for each in unshared.values()) else coded if is_far else {}
+
     def _obey(self) -> None:
         far = self._panel.far_column(self.own)
-        may_mend = self._progress < MEND_SHARE and (far or self._panel.dwarfs_a_judge(self.own))
-        if may_mend and sum(each.doubt_codes() for each in self._screen.columns.values()):
-            self.own, far = replace(self.own, batches=0, parts={}), None  # a dead sensor: it measures anew without it
+        if self._progress < MEND_SHARE and (dead := self._dead_sensors(is_far=bool(far))):
+            for place, columns in dead.items():
+                self._screen.columns[place].doubt_codes(columns)
+            self.own, far = replace(self.own, batches=0, parts={}), None  # it measures anew without them
             for scaler in self._scalers:
-                scaler.moments = Moments.none(scaler.scaling.size)
+                scaler.forget()
         self.refusal = (self.refusal or far_reason(column_name(self._model, *far[:2]), far[2])) if far else None
         if far or not self._is_decided:
             return

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 from torch import Tensor
 
 from skerry.tensors.scales import Floats
@@ -54,6 +55,20 @@ class Moments:
         ours, theirs = (np.where(a.spread > 0, a.variance, b.variance) for a, b in ((self, other), (other, self)))
         variance = ours + share * (theirs - ours) + share * (1 - share) * gap**2
         return Moments(mass, self.mean + share * gap, variance)
+
+    def where(self, columns: NDArray[np.bool_], other: "Moments") -> "Moments":
+        pairs = zip(vars(self).values(), vars(other).values(), strict=True)
+        return Moments(*(np.where(columns, ours, theirs) for ours, theirs in pairs))
+
+    def around(self, real: "Moments") -> "Moments":
+        """For columns that have a far code beside their `real` readings.
+
+        The plain spread would leave those too close to tell apart, and their own would put the code too far to learn.
+        The geometric mean of the two shares that burden, as far as the mean of all rows stays near.
+        """
+        offset = self.mean - real.mean
+        variance = np.maximum(np.hypot(offset, self.spread) * real.spread, (offset / FURTHEST_MEAN) ** 2)
+        return Moments(self.mass, real.mean, variance).where(real.spread > 0, self)
 
     @property
     def spread(self) -> Floats:

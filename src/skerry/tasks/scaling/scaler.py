@@ -11,6 +11,7 @@ from torch.nn.utils.rnn import PackedSequence
 
 from skerry.formats.structure import Scaling
 from skerry.tasks.scaling.moments import Moments
+from skerry.tasks.scaling.screen import Columns, Screen
 from skerry.tasks.scaling.standardized import Units
 from skerry.tasks.scaling.targets import Nesting, Output
 from skerry.tensors.scales import is_identity, shrinking
@@ -32,12 +33,23 @@ class Scaler:
     _directions: Tensor
     _lost: Tensor
 
-    def __init__(self, scaling: Scaling) -> None:
-        self.scaling, self.moments = scaling, Moments.none(scaling.size)
+    def __init__(self, scaling: Scaling, screen: Screen) -> None:
+        self.scaling, self.moments, self._screen = scaling, Moments.none(scaling.size), screen
+        self.real: Columns | None = None  # tells the layer's readings from codes, once the screen lets any pass
         self.measuring = self.follows_own = False
         self._autocast: torch.dtype | None = None  # the type that its layer has computed in
         self.values = torch.stack([torch.zeros(scaling.size), torch.ones(scaling.size)]).float()
         self._cached_version, self._is_identity = self.values._version, True
+
+    @property
+    def fitting(self) -> Moments:
+        """The moments to scale by."""
+        if self.real is None:
+            return self.moments
+        return self.moments.around(self.real.moments).where(self.real.had_wild, self.moments)
+
+    def forget(self) -> None:
+        self.moments, self.real = Moments.none(self.scaling.size), None
 
     @property
     def is_too_coarse(self) -> bool:
@@ -79,7 +91,7 @@ class Scaler:
     def _measure(self, values: Tensor, features: Tensor) -> None:
         self.moments = self.moments.pooled(Moments.of(values, features, self.scaling.size))
         if self.follows_own:
-            self.adopt(self.moments)
+            self.adopt(self.fitting)
             self.refresh(values.device)
 
 
@@ -134,6 +146,9 @@ class InputScaler(Scaler):
         rows = rows[:: rows.numel() // MOST_MEASURED_VALUES | 1].clone()
         for start, end in self.scaling.learned:
             rows[:, start:end] = torch.nan
+        if self._screen.has_codes and (real := self.real or Columns(rows.shape)).size == self.scaling.size:
+            self.real = real
+            real.see(rows, measuring=True)
         self._measure(rows, torch.arange(self.scaling.size, device=rows.device))
 
 

@@ -9,8 +9,8 @@ target has nothing to teach, and gives its place to another row of the batch. Bu
 is the user's own, it marks a gap that the loss masks, and the rows stay. See `Tamed` for how such a mask still works.
 
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
-trip do, has shown that they are real, and they pass. So does a code that a feature has in most rows
-while the fleet finds its scales, unless that sets the site apart from another.
+trip do, has shown that they are real, and they pass. So does a *code*, one wild value that a feature has in many rows
+while the scales can still make room for it, or in most rows, unless that sets the site apart from another.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
 tensor can show that another's readings are real. And the last counts as the targets only until its wild readings have
@@ -35,11 +35,13 @@ from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.tamed import Tamed, Uses
 from skerry.tensors.scales import Floats
 
-Readings = np.typing.NDArray[np.float32]
+Readings, Flags = np.typing.NDArray[np.float32], np.typing.NDArray[np.bool_]
 
 WILD_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
 ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # these are wild from one width on
 HEAVIEST = 2.0**24  # in widths: float32 drops all other rows from a sum with such a weight
+CODE_SHARE, CODE_ROWS = 0.02, 8  # a value is a code if that share of the sample has it, and so many rows besides
+MOST_CODES = 8  # that one batch may bring
 TRIMMED = 0.05  # of the distinct values, at each end
 FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
 USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
@@ -64,6 +66,7 @@ class Columns:
         self._widths, self._evidence = np.full(self.size, WILD_WIDTHS), dict[tuple[int, ...], dict[float, Floats]]()
         self._rows, self._wild_rows = 0, np.zeros(self.size)
         self._uses: Uses = {}
+        self.codes: dict[float, Flags] = {}  # the columns in which each passes
 
     @property
     def are_features(self) -> bool:
@@ -76,6 +79,15 @@ class Columns:
     @property
     def are_unmasked_targets(self) -> bool:
         return "unmasked" in self._uses and "read" not in self._uses
+
+    @property
+    def may_be_read(self) -> bool:
+        """Wild readings have been seen, and the user's code has not used them as targets or weights."""
+        return bool(self._wild_rows.any()) and (self.are_features or not self._uses)
+
+    @property
+    def had_wild(self) -> Flags:
+        return np.asarray(self._wild_rows > 0)
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
@@ -92,10 +104,8 @@ class Columns:
         shared = next(tail for tail in tails if shape[1:][len(shape) - 1 - len(tail) :] == tail)
         return self if shared == self.shape else Columns(torch.Size([0, *shared]))
 
-    def tamed(
-        self, values: Tensor, measuring: bool, fleets: Floats | None, *, are_targets: bool, are_weights: bool
-    ) -> tuple[Tensor, Tensor | None]:
-        """Also says which values were wild, if any were. Those that seem so get a second look, beside their batch."""
+    def see(self, values: Tensor, measuring: bool, fleets: Floats | None = None) -> Flags:
+        """Which values are wild. Those that seem so get a second look, beside their batch."""
         rows = self._rows_of(values)
         self._batches += 1
         self._fleets = fleets if fleets is not None and fleets.size in (1, self.size) else np.zeros(1)
@@ -105,14 +115,37 @@ class Columns:
             older = self._sample[self._random.permutation(len(self._sample))]
             self._sample = np.concatenate([rows[:: math.ceil(len(rows) / self._room)], older])[: self._room]
             self._range[:, doubted | is_due] = _range(self._sample[:, doubted | is_due])
-        wild = self.wild(rows) if doubted.any() or is_due else np.zeros((1, 1), bool)
+        wild: Flags = self.wild(rows) if doubted.any() or is_due else np.zeros((1, 1), bool)
         if measuring:
-            tame = torch.from_numpy(np.where(wild, np.nan, rows)[:: rows.size // MOST_VALUES | 1])
-            self.moments = self.moments.pooled(Moments.of(tame, torch.arange(self.size), self.size))
+            self.moments = self.moments.pooled(self._tame_moments(rows, wild))
+        if measuring and is_due and (sampled := self.wild(self._sample)).any():  # they may have passed for tame at first
+            self.moments = self._tame_moments(self._sample, sampled).where(sampled.any(0), self.moments)
         if fleets is None:  # later, the scales would have no room for a code
             self._rows, self._wild_rows = self._rows + len(rows), self._wild_rows + wild.sum(0)
-        wild = wild & (are_targets | (2 * self._wild_rows <= self._rows))
-        if not (wild.any() and (wild := wild & self._unreal(rows, are_weights=are_weights)).any()):
+        return wild
+
+    def _tame_moments(self, rows: Readings, wild: Flags) -> Moments:
+        tame = torch.from_numpy(np.where(wild, np.nan, rows)[:: rows.size // MOST_VALUES | 1])
+        return Moments.of(tame, torch.arange(self.size), self.size)
+
+    def without_codes(self, values: Tensor, wild: Flags, *, has_room: bool) -> Flags:
+        """What is left of the wild values of features. A code goes on passing, since the scales rest on it."""
+        rows = self._rows_of(values)
+        for code, columns in self.codes.items():
+            wild = wild & ~(columns & (rows == code))
+        may_pass = self._wild_rows > (0 if has_room else self._rows / 2)
+        found, counts = np.unique(rows[wild & may_pass], return_counts=True)
+        for code in found[np.argsort(-counts)[:MOST_CODES]].tolist():
+            is_many = (self._sample == code).sum(0) >= CODE_SHARE * len(self._sample) + CODE_ROWS
+            if (columns := may_pass & is_many & (wild & (rows == code)).any(0)).any():
+                self.codes[code] = columns | self.codes.get(code, False)
+                wild = wild & ~(columns & (rows == code))
+        return wild
+
+    def tamed(self, values: Tensor, wild: Flags, *, are_weights: bool) -> tuple[Tensor, Tensor | None]:
+        """Also says which values were pulled in, if any were."""
+        rows = self._rows_of(values)
+        if not (wild := wild & self._unreal(rows, are_weights=are_weights)).any():
             return values, None
         low, high, width = self._range
         is_wild = torch.from_numpy(wild).view(values.shape).to(values.device)
@@ -125,11 +158,14 @@ class Columns:
             return self.wild(rows, self._widths)
         return (rows < 0) | (self.wild(rows, HEAVIEST) & (rows != ERROR_CODES[0]))
 
-    def doubt_codes(self) -> bool:
-        """Codes that most rows have are wild from now on. Returns whether there were any."""
-        are_usual = 2 * self._wild_rows > self._rows
-        self._wild_rows = np.where(are_usual, -np.inf, self._wild_rows)
-        return bool(are_usual.any())
+    @property
+    def coded(self) -> Flags:
+        return reduce(np.logical_or, self.codes.values(), np.zeros(self.size, bool))
+
+    def doubt_codes(self, columns: Flags) -> None:
+        """Those of these columns are wild from now on."""
+        self.codes = {code: rest for code, each in self.codes.items() if (rest := each & ~columns).any()}
+        self._wild_rows = np.where(columns, -np.inf, self._wild_rows)
 
     def weigh(self, values: Tensor, wild: Tensor, targets: "Columns | Labels", wanted: Tensor, place: int) -> None:
         """Whether wild readings are real, by their rows' targets, which have this `place`. Each value counts once."""
@@ -167,10 +203,16 @@ class Screen:
         self._labels: dict[int, Labels] = {}  # the tensors of integers that may be the targets
         self.fleet_spreads: dict[int, Floats] = {}
         self.measuring, self.wild_rows = False, 0
+        self.has_room = False  # the scales will make room for a code that passes now
+        self.passes_codes = True
         self.has_own_loss = False  # the user's code, which may mask targets by their value
         self._has_targets = True  # as a batch's last tensor
         self._target_rows = self._marked_rows = 0
         self.first_wild: tuple[int, int] | None = None  # its tensor and its column
+
+    @property
+    def has_codes(self) -> bool:
+        return any(each.codes for each in self.columns.values())
 
     def state_dict(self) -> dict[str, Any]:
         counts = self.wild_rows, self._target_rows, self._marked_rows, self.first_wild
@@ -201,13 +243,12 @@ class Screen:
                 targets[number] = self._labels.setdefault(number, Labels()).counted(leaf), leaf
             elif leaf.is_floating_point():
                 columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
-                leaves[place], found = columns.tamed(
-                    leaf,
-                    self.measuring,
-                    self.fleet_spreads.get(number),
-                    are_targets=number in wanted,
-                    are_weights=number in weights,
-                )
+                has_room = self.has_room and (is_known or columns.may_be_read)
+                cells, found = columns.see(leaf, self.measuring, self.fleet_spreads.get(number)), None
+                if cells.any() and self.passes_codes and number not in wanted:
+                    cells = columns.without_codes(leaf, cells, has_room=has_room)
+                if cells.any():
+                    leaves[place], found = columns.tamed(leaf, cells, are_weights=number in weights)
                 marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
                 doubted |= {} if found is None else {number: (leaf, found)}
                 targets |= {number: (columns, leaf)} if may_be_targets else {}

@@ -25,9 +25,10 @@ MILDER = 1 / 16  # of the way from a reading to where it is pulled in
 PLACING = {"to", "type_as", "view_as", "expand_as", "reshape_as", "cat", "concat", "concatenate", "stack"}
 PLACING |= {"where", "masked_fill", "masked_scatter", "index_put", "setitem"}
 ARITHMETIC = {"add", "sub", "rsub", "mul", "div", "maximum", "minimum", "clamp", "clip", "lerp", "addcmul"}
-PRODUCTS = {"mul", "rmul", "multiply", "dot", "matmul"}
+PRODUCTS = {"mul", "rmul", "multiply", "dot", "matmul", "einsum"}
 COMPARISONS = ("sub", "subtract", "loss", "entropy", "entropy_with_logits", "kl_div")  # how their names end
-LAYER_NODES, COMPARING_NODES = ("Addmm", "Mm", "Convolution"), ("sub", "loss", "entropy")  # in autograd's names
+LAYER_NODES = ("Addmm", "Mm", "Convolution")  # in autograd's names
+LOSS_NODES = ("sub", "loss", "entropy", "softmax", "sigmoid", "logsumexp", "log1p")
 
 Uses = dict[str, bool]  # of one tensor of the batches: "read", "compared", "unmasked", "factor" or "other"
 
@@ -125,15 +126,19 @@ def _use(func: Any, given: Sequence[object], *, is_weight: bool) -> str:
 
 
 def _is_loss(values: Tensor) -> bool:
-    """Whether something was compared since the last layer. Targets multiply outputs, as in a Poisson loss."""
-    nodes, seen = [values.grad_fn], set()
+    """Whether something was compared since the last layer, or made a chance. A Poisson loss's targets multiply neither.
+
+    A softplus is a loss too, unless its logarithm or power is taken, as that of a rate is.
+    """
+    nodes, seen = [(values.grad_fn, False)], set()
     while nodes:
-        if (node := nodes.pop()) is None or node in seen or node.name().startswith(LAYER_NODES):
+        node, is_rate = nodes.pop()
+        if node is None or node in seen or (name := node.name()).startswith(LAYER_NODES):
             continue
-        if any(word in node.name().lower() for word in COMPARING_NODES):
+        if any(word in name.lower() for word in LOSS_NODES) or (name.startswith("Softplus") and not is_rate):
             return True
         seen.add(node)
-        nodes += [earlier for earlier, _ in node.next_functions]
+        nodes += [(earlier, is_rate or name.startswith(("Log", "Pow"))) for earlier, _ in node.next_functions]
     return False
 
 
