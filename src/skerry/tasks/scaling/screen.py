@@ -118,7 +118,7 @@ class Columns:
         wild: Flags = self.wild(rows) if doubted.any() or is_due else np.zeros((1, 1), bool)
         if measuring:
             self.moments = self.moments.pooled(self._tame_moments(rows, wild))
-        if measuring and is_due and (sampled := self.wild(self._sample)).any():  # they may have passed for tame at first
+        if measuring and is_due and (sampled := self.wild(self._sample)).any():  # which may have passed at first
             self.moments = self._tame_moments(self._sample, sampled).where(sampled.any(0), self.moments)
         if fleets is None:  # later, the scales would have no room for a code
             self._rows, self._wild_rows = self._rows + len(rows), self._wild_rows + wild.sum(0)
