@@ -17,7 +17,7 @@ task's file assigned is checked for near misses even if its value is torch's. Ba
 **Tests.** `tests/tasks/test_outputs.py`, `test_what_cannot_train_as_meant_is_refused`.
 
 **Cost.** A flat output for a shaped target now needs an `unflatten`, and a square output with its classes last needs a
-`loss`. Both were right by luck. A square output that is transposed cannot be seen by its shape.
+`loss`. Both were right by luck. A square output that is transposed [cannot be seen by its shape](bug-square-and-transposed.md).
 
 **What a second independent test found.** With the advised `nn.BCELoss()`, a site without faults still took
 chances for logits and reported 0%. The task's loss now settles it at every site

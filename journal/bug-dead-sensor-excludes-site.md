@@ -19,5 +19,9 @@ and on real nodes `test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_t
 to 36. A site now also pulls its code in if some column spreads 12 times as far as at any one other site (`test_a_sensor_that_is_dead_at_several_sites_does_not_blind_the_others`).
 So a code that is usual at some sites and absent at others is pulled in everywhere, as at 3b4e7ea.
 
-**Still open,** as at 3b4e7ea: a sensor that is dead in 90% or more of a site's rows excludes it, on real nodes but not in the tests' small fleet,
-and a code in 99% of all sites' rows is refused at the start. No fix was tried.
+**In 90% of the rows.** The first batches then have too few real readings to show a range, so the code went into the column's moments, and stayed there when the site measured
+anew. Whenever the ranges are measured in the first 32 batches, a column with wild values now takes its moments from the sample
+(`test_a_code_that_hid_the_range_in_the_first_batches_leaves_no_mark_on_the_moments`). On real nodes such a site contributes.
+
+**In 99% of all sites' rows** a task was reported as refused at the start. About 30 such tasks were all accepted at ea43cdd, so the cause is not proved. The check at the start now
+pulls in every code, in all of its batches, so that none can reach the rows that it standardises by hand. On real nodes such a fleet scores 98.8.

@@ -20,5 +20,4 @@ now counts as features, wherever it stands (`test_no_row_is_dropped_for_a_code_i
 And a feature that was 999 in 80% of the rows trained as 55, for an R² of -39,589 that was reported as 99.7. A code that a feature has had in most rows now passes,
 for 97.2 (`test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value`).
 
-**Still open.** A rarer code that the model does not mask is pulled in, in withheld rows too, and the final model misreads it
-(`test_a_code_in_a_fifth_of_the_rows_trains_as_the_final_model_will_meet_it`). One site cannot tell it from its own broken sensor, whose readings would ruin the fleet's scales.
+Rarer codes [came later](bug-frequent-codes-were-pulled-in.md).

@@ -88,7 +88,26 @@ def test_the_tasks_loss_settles_chances_or_logits_at_every_site(tmp_path, output
     assert (objective.kind, objective.gives_chances) == ("flags", loss == "BCELoss")
 
 
-@pytest.mark.xfail(strict=True, reason="a square output that is transposed has its targets' shape")
 def test_a_square_output_that_is_transposed_is_refused(tmp_path):
-    with pytest.raises(BadInput):
+    with pytest.raises(BadInput, match="Transpose its output back"):
         trained(task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3")), steps=1)
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        "Coder.forward = lambda self, windows: nn.Conv1d.forward(self, windows.mT).mT",
+        "def build_model(): return nn.Linear(3, 3)",
+        "def build_model(): return nn.Sequential(nn.Flatten(), nn.Linear(9, 9), nn.Unflatten(1, (3, 3)))",
+        "def site_data(site): return (x := torch.randn(400, 3, 3)), 2 * x.mT",
+    ],
+)
+def test_a_square_output_that_may_be_right_is_not(tmp_path, more):
+    trained(task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3") + more), steps=1)
+
+
+@pytest.mark.xfail(strict=True, reason="the same model and shapes are right for targets that have their signals first")
+def test_a_square_output_that_is_transposed_beside_its_labels_is_refused(tmp_path):
+    labelled = "def site_data(site): return (x := torch.randn(400, 3, 3)), 2 * x"
+    with pytest.raises(BadInput):
+        trained(task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3") + labelled), steps=1)

@@ -5,8 +5,12 @@ import torch
 
 import skerry
 from skerry.errors import BadInput
+from skerry.tasks.conversion import convert, scalers_of
+from skerry.tasks.model import layout_of
+from skerry.tasks.tracing.layout import traced
 from skerry.tensors.scales import fold
 from skerry.trainer import jobs
+from skerry.trainer.bounds import Bounds
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from tests.trainer.lone_site import LoneSite
@@ -35,7 +39,7 @@ def by_the_task(bundle):
     jobs.train(bundle, "cpu")
 
 
-def by_a_loop_that_reaches_it_after_fifty_batches(bundle):
+def by_a_loop_that_reaches_it_after_fifty_batches(bundle, is_due=lambda _: True):
     task = site_task(bundle)
     model, rows = task.build_model(), task._module.site_data(None)
     optimizer, batches = torch.optim.Adam(model.parameters()), list(zip(*(p.split(16) for p in rows), strict=True))
@@ -44,11 +48,19 @@ def by_a_loop_that_reaches_it_after_fifty_batches(bundle):
             optimizer.zero_grad()
             torch.nn.functional.mse_loss(model(features), targets).backward()
             optimizer.step()
-            model.weight.data.clamp_(-BOUND, BOUND)
+            if is_due(model.weight):
+                model.weight.data.clamp_(-BOUND, BOUND)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bounds are looked for only in a loop's first 31 batches")
-@pytest.mark.parametrize("train", [by_the_task, by_a_loop_that_reaches_it_after_fifty_batches])
+def by_a_loop_that_looks_first(bundle):
+    by_a_loop_that_reaches_it_after_fifty_batches(bundle, lambda weight: weight.abs().max() > BOUND)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clamp does not run in the first 31 batches")
+SEEN = [by_the_task, by_a_loop_that_reaches_it_after_fifty_batches]
+
+
+@pytest.mark.parametrize("train", [*SEEN, pytest.param(by_a_loop_that_looks_first, marks=UNSEEN)])
 def test_a_bound_on_a_standardised_layer_is_refused_or_holds_in_raw_units(tmp_path, monkeypatch, train):
     (tmp_path / "task.py").write_text(TASK)
     monkeypatch.setattr(torch, "set_flush_denormal", bool)
@@ -59,3 +71,65 @@ def test_a_bound_on_a_standardised_layer_is_refused_or_holds_in_raw_units(tmp_pa
     if "to a bound" not in str(ending.value):
         shipped, _ = fold(site.bundle.plan.layout, site.last().weights)
         assert abs(shipped["weight"]).max() <= 1.01 * BOUND
+
+
+def is_refused(after, optimizer=torch.optim.AdamW, **settings):
+    """Also checks that the weights end as they do unwatched."""
+    results = []
+    for is_watching in (False, True):
+        torch.manual_seed(0)
+        model = torch.nn.Linear(4, 3)
+        scalers_of(convert(model, traced(layout_of(model), model)))[0].values.fill_(3)
+        bounds, stepped, kept = Bounds(model), optimizer(model.parameters(), **settings), model.weight.detach().clone()
+        bounds.is_watching = is_watching
+        for _ in range(3):
+            model(torch.randn(8, 4)).square().mean().backward()
+            bounds.before_step(stepped)
+            stepped.step()
+            with torch.no_grad():
+                after(model.weight, kept)
+            bounds.end_batch()
+        results.append(torch.cat([model.weight, kept]))
+    assert torch.equal(*results)
+    try:
+        bounds.check()
+    except BadInput:
+        return True
+    return False
+
+
+def max_norm(weight, _):
+    norms = weight.norm(dim=1, keepdim=True)
+    weight *= norms.clamp(max=50) / (norms + 1e-8)
+
+
+FAR_BOUNDS = {
+    "one side": lambda weight, _: weight.clamp_(max=50),
+    "a length": lambda weight, _: weight.renorm_(2, 0, 50),
+    "a length by hand": max_norm,
+    "new data": lambda weight, _: setattr(weight, "data", weight.data.clamp(-50, 50)),
+    "by a mask": lambda weight, _: weight.__setitem__(weight > 50, 50),
+    "one column": lambda weight, _: weight[:, 1].copy_(weight[:, 1].clip(-50, 50)),
+}
+NO_BOUNDS = {
+    "a moving average": lambda weight, kept: kept.lerp_(weight, 0.01),
+    "a return to it": lambda weight, kept: weight.copy_(kept.lerp_(weight, 0.001)),
+    "a reload": lambda weight, kept: weight.copy_(kept),
+    "shrinking": lambda weight, _: weight.copy_(weight.sign() * (weight.abs() - 0.01).relu()),
+    "signs": lambda weight, _: weight.clamp_(min=0),
+    "noise": lambda weight, _: weight.add_(torch.randn_like(weight)),
+    "a guard": lambda weight, _: weight.nan_to_num_().clamp_(-1e6, 1e6),
+    "fewer digits": lambda weight, _: weight.copy_(weight.half()),
+    "a look": lambda weight, kept: kept.add_(weight.clamp(-1, 1) @ torch.eye(4) + weight.norm().item()),
+}
+
+
+@pytest.mark.parametrize("name", FAR_BOUNDS | NO_BOUNDS)
+def test_a_bound_shows_long_before_it_is_reached_and_other_habits_are_none(name):
+    assert is_refused((FAR_BOUNDS | NO_BOUNDS)[name]) == (name in FAR_BOUNDS)
+
+
+@pytest.mark.parametrize("name", ["SGD", "Adam", "AdamW", "RMSprop", "Adagrad", "Adadelta", "NAdam", "ASGD"])
+@pytest.mark.parametrize("foreach", [False, True])
+def test_an_optimizers_own_update_is_no_bound(name, foreach):
+    assert not is_refused(lambda *_: None, getattr(torch.optim, name), weight_decay=0.1, foreach=foreach)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import permutations
 from typing import Any
 
 import torch
@@ -97,6 +98,9 @@ def _check_labels(model: nn.Module, batch: Any, data: Data, place: str, classes_
     if (axis := class_axis(output, labels, classes_first)) is not None:
         return _check_classes(output.shape[axis], data.labels if isinstance(data, Rows) else labels, data, place)
     if line_up(output, labels):
+        if labels_of(batch) is None and _transposes(model, labels):
+            remedy = "Transpose its output back, or define loss(model, batch)."
+            raise BadInput(f"{place} has no labels, and the model swaps two axes of its features. {remedy}")
         return
     shapes = f"of shape {list(labels.shape[1:])}, and the model returns {list(output.shape[1:])} for a row"
     if output.numel() == labels.numel():
@@ -106,6 +110,17 @@ def _check_labels(model: nn.Module, batch: Any, data: Data, place: str, classes_
     if labels.is_floating_point():
         raise BadInput(f"{place} has float labels {shapes}. Make class labels integers, or define loss(model, batch).")
     raise BadInput(f"{place} has labels {shapes}. Return one score for each class, or define loss(model, batch).")
+
+
+def _transposes(model: nn.Module, features: Tensor) -> bool:
+    """Two axes of one length show which is which once one is cut short, if the model takes that."""
+    for axis, other in permutations(range(1, features.ndim), 2):
+        if features.shape[axis] == features.shape[other] > 1 and not features.equal(features.transpose(axis, other)):
+            shorter = features.narrow(axis, 0, features.shape[axis] - 1)
+            with suppress(Exception):
+                if model(shorter).shape == shorter.transpose(axis, other).shape:
+                    return True
+    return False
 
 
 def _check_classes(classes: int, seen: Tensor, data: Data, place: str) -> None:

@@ -74,6 +74,7 @@ class OptimizerWatch:
 
     def end_batch(self) -> None:
         self._in_batch = False
+        self.constraints.bounds.end_batch()
         self.constraints.compare()
 
     def release_gradients(self) -> None:
@@ -91,6 +92,7 @@ class OptimizerWatch:
                 yield
             finally:
                 self.rivalry.stop()
+                self.constraints.bounds.end_batch()
 
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call | None:
         parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
@@ -121,6 +123,7 @@ class OptimizerWatch:
             self.skipped |= not watched.mean.add(copy=True)
             if is_due:
                 watched.mean.release()
+        self.constraints.bounds.before_step(optimizer)
         return args, kwargs
 
     def _after(self, optimizer: Optimizer, *_: object) -> None:

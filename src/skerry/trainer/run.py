@@ -26,6 +26,7 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
@@ -123,6 +124,7 @@ class Run(Recording):
             self._trainee.begin_batch()
             if (batch := self._next(batches)) is _END:
                 break
+            self._watch_bounds()
             self._step_began_s = began_s
             updates, last_s = self._trainee.feed.updates, self._reporter.step_s
             self.ends_update = self._effort.ends_update(batch, updates, self._elapsed_s(), last_s)
@@ -223,6 +225,13 @@ class Run(Recording):
                 self._inbox.listen(-self._elapsed_s())
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
+
+    def _watch_bounds(self) -> None:
+        """Only a site that begins with the run looks. A loop is checked by `Intake`, once it has voted."""
+        bounds, mixer = self._optimizers.constraints.bounds, self._trainee.mixer
+        bounds.is_watching = not (mixer.scales.own.batches or mixer.has_fetched)
+        if bounds.is_watching and not self._source.loop and self.steps == LEAST_BATCHES - 1:
+            bounds.check()
 
     def _give_up_on_rows(self) -> None:
         """A loop that has trained here must be run again once its rows are back."""

@@ -33,12 +33,16 @@ class _WriteWatch(TorchDispatchMode):
     def __torch_dispatch__(
         self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
     ) -> Any:
-        arguments = func._schema.arguments
-        given = {each.name: value for each, value in zip(arguments, args, strict=False)} | dict(kwargs or {})
-        outputs = (each.name for each in arguments if each.alias_info and each.alias_info.is_write)
-        targets = tree_leaves([given.get(name) for name in outputs])
-        self.written |= {_memory(each) for each in targets if isinstance(each, Tensor) and each.layout == torch.strided}
+        targets = written_by(func, args, kwargs or {})
+        self.written |= {_memory(each) for each in targets if each.layout == torch.strided}
         return func(*args, **(kwargs or {}))
+
+
+def written_by(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[Tensor]:
+    arguments = func._schema.arguments
+    given = {each.name: value for each, value in zip(arguments, args, strict=False)} | dict(kwargs)
+    outputs = (each.name for each in arguments if each.alias_info and each.alias_info.is_write)
+    return [each for each in tree_leaves([given.get(name) for name in outputs]) if isinstance(each, Tensor)]
 
 
 def _memory(tensor: Tensor) -> int:
