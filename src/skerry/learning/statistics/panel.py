@@ -119,8 +119,8 @@ class Panel:
 
     def wild_everywhere(self, part: str, size: int) -> NDArray[np.bool_]:
         """Whether each column of a batch's tensor has had wild readings at every judge."""
-        bits = (np.frombuffer(each.wild.get(part, b"").ljust(size // 8 + 1, b"\0"), np.uint8) for each in self.judges)
-        return np.asarray(np.all([np.ones(size), *(np.unpackbits(each, count=size) for each in bits)], 0))
+        bits = b"".join(each.wild.get(part, b"").ljust(size, b"\0")[:size] for each in self.judges)
+        return np.asarray(np.unpackbits(np.frombuffer(bits, np.uint8).reshape(-1, size), 1, size).all(0))
 
     def voters(self) -> list[Profile]:
         near = [profile for profile in self.profiles if not self.far_column(profile)]

@@ -35,7 +35,8 @@ from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.tamed import Tamed, Uses
 from skerry.tensors.scales import Floats
 
-Readings, Flags = np.typing.NDArray[np.float32], np.typing.NDArray[np.bool_]
+Readings = np.typing.NDArray[np.float32]
+Flags = np.typing.NDArray[np.bool_]
 
 WILD_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
 ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # these are wild from one width on
