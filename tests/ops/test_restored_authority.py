@@ -31,3 +31,12 @@ def test_a_retired_key_stays_retired_in_the_next_run(project, tmp_path):
     assert "authority/ is from an older backup" in status()
     project.provision("--replace", "observer")
     assert "1 of 4 sites answered" in status()
+
+
+def test_a_retired_observer_is_told_so_by_each_command(project, tmp_path):
+    project.provision()
+    old = shutil.copytree(project.observer, tmp_path / "old")
+    project.provision("--replace", "observer")
+    start_node(project, project.site("west"))
+    for command in (["status"], ["finish"], ["fetch", "--out", tmp_path / "result"]):
+        assert "retired" in skerry(*command, old, status=2)

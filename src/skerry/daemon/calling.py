@@ -12,13 +12,14 @@ import msgspec
 from skerry.budget.meter import Meter, OverBudget, Purpose
 from skerry.daemon.inspection import PULSE, read_answer
 from skerry.daemon.snapshot import Snapshot
+from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.events import unheard
 from skerry.formats.messages import Inspect, Request
 from skerry.formats.plan import OBSERVER
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Identity
-from skerry.net.transport import Handler, Parcel, Refusal, Transport, Unreachable
+from skerry.net.transport import Handler, Parcel, Refusal, Replaced, Transport, Unreachable
 
 CALL_BACK = Inspect("call_back")
 HUNG_UP = "it hung up, as a site does once it has sent the observer all that the plan allows"
@@ -41,6 +42,8 @@ class Caller:
             return msgspec.msgpack.decode(answer, type=form)
         except Unreachable as error:
             reason = str(error).removeprefix(f"{self.plan.sites[site].name}: ")
+            if self._purpose is Purpose.OBSERVER and isinstance(error, Replaced):  # asking on would not help
+                raise BadInput(str(error)) from None
             if self._purpose is Purpose.OBSERVER and reason == os.strerror(errno.ECONNRESET):
                 reason = HUNG_UP
             elif self._purpose is Purpose.OBSERVER and reason in ("no reply", os.strerror(errno.ETIMEDOUT)):

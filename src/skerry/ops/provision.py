@@ -81,6 +81,7 @@ def present_run(fleet: Fleet, out: Path) -> Record:
     """The run that the fleet file names, with today's task and data. A salvage keeps those of the stuck run."""
     last = last_record(fleet) or unrecorded_salvage(fleet, out, fleet.run.name)
     if last and last.inputs and last.inputs.salvages:
+        log.warning("This run is a salvage, so it keeps its settings, task and data. Addresses and keys can change.")
         return last
     task, paths = collect_task_files(fleet)
     files = {str(path): content for path, content in paths.items()}

@@ -186,6 +186,7 @@ class Proposer:
 
     def _covers(self, candidate: Candidate, found: Assessment) -> bool:
         weights = [weight or found.lost.get(site, 0) for site, weight in enumerate(self._weights)]
+        weights += [weight for site, weight in found.lost.items() if site >= len(self._weights)]  # gone from a salvage
         unseen = (total := sum(weights)) - sum(weights[site] for site in candidate.finishers) - found.outside
         regions = [site.region for site in self._context.plan.sites]
         sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
