@@ -2,10 +2,16 @@
 
 import json
 import shutil
+import socket
+import subprocess
+import time
 
 import pytest
 
+from skerry.fleet.overlay import KEEPALIVE_S, OverlayTable
+from skerry.ops.overlay import Overlay
 from skerry.planning import planner
+from skerry.planning.billing import DIAL_BYTES, KEEPALIVE_BYTES
 from tests.fleets import write_fleet
 from tests.ops.projects import skerry
 
@@ -30,3 +36,21 @@ def test_a_run_that_already_has_two_relays_can_still_replace_a_machine(tmp_path,
         skerry("provision", fleet, "--out", out)
     skerry("provision", fleet, "--out", out, "--replace", "site-2")
     assert len(json.loads((out / "relays/2/identity/nebula.yml").read_text())["pki"]["blocklist"]) == 1
+
+
+@pytest.mark.skipif(not shutil.which("nebula"), reason="needs Nebula")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nebula dials on, and no meter can hold it back")
+def test_a_relay_that_is_down_costs_no_more_than_the_plan_allows(tmp_path):
+    with socket.socket(type=socket.SOCK_DGRAM) as relay:
+        relay.bind(("127.0.0.1", 0))
+        relay.settimeout(120)
+        table = OverlayTable(relays=[f"127.0.0.1:{relay.getsockname()[1]}"])
+        config = json.loads(Overlay(table, tmp_path, {"north": 1}, 0.05).member_config("north", "10.74.0.10"))
+        (path := tmp_path / "nebula.yml").write_text(json.dumps(config | {"tun": {"disabled": True}}))
+        with subprocess.Popen(["nebula", "-config", path], stdout=subprocess.DEVNULL) as nebula:
+            try:
+                sent, began = len(relay.recv(2000)), time.monotonic()
+                sent += sum(len(relay.recv(2000)) for _ in range(19))
+            finally:
+                nebula.kill()
+    assert sent <= DIAL_BYTES + KEEPALIVE_BYTES * (1 + (time.monotonic() - began) / KEEPALIVE_S)

@@ -1,16 +1,22 @@
+import subprocess
+import sys
+from contextlib import closing
+
 import msgspec
 import pytest
 import torch
 from torch import nn
 
 import skerry
+from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput, RunFailed
 from skerry.tasks.model import state_of
+from skerry.trainer.daemon_link import DaemonLink, _connect
 from skerry.trainer.trainee import Trainee
 from tests.learning.fleet import plan_for
 from tests.trainer import task
 from tests.trainer.loops import Wrapper
-from tests.trainer.sites import daemon_alone, running_fleet, still_fleet
+from tests.trainer.sites import daemon_alone, running_fleet, still_fleet, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -126,3 +132,17 @@ def test_a_running_daemon_hears_that_a_loop_failed_to_join(tmp_path, program):
         site.wait_for_trainer(state="failed")
     finally:
         site.clean_up()
+
+
+def test_a_daemon_of_another_release_is_refused_by_its_process(tmp_path):
+    site = still_fleet(tmp_path, steps_due=1)[0]
+    earlier = "from importlib import metadata; metadata.version = lambda _: '0.0.1'; import runpy; "
+    earlier += "runpy.run_module('skerry.daemon', run_name='__main__')"
+    with subprocess.Popen([sys.executable, "-c", earlier, site.bundle.path]) as daemon:
+        try:
+            wait_until(lambda: _connect(StateFolder(site.bundle.state_dir)), "the daemon").close()
+            refusal = pytest.raises(RunFailed, match=rf"another run or version.* {daemon.pid}\.")
+            with closing(DaemonLink(site.bundle)) as link, refusal, link.attached():
+                pass
+        finally:
+            daemon.kill()

@@ -1,6 +1,8 @@
 """What a daemon and its trainer say to each other over the Unix socket in their state folder."""
 
 import struct
+import zlib
+from importlib import metadata
 from typing import Any
 
 import msgspec
@@ -9,7 +11,7 @@ from msgspec import Struct
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.merge.align.trainer_port import Offer, Order
 
-LINK_VERSION = 2
+LINK_VERSION = zlib.crc32(metadata.version("skerry").encode())  # so that no daemon outlives an upgrade unnoticed
 LENGTH = struct.Struct("!Q")
 
 

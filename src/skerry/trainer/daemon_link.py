@@ -4,6 +4,7 @@ import fcntl
 import os
 import select
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -58,7 +59,11 @@ class DaemonLink:
             except (BlockingIOError, PermissionError):
                 raise RunFailed(f"Another program is already training in {self._bundle.path}. Stop it first.") from None
             self.send(messages.Attach(self._bundle.plan.digest))
-            self.receive(None)
+            pid = struct.unpack_from("i", self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+            try:
+                self.receive(None)
+            except DaemonGone as error:
+                raise DaemonGone(f"{error} Its process id is {pid}.") from None
             yield
 
     def send(self, message: messages.FromTrainer) -> None:
