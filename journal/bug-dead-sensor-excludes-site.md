@@ -21,7 +21,7 @@ So a code that is usual at some sites and absent at others is pulled in everywhe
 
 **In 90% of the rows.** The first batches then have too few real readings to show a range, so the code went into the column's moments, and stayed there when the site measured
 anew. Whenever the ranges are measured in the first 32 batches, a column with wild values now takes its moments from the sample
-(`test_a_code_that_hid_the_range_in_the_first_batches_leaves_no_mark_on_the_moments`). On real nodes such a site contributes.
+(`test_a_code_that_hid_the_range_in_the_first_batches_leaves_no_mark_on_the_moments`). On real nodes a site with the code in 97% of its rows contributes, and was excluded at ea43cdd.
 
 **In 99% of all sites' rows** a task was reported as refused at the start. About 30 such tasks were all accepted at ea43cdd, so the cause is not proved. The check at the start now
 pulls in every code, in all of its batches, so that none can reach the rows that it standardises by hand. On real nodes such a fleet scores 98.8, where ea43cdd gave -219,749 and a withheld score of 98.5.

@@ -1,5 +1,6 @@
 """Raw readings are standardised where that is right, left alone where they train well, and otherwise refused."""
 
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -12,9 +13,12 @@ from skerry.errors import BadInput
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import FleetScales
+from skerry.tasks.conversion import within_standardized
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, restore
+from skerry.tasks.tracing.examples import example_of
+from skerry.tasks.tracing.probe import difference, make_probe
 from skerry.trainer import proof
 from tests.tasks.test_tracing import Net
 
@@ -75,14 +79,14 @@ def checked(**hooks):
     return task, model, objective, proof.is_better_unscaled(task, model, objective, proof.sampled(data))
 
 
-def final_r2(task, model, objective, unscaled=False):
+def final_r2(task, model, objective, unscaled=False, form=lambda *parts: parts):
     scales, recipe = FleetScales(model.train()), Recipe(model, None, task.build_optimizer, objective.loss)
     (x, y), steps = rows(0), 400
     scales.vote(Profile(0, 0, {}, unscaled=unscaled))
     scales.before_step(0)
     for step in range(steps):
         chosen = torch.randint(len(x), (32,))
-        recipe.step((x[chosen], y[chosen]), step / steps)
+        recipe.step([part[chosen] for part in form(x, y)], step / steps)
         scales.after_step(step / steps)
     restore(model)
     plain, (x, y) = task.build_model().eval(), rows(1)
@@ -157,3 +161,54 @@ def test_autocast_is_refused_where_the_final_model_would_lose_the_readings_to_it
         return tuple(each - 0.9 * MEAN for each in rows(0))
 
     assert not checked(build_model=lambda: Net(under_autocast, rest=mlp()), site_data=wide)[-1]
+
+
+def squares(model, x, y):
+    return (model(x) - y).square().mean((1, 2))
+
+
+WEIGHTS = torch.arange(2000.0) % 50 + 10
+THIRDS = {
+    "weights last": (lambda x, y: (x, y, WEIGHTS), lambda m, b: (squares(m, b[0], b[1]) * b[2]).mean() / 35),
+    "a mask last": (lambda x, y: (x, y, WEIGHTS > 20), lambda m, b: F.mse_loss(m(b[0])[b[2]], b[1][b[2]])),
+    "a mask on both": (
+        lambda x, y: (x, y, (WEIGHTS > 20).float().view(-1, 1, 1)),
+        lambda m, b: F.mse_loss(m(b[0]) * b[2], b[1] * b[2]),
+    ),
+    "targets last": (lambda x, y: (x, WEIGHTS, y), lambda m, b: (squares(m, b[0], b[2]) * b[1]).mean() / 35),
+}
+
+
+@pytest.mark.parametrize("name", THIRDS)
+def test_the_remedy_standardises_the_targets_wherever_they_stand(name):
+    form, loss = THIRDS[name]
+    task, model, objective, _ = checked(
+        build_model=lambda: skerry.Standardized(mlp(), 3, 3),
+        site_data=lambda site: torch.utils.data.TensorDataset(*form(*rows(0))),
+        loss=loss,
+    )
+    assert final_r2(task, model, objective, form=form) > 0.95
+
+
+def test_finding_the_targets_does_not_show_in_a_models_probe():
+    model, form, loss = skerry.Standardized(mlp(), 3, 3), *THIRDS["weights last"]
+    example = example_of([part[:4] for part in form(*rows(0))])
+    planned, at_a_site = (partial(within_standardized, loss, {}) for _ in range(2))
+    planned(model, [part[:4] for part in form(*rows(0))])
+    probe = make_probe(model, planned, example, (0, 1))
+    assert "loss training" in probe.results and difference(model, at_a_site, probe) is None
+
+
+def in_logarithms(model, batch):
+    return F.mse_loss(model(batch[0]), batch[1].log1p())
+
+
+def test_a_loss_that_takes_the_logarithm_of_its_targets_is_not_refused_or_told_to_standardise_them(monkeypatch):
+    def site_data(site):
+        x, y = rows(0)
+        return x, (3 + 2 * (y - MEAN) / SPREAD).expm1().clamp(min=0)
+
+    monkeypatch.setattr(proof, "TRIAL_STEPS", (256,))
+    assert not checked(build_model=mlp, site_data=site_data, loss=in_logarithms)[-1]
+    with pytest.raises(BadInput, match=r"Standardized\(model, features=3\)"):
+        checked(build_model=lambda: mlp(nn.Dropout(0.05)), site_data=site_data, loss=in_logarithms)

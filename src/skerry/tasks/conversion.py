@@ -12,6 +12,7 @@ from skerry.data import agreement
 from skerry.formats.layout import Layout
 from skerry.tasks.batchnorm import accept_single_rows
 from skerry.tasks.objective import Loss, split
+from skerry.tasks.scaling.roles import place_of_targets
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
 from skerry.tasks.scaling.screen import Screen
 from skerry.tasks.scaling.spreads import Spreads
@@ -96,19 +97,25 @@ def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adop
     model.zero_grad()
 
 
-def within_standardized(loss: Loss, model: nn.Module, batch: Any) -> Tensor:
-    """A task's loss may call any part of its model, so it gets the one inside the wrapper, and rows to match."""
-    if not isinstance(model, Standardized) or (parts := split(batch)) is None:
+def within_standardized(loss: Loss, places: dict[tuple[bool, ...], int], model: nn.Module, batch: Any) -> Tensor:
+    """A task's loss may call any part of its model, so it gets the one inside the wrapper, and rows to match.
+
+    `places` remembers where this loss has its targets, for each pattern of floats in a batch.
+    """
+    if not isinstance(model, Standardized) or split(batch) is None:
         return loss(model, batch)
-    (features, *others), targets = parts[0], batch if isinstance(batch, Tensor) else batch[-1]
+    rows = [batch] if isinstance(batch, Tensor) else list(batch)
     if model.targets is not None:
-        targets = (targets - model.targets.bias.view(model.targets.shape)) / model.targets.weight.view(
-            model.targets.shape
-        )
+        floats = tuple(isinstance(each, Tensor) and each.is_floating_point() for each in rows)
+        if len(rows) > 2 and floats not in places:
+            places[floats] = place_of_targets(partial(loss, model.model), model, rows)
+        place, units = places.get(floats, -1), model.targets
+        targets = (rows[place] - units.bias.view(units.shape)) / units.weight.view(units.shape)
         for scaler in scalers_of(model):
-            targets = scaler.standardised(model.targets, targets) if isinstance(scaler, OutputScaler) else targets
-    rows = [model.features(features), *others, targets]
-    return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows[: len(batch)])
+            targets = scaler.standardised(units, targets) if isinstance(scaler, OutputScaler) else targets
+        rows[place] = targets if len(rows) > 1 else rows[place]
+    rows[0] = model.features(rows[0])
+    return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows)
 
 
 def release(model: nn.Module) -> None:

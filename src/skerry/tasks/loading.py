@@ -61,7 +61,7 @@ class Task:
         self._folder = Path(module.__file__ or name).parent
         self.build_optimizer: Callable[[Iterable[nn.Parameter]], Optimizer] | None = self._hook("build_optimizer")
         loss = self._hook("loss")
-        self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name))
+        self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name), {})
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
 

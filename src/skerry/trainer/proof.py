@@ -25,9 +25,10 @@ from skerry.learning.recipe import Recipe
 from skerry.tasks.conversion import measure_scales, scalers_of
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, split
+from skerry.tasks.own_losses import aims_at_targets
 from skerry.tasks.scaling.screen import Columns, Screen
 from skerry.tasks.tracing.passes import floats_in
-from skerry.tasks.undo import random_state_kept
+from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 from skerry.tensors.scales import is_identity
 
 BATCHES, BATCH_ROWS, MOST_BYTES = 128, 32, 64 << 20
@@ -71,8 +72,12 @@ def is_better_unscaled(
         if screen.first_wild:  # which may have passed for tame in the first batches
             screen.measuring = False
             raw = [screen(for_model(batch, model)) for batch in batches]
+        with modes_kept(model), buffers_kept(model):
+            aims = len(list(nested.leaves(batches[0]))) < 2 or aims_at_targets(objective, model, batches[0])
+        if not aims:  # such a loss converts its targets itself, as by a logarithm, and needs them raw
+            screen.columns.pop(-1, None)
         if not all(is_identity(columns.moments.scales()) for columns in screen.columns.values()):
-            trials = _Trials(task, model, objective, raw, [_by_hand(batch, screen) for batch in raw])
+            trials = _Trials(task, model, objective, raw, [_by_hand(batch, screen) for batch in raw], aims)
     if trials is None:
         return False
     if any(scaler.is_too_coarse for scaler in scalers_of(in_loop or trials.models["scaled"])):
@@ -102,7 +107,10 @@ def _argument(name: str, axis_name: str, columns: Columns) -> str:
 
 
 class _Trials:
-    def __init__(self, task: Task, model: nn.Module, objective: Objective, raw: list[Any], by_hand: list[Any]) -> None:
+    def __init__(
+        self, task: Task, model: nn.Module, objective: Objective, raw: list[Any], by_hand: list[Any], aims: bool
+    ) -> None:
+        self._has_r2 = aims and objective.kind not in ("classes", "flags")
         self._task, self._objective, self._judging = task, objective, max(1, len(raw) // 8)
         self._batches = {"scaled": raw, "raw": raw, "by hand": by_hand}
         self.models = {way: copy.deepcopy(model).train() for way in self._batches}
@@ -150,7 +158,7 @@ class _Trials:
                 break
             recipe.step(batch, progress)
         judging, parts = self._batches[way][: self._judging], [split(batch) for batch in self._batches[way]]
-        if self._objective.kind in ("classes", "flags") or not parts[0] or not parts[0][1].is_floating_point():
+        if not self._has_r2 or not parts[0] or not parts[0][1].is_floating_point():
             merit = 1 - self._loss(way, model) / self._first_loss
         else:
             merit = _r2(model.eval(), judging)
