@@ -58,7 +58,8 @@ def test_an_outage_of_hours_costs_no_pass(stage, fault, struck):
         assert len(contributors(fleet)) == 4
 
 
-@pytest.mark.parametrize(("passes", "fault"), [(0, "power"), (3, "pause"), ("last", "cut")])
+@pytest.mark.parametrize("passes", [0, 3, "last"])
+@pytest.mark.parametrize("fault", ["cut", "pause", "power"])
 @pytest.mark.parametrize("late", [0, 1])
 def test_a_cell_that_is_back_a_minute_after_the_others_keeps_its_turn(passes, fault, late):
     with aligning(12, cell_size=4) as (fleet, trouble):
@@ -71,7 +72,9 @@ def test_a_cell_that_is_back_a_minute_after_the_others_keeps_its_turn(passes, fa
         assert not fleet.events("turn_skipped")
 
 
-@pytest.mark.parametrize(("fault", "struck", "lasts_s"), [("cut", 5, 400), ("pause", 5, LONG_S), ("pause", 9, LONG_S)])
+@pytest.mark.parametrize("lasts_s", [400, LONG_S])
+@pytest.mark.parametrize("struck", [5, 9])
+@pytest.mark.parametrize("fault", ["cut", "pause"])
 def test_a_third_of_the_members_that_are_back_a_minute_later_miss_few_passes(fault, struck, lasts_s):
     with aligning(9) as (fleet, trouble):
         run_to_pass(fleet, 5)
