@@ -8,6 +8,7 @@ from skerry.formats.align import Candidate, Course, Turn, TurnReport
 
 Count = Annotated[int, Meta(ge=0)]
 Sites = tuple[Count, ...]
+Link = tuple[Count, Count]  # a site, and one that it cannot reach
 
 
 class Message(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -98,6 +99,7 @@ class Addend(Message, frozen=True, tag=20):
     coming: Count = 0  # in a roll call, how many expect to be ready later
     results: tuple[Result, ...] = ()  # in a roll call after the last pass
     affords: Count | None = None  # there too: the passes that the poorest of those can still pay for
+    links: tuple[Link, ...] = ()  # that have broken, or are broken no longer
 
 
 class PollTotal(Message, frozen=True, tag=21):
@@ -120,6 +122,7 @@ class Total(Message, frozen=True):
     leaving: Sites = ()
     must_wait: bool = False  # a roll call found too few ready
     baton: Baton | None = None  # the next one, which ends the turn
+    links: tuple[Link, ...] = ()
 
 
 class AlignReply(Message, frozen=True):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.align import Turn
-from skerry.formats.align_messages import Addend, SliceName
+from skerry.formats.align_messages import Addend, Link, SliceName
 from skerry.formats.plan import AlignSchedule
 from skerry.merge.align.log import SHORT_SHARE, Log, Position
 from skerry.merge.align.pacing import Pacing
@@ -213,7 +213,16 @@ class Attendance:
             leaving=me if is_leaving else (),
             back=me if self._asks_to_return() else (),
             slow=me if (me[0] in end.slow) != self._is_slow() else (),
+            links=self._changed_links(),
         )
+
+    def _changed_links(self) -> tuple[Link, ...]:
+        """A link is broken if this site cannot reach a member that the others hear."""
+        me, end = self._context.me, self._log.end
+        listed = {other for site, other in end.broken if site == me}
+        down = self._context.health.down_since.keys()
+        heard = {site for site in down if site in end.adders or (site in self._log.lit and site not in end.absent)}
+        return tuple((me, other) for other in sorted((heard - listed) | (listed - down)))
 
     def _left(self) -> int:
         """A site that is short of bytes takes the same share off all of its turns."""

@@ -6,7 +6,8 @@ After the last pass they gather what the trainers made of it, and the last of th
 
 A round's totals depend on who answered in time, so they cannot be redone, only copied. Each prefix of the log is named
 by its *lineage*, a chained digest of its bytes. Sites add their addends only under one lineage, so they never add
-sketches of different bases. The log also says who is absent or slow, so sites of one lineage lay out the same trees.
+sketches of different bases. The log also says who is absent or slow, and which links are broken, so sites of one
+lineage lay out the same trees.
 
 The closing is also open to the members of dark cells. They begin as absent, and no majority counts them.
 
@@ -20,7 +21,7 @@ import msgspec
 from blake3 import blake3
 
 from skerry.fleet.cells import majority
-from skerry.formats.align_messages import Baton, Total
+from skerry.formats.align_messages import Baton, Link, Total
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, until
 
@@ -42,6 +43,7 @@ class Position:
     lineage: bytes = b""
     absent: frozenset[int] = frozenset()
     slow: frozenset[int] = frozenset()
+    broken: frozenset[Link] = frozenset()
     spent: frozenset[int] = frozenset()  # that have left for lack of bytes
     adders: frozenset[int] = frozenset()  # to any slice of the last round
     shapers: frozenset[int] = frozenset()  # to any pass
@@ -131,6 +133,7 @@ class Log:
         absent = _changed(end.absent, [each.back for each in totals], [each.missing + each.leaving for each in totals])
         toggled = {site for each in totals for site in each.slow}
         slow = end.slow ^ toggled if toggled else end.slow
+        links = {link for each in totals for link in each.links}
         changes = {each.toggled for each in totals}
         adders = frozenset[int]().union(*(end.adders.symmetric_difference(each) for each in changes))
         end = replace(
@@ -138,6 +141,7 @@ class Log:
             lineage=lineage,
             absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
             slow=slow if len(slow & lit) <= MOST_SLOW_SHARE * len(lit) else slow - lit,
+            broken=end.broken ^ links if links else end.broken,
             spent=_changed(end.spent, [], [each.leaving for each in totals]),
             adders=end.adders if adders == end.adders else adders,
         )

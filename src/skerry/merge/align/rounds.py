@@ -198,12 +198,13 @@ class Rounds:
             await self._setting.member.look_for_copy()
 
     def _tree(self, guests: frozenset[int], round: int, slice: int, slices: int) -> Tree:
-        return Tree(self._topology, guests, self.log.end.slow, round, slice, slices, self._size.fan_in)
+        end = self.log.end
+        return Tree(self._topology, guests, end.slow, round, slice, slices, self._size.fan_in, end.broken)
 
     def _dial_ahead(self, guests: frozenset[int], round: int) -> None:
         """A site that takes an absent one's seat sends to a stranger, and a handshake would hold up the whole turn."""
         context, slices = self._context, self._size.slices
-        if len(self._topology.cells) == 1 or not guests:
+        if len(self._topology.cells) == 1 or not (guests or self.log.end.broken):
             return
         for slice in range(slices):
             parent = next(self._tree(guests, round, slice, slices).ancestors(context.me), None)
@@ -237,6 +238,7 @@ class Rounds:
             coming=sum(each.coming for each in addends),
             results=_tallied([result for each in addends for result in each.results]),
             affords=min((each.affords for each in addends if each.affords is not None), default=None),
+            links=sum((each.links for each in addends), ()),
         )
 
     async def _add_payloads(self, payloads: list[bytes], is_total: bool) -> bytes:
@@ -252,6 +254,7 @@ class Rounds:
 
     def _finish(self, end: Position, guests: frozenset[int], whole: Addend) -> Total:
         left, must_wait = verdict(self.turn, end, whole)
+        heard = {*whole.adders, *whole.idle}  # a link to any other site may be silent because that site is
         return Total(
             whole.payload,
             end.lineage,
@@ -263,6 +266,7 @@ class Rounds:
             slow=whole.slow,
             must_wait=must_wait,
             baton=self._setting.next_baton(end, whole) if end.progress >= 1 and not must_wait else None,
+            links=tuple(filter(heard.issuperset, whole.links)),
         )
 
     async def _ask(self, peer: int, request: Addend | PollTotal) -> AlignReply | None:

@@ -7,12 +7,16 @@ Seats and cells rotate from round to round, which evens out the bytes.
 A site that cannot reach its parent turns to its next ancestor, and then to the members of the root's cell and the other
 heads by turns. Each of those ranks above the site, so no choice of parents makes a cycle. A site that reaches none of
 them is the root.
+
+Finding that out takes a timeout, and the new parent does not expect the site. So where the log lists the link to a
+parent as broken, the tree itself gives the site another that ranks above it, and that one waits for it.
 """
 
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Collection, Container, Iterator
 from itertools import chain, takewhile, zip_longest
 
 from skerry.fleet.cells import Topology, rotated
+from skerry.formats.align_messages import Link
 
 SUBSTITUTES = 4
 MOST_EXTRA, SITES_AN_EXTRA = 3, 10  # children of a root, which it serves while its relays are busy with theirs
@@ -30,24 +34,30 @@ class Tree:
         slice: int,
         slices: int,
         fan_in: int,
+        broken: Collection[Link] = (),
     ) -> None:
         self._topology, self._guests, self._slow, self._fan_in = topology, guests, slow, fan_in
         self._seat = (round + slice * topology.columns // slices) % topology.columns
         self._round, self._slice, self._slices = round, slice, slices
         self._orders: dict[int, list[int]] = {}
+        self._apart: dict[int, set[int]] = {}
+        for site, other in (*broken, *map(reversed, broken)):
+            if site not in guests and other not in guests:
+                self._apart.setdefault(site, set()).add(other)
         cells = [topology.cells[cell] for cell in rotated(range(len(topology.cells)), round + slice)]
         seated = [cell[self._seat] for cell in cells]
         self._heads = [site for site in seated if site not in guests and site not in slow] if len(cells) > 1 else []
         self._heads += [head for site in seated if site not in self._heads for head in self._order(site)[:1]]
+        self._adopters = {site: other for site in sorted(self._apart) if (other := self._adopter(site)) is not None}
 
     def ancestors(self, site: int) -> Iterator[int]:
         """From the site's parent up to the root."""
-        order = self._order(site)
-        if site in self._guests:
-            yield from order[:1]
-        else:
-            yield from self._above(order, order.index(site))
-        yield from self._above(self._heads, self._heads.index(order[0])) if order else self._heads[:1]
+        for planned in self._planned_ancestors(site):
+            if site in self._adopters:
+                yield self._adopters[site]
+                yield from self.ancestors(self._adopters[site])
+                return
+            yield (site := planned)
 
     def parent(self, site: int, is_usable: Callable[[int], bool]) -> int | None:
         return next(filter(is_usable, self.candidates(site)), None)
@@ -55,9 +65,7 @@ class Tree:
     def candidates(self, site: int) -> Iterator[int]:
         """The sites to which this one may send, best first. One may come twice."""
         yield from self.ancestors(site)
-        first = chain.from_iterable(zip_longest(self._order(self._heads[0]), self._heads))
-        rest = (member for head in self._heads[1:] for member in self._order(head))
-        yield from (other for other in takewhile(lambda other: other != site, chain(first, rest)) if other is not None)
+        yield from self._ranking_above(site)
 
     def below(self, site: int, is_usable: Callable[[int], bool]) -> Iterator[int]:
         """The sites that send to this one, and those that it passes over to reach their children."""
@@ -80,7 +88,33 @@ class Tree:
     def _children(self, site: int) -> list[int]:
         order = self._order(site)
         children = self._under(order, order.index(site))
-        return children + self._under(self._heads, self._heads.index(site)) if site == order[0] else children
+        children += self._under(self._heads, self._heads.index(site)) if site == order[0] else []
+        adopted = [child for child, adopter in self._adopters.items() if adopter == site]
+        return [child for child in children if child not in self._adopters] + adopted
+
+    def _planned_ancestors(self, site: int) -> Iterator[int]:
+        order = self._order(site)
+        if site in self._guests:
+            yield from order[:1]
+        else:
+            yield from self._above(order, order.index(site))
+        yield from self._above(self._heads, self._heads.index(order[0])) if order else self._heads[:1]
+
+    def _ranking_above(self, site: int) -> Iterator[int]:
+        first = chain.from_iterable(zip_longest(self._order(self._heads[0]), self._heads))
+        rest = (member for head in self._heads[1:] for member in self._order(head))
+        yield from (other for other in takewhile(lambda other: other != site, chain(first, rest)) if other is not None)
+
+    def _adopter(self, site: int) -> int | None:
+        """Neighbours take the site in by turns. Those with broken links come first, as they relay less than others."""
+        apart, order = self._apart[site], self._order(site)
+        if next(self._planned_ancestors(site), None) not in apart:
+            return None
+        heap = self._heads if site == order[0] else order
+        near = [other for other in heap[: heap.index(site)] if other not in apart and other not in self._slow]
+        near = [other for other in near if other in self._apart] or near
+        others = (other for other in self._ranking_above(site) if other not in apart)
+        return near[(self._round + self._slice) % len(near)] if near else next(others, None)
 
     def _above(self, heap: list[int], place: int) -> Iterator[int]:
         while place:
@@ -97,7 +131,10 @@ class Tree:
         if cell not in self._orders:
             members = [member for member in self._topology.cells[cell] if member not in self._guests]
             slow = [member for member in members if member in self._slow]
-            self._orders[cell] = self._arranged(cell, [member for member in members if member not in slow]) + slow
+            relays = self._arranged(cell, [member for member in members if member not in slow])
+            if relays and relays[0] in self._apart:  # those that cannot reach the head need others above them
+                relays.sort(key=self._apart[relays[0]].__contains__)
+            self._orders[cell] = relays + slow
         return self._orders[cell]
 
     def _arranged(self, cell: int, relays: list[int]) -> list[int]:
