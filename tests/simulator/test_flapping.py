@@ -37,3 +37,15 @@ def test_short_absences_of_a_member_that_is_heard_in_between_do_not_add_up():
             heal()
             fleet.run_for(0.3 * fleet.plan.merge.grace_s)
         assert contributors(fleet) == set(range(5))
+
+
+def test_a_dead_member_is_excluded_while_one_that_the_quorum_needs_keeps_restarting():
+    with with_long_grace(4) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        trouble.crash(0, power_loss=True)
+        for _ in range(10):
+            fleet.run_for(0.5 * fleet.plan.merge.grace_s)
+            restart = trouble.crash(1, power_loss=True)
+            fleet.run_for(0.3 * fleet.plan.merge.grace_s)
+            restart()
+        assert {event.fields["of"] for event in exclusions(fleet)} == {"site-0"}

@@ -1,7 +1,5 @@
 """Stories that still end badly. The README lists each under "Known issues"."""
 
-import asyncio
-
 import pytest
 
 from simulator.broken import Broken
@@ -9,11 +7,8 @@ from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.network import Link
 from simulator.plans import HOUR_S, Setting
-from simulator.stand_ins import StandInLearner
 from tests.simulator.telling import DAY_S, contributors, run_to, status, story
-from tests.simulator.test_flapping import exclusions, with_long_grace
 from tests.simulator.test_running_low import SMALL, spend
-from tests.simulator.turns import PASSES, aligning, has_all_passes, run_to_pass
 
 
 def known(reason, raises=AssertionError):
@@ -105,37 +100,6 @@ def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_
         assert sum(received) + fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].stated_budget_bytes
 
 
-@known("a daemon cannot see a loop that has not joined, and waits three minutes for it")
-def test_loops_that_take_five_minutes_to_join_after_a_power_cut_forfeit_nothing(monkeypatch):
-    async def unseen(learner, delay_s, start=StandInLearner.start_trainer):
-        learner.is_trainer_starting = False
-        await start(learner, delay_s)
-
-    monkeypatch.setattr(StandInLearner, "start_trainer", unseen)
-    with aligning(4) as (fleet, trouble):
-        run_to_pass(fleet, PASSES - 1)
-        for machine in fleet.machines:
-            machine.trainer_start_s = 300
-        for start in [trouble.crash(site, power_loss=True) for site in range(4)]:
-            start()
-        contributors(fleet)
-        assert fleet.finals[0].manifest.corrections
-        assert has_all_passes(fleet, but=1)
-
-
-@known("a restart forgets for how long the dead member has been silent")
-def test_a_dead_member_is_excluded_while_one_that_the_quorum_needs_keeps_restarting():
-    with with_long_grace(4) as (fleet, trouble):
-        run_to(fleet, "cutoff")
-        trouble.crash(0, power_loss=True)
-        for _ in range(10):
-            fleet.run_for(0.5 * fleet.plan.merge.grace_s)
-            restart = trouble.crash(1, power_loss=True)
-            fleet.run_for(0.3 * fleet.plan.merge.grace_s)
-            restart()
-        assert {event.fields["of"] for event in exclusions(fleet)} == {"site-0"}
-
-
 @known("the others get the average late")
 def test_a_downlink_at_a_tenth_of_its_rate_does_not_make_three_other_sites_miss_the_deadline():
     with story(4) as (fleet, trouble):
@@ -144,15 +108,3 @@ def test_a_downlink_at_a_tenth_of_its_rate_does_not_make_three_other_sites_miss_
         fleet.machines[0].link.down_bytes_s /= 10
         fleet.run_for(fleet.plan.duration_s - fleet.now_s)
         assert {final.site for final in fleet.finals} >= {1, 2, 3}
-
-
-@known("its cell has left by the time that it asks to prepay a whole download")
-def test_a_site_that_finishes_half_a_minute_after_its_cell_can_serve_the_result_alone(monkeypatch):
-    async def late(learner, state, manifest, publish=StandInLearner.publish):
-        await asyncio.sleep(30 if learner._site == 0 else 0)
-        await publish(learner, state, manifest)
-
-    monkeypatch.setattr(StandInLearner, "publish", late)
-    with story(4, passes=None, linger_s=600, **SMALL) as (fleet, _):
-        run_to(fleet, "exited", site=0)
-        assert fleet.events("prepaid", 0)[-1].fields["bytes"] >= fleet.plan.budget.seal_bytes

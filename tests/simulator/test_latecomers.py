@@ -163,3 +163,19 @@ def test_a_neighbour_that_dies_unnoticed_as_the_seal_begins_is_provided_for():
         restart()
         run_to(fleet, "finished", site=0)
         assert fleet.finals[-1].manifest.corrections
+
+
+@pytest.mark.parametrize("backed_up", ["cutoff", "sealing"])
+@pytest.mark.parametrize("first", ["rolled back", "finished"])
+def test_a_site_that_is_rolled_back_after_all_have_left_gets_the_result_from_one_of_another_cell(backed_up, first):
+    with story(8, cell_size=4, passes=16, linger_s=120) as (fleet, _):
+        run_to(fleet, backed_up, site=0)
+        backed_up_s, machine = fleet.now_s, fleet.machines[0]
+        assert fleet.run_until(lambda: len(fleet.events("exited")) == 8, within_s=DAY_S)
+        machine.control_db, machine.piece_db = (db.as_of(backed_up_s) for db in (machine.control_db, machine.piece_db))
+        machine.final, server = None, fleet.machines[fleet.topology.neighbours(0)[-1]]
+        starts = [(machine, HOUR_S), (server, 0)] if first == "rolled back" else [(server, 30), (machine, 0)]
+        for each, wait_s in starts:
+            fleet.start(each)
+            fleet.run_for(wait_s)
+        assert fleet.run_until(lambda: len(fleet.events("finished", 0)) == 2, within_s=HOUR_S)

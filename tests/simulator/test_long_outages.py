@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from simulator.plans import HOUR_S
+from simulator.stand_ins import StandInLearner
+from skerry.merge.align.rounds import Rounds
 from skerry.merge.align.trainer_port import TrainerPort
 from tests.simulator.telling import DAY_S, contributors, run_to
 from tests.simulator.turns import PASSES, align_of, aligning, has_all_passes, heard, run_to_pass, run_to_turn, sealed
@@ -92,3 +94,39 @@ def test_trainers_that_read_their_data_for_long_after_a_power_cut_forfeit_nothin
         outage(fleet, trouble, "power", range(4))
         assert has_all_passes(fleet, but=1)
         assert len(sealed(fleet).shaped_by) == 4
+
+
+def test_loops_that_take_five_minutes_to_join_after_a_power_cut_forfeit_nothing(monkeypatch):
+    async def unseen(learner, delay_s, start=StandInLearner.start_trainer):
+        learner.is_trainer_starting = False
+        await start(learner, delay_s)
+
+    monkeypatch.setattr(StandInLearner, "start_trainer", unseen)
+    with aligning(4) as (fleet, trouble):
+        run_to_pass(fleet, PASSES - 1)
+        for machine in fleet.machines:
+            machine.trainer_start_s = 300
+        for start in [trouble.crash(site, power_loss=True) for site in range(4)]:
+            start()
+        contributors(fleet)
+        assert fleet.finals[0].manifest.corrections
+        assert has_all_passes(fleet, but=1)
+
+
+def test_a_pause_does_not_count_towards_giving_up_on_a_turn_that_stands_still(monkeypatch):
+    async def held(rounds, names, sums, contribute=Rounds._contribute):
+        while is_held:
+            await asyncio.sleep(1)
+        await contribute(rounds, names, sums)
+
+    is_held = False
+    monkeypatch.setattr(Rounds, "_contribute", held)
+    with aligning(4) as (fleet, trouble):
+        run_to_pass(fleet, 5)
+        is_held = True
+        while not all(align_of(fleet, site)._watch._standstill for site in range(4)):
+            fleet.run_for(1)
+            assert not fleet.events("aligned")
+        outage(fleet, trouble, "pause", range(4))
+        is_held = False
+        assert has_all_passes(fleet, but=1)

@@ -1,11 +1,13 @@
 """What a finished site sets aside, so that it can serve the result alone."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from simulator.faults import Trouble
 from simulator.fleet import simulate
 from simulator.plans import HOUR_S, Setting
-from simulator.stand_ins import SizeOnlyCodec
+from simulator.stand_ins import SizeOnlyCodec, StandInLearner
 from skerry.budget.meter import Purpose
 from tests.simulator.telling import DAY_S, run_to, story
 from tests.simulator.test_running_low import SMALL
@@ -42,3 +44,14 @@ def test_aligning_leaves_a_lone_site_the_bytes_for_a_sum_that_uneven_weights_hav
             trouble.crash(site)
         return_late()
         assert fleet.run_until(lambda: fleet.events("finished", 4), within_s=HOUR_S)
+
+
+def test_a_site_that_finishes_half_a_minute_after_its_cell_can_serve_the_result_alone(monkeypatch):
+    async def late(learner, state, manifest, publish=StandInLearner.publish):
+        await asyncio.sleep(30 if learner._site == 0 else 0)
+        await publish(learner, state, manifest)
+
+    monkeypatch.setattr(StandInLearner, "publish", late)
+    with story(4, passes=None, linger_s=600, **SMALL) as (fleet, _):
+        run_to(fleet, "exited", site=0)
+        assert fleet.events("prepaid", 0)[-1].fields["bytes"] >= fleet.plan.budget.seal_bytes

@@ -4,7 +4,8 @@ A site with an empty or old disk cannot know that its budget is spent until a me
 neighbours first would cost a handshake each, in every such incarnation. So it asks one member at a time, and calls
 nobody else until one has answered. It starts with the next seat, which is also the first to hear of each tranche.
 
-If the whole cell stays silent, it may have finished and gone. The site may then ask other cells for the result.
+If the whole cell stays silent, it may have finished and gone. The site may then ask other cells for the result. It
+waits only one turn of its members for that, if it has the result itself or a neighbour says that it has.
 """
 
 import itertools
@@ -46,9 +47,20 @@ class FirstContact:
             self._asking.add(member)
             context.tasks.spawn(self._ask(member, incarnation))
             await until(lambda: self._memory or not self._asking, self._changed, timeout_s=context.patience_s / 2)
+            if turn == len(self._others) - 1:
+                context.tasks.spawn(self._turn_to_others())
             if turn >= len(self._others) - 1:
                 await until(self._has_news, self._changed, timeout_s=pauses.delay_s())
         return self._memory
+
+    async def _turn_to_others(self) -> None:
+        """A pull from a member must be able to fail, or it would never go to the neighbour that has the result."""
+        peers = self._context.peers
+        await until(lambda: peers.sealed or peers.standing.sealed, peers.changed)
+        if not self._memory:  # or the meter is about to be corrected
+            peers.may_call_others.set()
+            if not peers.standing.sealed:
+                peers.may_call_members.set()
 
     def _next_caller(self) -> int | None:
         return next((peer for peer, called_back in self._callers.items() if not called_back), None)

@@ -3,11 +3,13 @@
 A site with the model stays for the plan's `linger_s`. Unless the user chose that time, it then stays until each of its
 neighbours has said that it knows the result too. A neighbour that never returns keeps the site there until it is
 stopped, which costs only probes at ever longer intervals. Who has been told is on disk, so that survives a reboot.
+
+The first member to leave gives notice, so that the others can have their bytes recorded while there is a quorum.
 """
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -20,6 +22,7 @@ from skerry.waiting import change, now, race, until
 
 KEY = "told"
 QUIET_PATIENCES = 4  # a site stays this long after it last served a piece or heard that a neighbour was told
+NOTICE_PATIENCES = 2  # one for the notice to arrive, and one for a poll
 
 
 class Linger:
@@ -33,22 +36,21 @@ class Linger:
         untold = self._context.names(self._untold())
         return (Waiting(self._stays_for, untold),) if self._stays_for and untold else ()
 
-    async def with_model(self, last_served_at: Callable[[], float], provide: Callable[[], Awaitable[bool]]) -> None:
-        """`provide` comes before leaving, and says whether it needed the cell. The others then need this site too."""
+    async def with_model(self, last_served_at: Callable[[], float]) -> None:
         context, merge = self._context, self._context.plan.merge
 
         async def stay() -> None:
+            await context.peers.may_call_others.wait()  # or they would not know that it is there
             await asyncio.sleep(merge.linger_s)
-            has_provided = False
             while True:
                 if merge.stays_until_told:
                     await self._until_all_told("latecomers, to tell them the result", timeout_s=None)
-                if not has_provided and await provide():
-                    self._news_at = now()
-                has_provided = True
-                if now() - max(last_served_at(), self._news_at) >= QUIET_PATIENCES * context.patience_s:
+                if not context.peers.standing.leaving:
+                    await self._give_notice()
+                elif now() - max(last_served_at(), self._news_at) >= QUIET_PATIENCES * context.patience_s:
                     return
-                await asyncio.sleep(context.patience_s)
+                else:
+                    await asyncio.sleep(context.patience_s)
 
         await race(stay(), self._keep_list(), self._keep_telling())
 
@@ -62,6 +64,12 @@ class Linger:
             await self._until_all_told("latecomers, to tell them that nobody contributed", timeout_s)
 
         await race(stay(), self._keep_list(), self._keep_telling())
+
+    async def _give_notice(self) -> None:
+        context, peers = self._context, self._context.peers
+        fellows = [] if peers.is_cell_leaving else [site for site in context.members if site != context.me]
+        peers.share_standing(msgspec.structs.replace(peers.standing, leaving=True), Purpose.UPKEEP, fellows)
+        await asyncio.sleep(NOTICE_PATIENCES * context.patience_s)
 
     async def _until_all_told(self, what: str, timeout_s: float | None) -> None:
         self._stays_for = what

@@ -59,6 +59,7 @@ class Site:
             self._member,
             self.clock,
             host.piece_db,
+            host.control_db,
             host.learner,
             host.offload,
             self._order.quick,
@@ -144,14 +145,14 @@ class Site:
         self.finished.set()
         self._host.emit("finished", model_digest=self.manifest.model_digest, outcome=self.status().outcome)
         self.account.report()
-        await self._linger.with_model(self._merge.last_served_at, self._provide_for_a_return)
+        await self._linger.with_model(self._merge.last_served_at)
 
     async def _provide_for_latecomers(self) -> None:
         """A lost disk forfeits what is prepaid, so a site that has just restarted first waits to see that it lasts."""
-        has_restarted = self.peers.standing.late or not self._commit.begun.is_set()
-        if has_restarted and not self.account.ledger.prepaid:
-            await asyncio.sleep(self.plan.merge.grace_s)
         plan, peers, neighbours = self.plan, self.peers, set(self._context.topology.neighbours(self.index))
+        has_restarted = peers.standing.late or not self._commit.begun.is_set()
+        if has_restarted and not self.account.ledger.prepaid:
+            await until(lambda: peers.is_cell_leaving, peers.changed, timeout_s=plan.merge.grace_s)
         download_bytes = self._download_bytes
         is_needed = not all(peer in peers.averaged and peers.is_up(peer) for peer in neighbours)
         await self._prepaid.pay(download_bytes, 0 if is_needed else OWN_MARGINS * plan.budget.margin_bytes)
@@ -160,13 +161,9 @@ class Site:
             all_have_it = await until(lambda: neighbours.issubset(peers.sealed), peers.changed, timeout_s=patience_s)
             if not all_have_it and self._context.reaches_quorum():
                 await self._prepaid.top_up(download_bytes, patience_s)
-
-    async def _provide_for_a_return(self) -> bool:
-        """Once the fleet has left, one site that is started again must serve the result alone."""
-        if not 0 < self.account.ledger.prepaid < self._download_bytes or not self._context.reaches_quorum():
-            return False
-        await self._prepaid.top_up(self._download_bytes, self._context.patience_s)
-        return True
+        await until(lambda: peers.is_cell_leaving, peers.changed)
+        if 0 < self.account.ledger.prepaid < download_bytes and self._context.reaches_quorum():
+            await self._prepaid.top_up(download_bytes, self._context.patience_s)  # to serve alone after a restart
 
     @property
     def _download_bytes(self) -> int:

@@ -75,6 +75,7 @@ class Standing(Message, frozen=True):
     has_order: bool = False  # to finish early
     sealed: bool = False  # it has the final model too
     silent: tuple[Count, ...] = ()  # the few members of its cell that it cannot reach, which other cells need not try
+    leaving: bool = False  # its cell may soon have no quorum
 
 
 class Hello(Message, frozen=True, tag=0):

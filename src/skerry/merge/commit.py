@@ -21,6 +21,7 @@ from skerry.merge.serve import Server
 from skerry.merge.spread import Spread
 from skerry.merge.store import Store
 from skerry.merge.sum import Sum
+from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
 from skerry.waiting import change, now, race, until
 
@@ -35,6 +36,7 @@ class Commit:
         member: Member,
         clock: RunClock,
         piece_store: PieceStore,
+        control_db: Disk,
         codec: Codec,
         learner: Learner,
         offload: Offload,
@@ -43,7 +45,7 @@ class Commit:
         self._voter, self._member, self._clock, self._piece_store = voter, member, clock, piece_store
         self.copies = Copies(context, piece_store, voter, offload)
         self.store = Store(context, piece_store, voter, member, self.copies, learner, codec, offload)
-        self.decide = Decide(context, voter, member, self.copies, self.store.is_stuck)
+        self.decide = Decide(context, voter, member, self.copies, control_db, self.store.is_stuck)
         self.sum = Sum(context, piece_store, self.copies, codec, offload)
         self.spread = Spread(context, piece_store, self.decide, self.sum)
         self.server = Server(context, piece_store, voter, self.copies, self._fetcher, self.decide.learn_from)

@@ -5,7 +5,7 @@ majority of its cell each find it overdue on their own timers, which start at th
 quorum. So no one member's wrong clock or broken link excludes anybody.
 
 The end of an outage begins the grace period anew, and a member that flaps would do that for ever. So a site is also
-overdue once it has been unheard for two grace periods in all.
+overdue once it has been unheard for two grace periods in all. That count is on disk, so it outlasts a restart.
 
 There are two deadlines for storing. The first is the last moment at which the rest can still finish on time. It binds
 only a site that says itself that the fault is its own. The second leaves a sound site time to replace failed keepers.
@@ -15,6 +15,9 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
@@ -25,8 +28,10 @@ from skerry.formats.manifest import Decision, Exclusion, Record
 from skerry.formats.messages import AskOpinion, Opinion
 from skerry.merge.keeping.copies import Copies
 from skerry.net.health import Pace
-from skerry.waiting import Signal, now, race, until
+from skerry.storage.disk import Disk
+from skerry.waiting import Signal, change, now, race, until
 
+KEY = "unheard"
 TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
 MOST_GRACES = 2
@@ -37,10 +42,16 @@ OWN_FAULT_FACTOR = 2  # the same, for the first deadline
 
 class Decide:
     def __init__(
-        self, context: Context, voter: Voter, member: Member, copies: Copies, is_stuck: Callable[[], bool]
+        self,
+        context: Context,
+        voter: Voter,
+        member: Member,
+        copies: Copies,
+        control_db: Disk,
+        is_stuck: Callable[[], bool],
     ) -> None:
         """`is_stuck` says whether this site has failed to get its contribution onto its disk."""
-        self._is_stuck = is_stuck
+        self._control_db, self._is_stuck = control_db, is_stuck
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._began_at = self._ticked_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
@@ -67,6 +78,7 @@ class Decide:
         """Counts ticks instead of reading a clock, so that time spent paused counts for nothing."""
         context, merge = self._context, self._context.plan.merge
         self._began_at = self._ticked_at = now()
+        context.tasks.spawn(self._remember_silence())
         while undecided := self.undecided():
             if not context.reaches_quorum():
                 self._waited_s = 0
@@ -185,6 +197,18 @@ class Decide:
                 self._unheard_s.pop(site, None)
             elif self._context.reaches_quorum() and (site in self._unheard_s or not peers.is_up(site)):
                 self._unheard_s[site] = self._unheard_s.get(site, 0.0) + tick_s
+
+    async def _remember_silence(self) -> None:
+        (stored,), heard_at = await self._control_db.get([KEY]), self._context.peers.heard_at
+        saved = msgspec.msgpack.decode(stored, type=dict[int, float]) if stored else {}
+        self._unheard_s |= {site: saved[site] for site in saved if heard_at(site, -math.inf) == -math.inf}
+        while True:
+            if self._unheard_s == saved:
+                await change(self._ticked)
+                continue
+            saved = dict(self._unheard_s)
+            with suppress(OSError):  # a restart would then only delay an exclusion
+                await self._control_db.put({KEY: msgspec.msgpack.encode(saved)})
 
     def _why_overdue(self, site: int) -> str | None:
         silent_s = min(self._waited_s, now() - self._context.health.down_since.get(site, now()))

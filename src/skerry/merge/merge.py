@@ -40,7 +40,8 @@ class Merge:
         voter: Voter,
         member: Member,
         clock: RunClock,
-        disk: Disk,
+        piece_db: Disk,
+        control_db: Disk,
         learner: Learner,
         offload: Offload,
         quick: asyncio.Event,
@@ -48,8 +49,8 @@ class Merge:
         """`quick` is set by an order to close aligning."""
         self._context, self._member, self._quick = context, member, quick
         self._learner, self._offload, self._codec = learner, offload, Codec.of(context.plan)
-        self._store = store = PieceStore(context, disk)
-        self.commit = Commit(context, voter, member, clock, store, self._codec, learner, offload)
+        self._store = store = PieceStore(context, piece_db)
+        self.commit = Commit(context, voter, member, clock, store, control_db, self._codec, learner, offload)
         self.chunks = chunks = Chunks(context, store, offload)
         schedule = context.plan.align
         self.align = Align(context, schedule, store, chunks, learner, offload, member) if schedule else None

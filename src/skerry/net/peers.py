@@ -76,6 +76,7 @@ class Peers:
         self.averaged: list[int] = []
         self.sealed: list[int] = []
         self.short: set[int] = set()
+        self.is_cell_leaving = False
         self.standings: dict[int, Standing] = {}  # the latest of each peer
         self.standing = Standing(slow=me in slow)  # our own
         self.changed = Signal()
@@ -160,7 +161,9 @@ class Peers:
 
     def share_standing(self, standing: Standing, purpose: Purpose, peers: Iterable[int] | None = None) -> None:
         """Trade standings with those of the peers that are up; by default, of all neighbours."""
-        self.standing = standing
+        had_sealed, self.standing = self.standing.sealed, standing
+        if standing.sealed != had_sealed:
+            self.changed.fire()
         self.note(self._me, msgspec.structs.replace(standing, averaged=False, sealed=False))
         for peer in filter(self.is_up, self._neighbours if peers is None else peers):
             self._tasks.spawn(self._hello(peer, purpose))
@@ -180,6 +183,8 @@ class Peers:
         if standing.short != (peer in self.short):
             self.short ^= {peer}
             news = True
+        if standing.leaving and peer in self._members and not self.is_cell_leaving:
+            self.is_cell_leaving = news = True
         for done, is_done in (self.averaged, standing.averaged), (self.sealed, standing.sealed):
             if is_done != (peer in done):
                 (done.append if is_done else done.remove)(peer)

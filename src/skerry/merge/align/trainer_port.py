@@ -7,6 +7,7 @@ The daemon relays whether or not it has a trainer.
 A trainer's silence counts only while it owes an answer and the site runs, so no outage makes it seem gone.
 """
 
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -110,6 +111,7 @@ class TrainerPort:
         self._offer = Offer()
         self.awake_s = AwakeClock(TICK_S)
         self._stirred_at: float | None = None  # by that clock
+        self._has_met, self._expected_until = False, -math.inf
         self._exchanges = 0  # that are open, so the trainer waits for the daemon
         self._has_given_up = False  # on this turn
         self._question: Score | None = None
@@ -122,6 +124,10 @@ class TrainerPort:
     def report(self) -> TurnReport | None:
         """Of the turn under way."""
         return self._offer.report if self._work and self._offer.tag == self._work.tag else None
+
+    def expect(self, within_s: float) -> None:
+        """The site has had a trainer. After a restart, a program with its own loop is unseen until it joins."""
+        self._expected_until = self.awake_s() + within_s
 
     def give(self, work: Work | None) -> None:
         self._work, self._has_given_up = work, False
@@ -148,6 +154,7 @@ class TrainerPort:
             self._stirred_at = came_at
         if work:
             work.furthest = max(work.furthest, passes)
+        self._has_met = True
         self._exchanges += 1
         try:
             return await self._answer(offer)
@@ -201,6 +208,8 @@ class TrainerPort:
         if trainer.is_trainer_lost or self._has_given_up:
             return False
         if self._exchanges or self._stirred_at is None or (trainer.is_trainer_starting and not keeps_failing):
+            return True
+        if not (self._has_met or trainer.may_align) and self.awake_s() < self._expected_until:
             return True
         return self.awake_s() < self._stirred_at + self._starting_s * (ATTACHED_PATIENCE if trainer.may_align else 1)
 
