@@ -194,7 +194,7 @@ class StandInLearner:
     def _trained(self, steps: int) -> Trained:
         return Trained(weights_after(self._layout, self._site, steps), weight_of(self._site), steps, 250.0)
 
-    async def peers_met(self) -> dict[int, int]:
+    async def peers_met(self) -> dict[int, float]:
         return {}
 
     async def initial(self) -> State:

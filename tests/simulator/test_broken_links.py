@@ -38,3 +38,13 @@ def test_the_trees_use_a_link_again_once_it_is_mended_and_list_none_for_a_dead_s
         heal()
         run_to_pass(fleet, 90)
         assert not log_of(fleet, 0).end.broken
+
+
+def test_a_link_that_was_slow_in_the_commit_does_not_make_a_relay_of_one_that_still_crawls():
+    with aligning(6, passes=16) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        heal = trouble.slow_down(0, 0.03)
+        fleet.machines[1].incarnation.ask(lambda site: site.peers.hand_off_work())
+        run_to_pass(fleet, 2, site=2)
+        assert log_of(fleet, 2).end.slow == {0}
+        heal()

@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulator.orders import give_order
 from simulator.stand_ins import StandInLearner
 from skerry.merge.learner import NothingToContribute
 from skerry.merge.seal.proposer import UNCOVERED
@@ -38,4 +39,19 @@ def test_the_gain_must_cover_an_excluded_site_that_has_shaped_the_average(monkey
         heal()
         assert 0 not in contributors(fleet)
         manifest = fleet.finals[5].manifest
+        assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+
+
+@pytest.mark.parametrize(("met_share", "ships"), [(0.19, False), (0.01, True)])
+def test_after_an_early_finish_an_excluded_site_counts_by_the_training_that_took_place(monkeypatch, met_share, ships):
+    async def peers_met(self):
+        return {0: 500 * met_share**2}
+
+    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    with aligning(5, linger_s=600) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.7
+        trouble.crash(0)
+        give_order(fleet, 1, 0.2 * fleet.plan.cutoff_s)
+        assert 0 not in contributors(fleet)
+        manifest = fleet.finals[0].manifest
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)

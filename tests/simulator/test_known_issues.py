@@ -98,13 +98,3 @@ def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_
             trouble.crash(0, disk="empty")()
             fleet.run_for(600)
         assert sum(received) + fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].stated_budget_bytes
-
-
-@known("the others get the average late")
-def test_a_downlink_at_a_tenth_of_its_rate_does_not_make_three_other_sites_miss_the_deadline():
-    with story(4) as (fleet, trouble):
-        run_to(fleet, "cutoff")
-        trouble.harmed.add(0)
-        fleet.machines[0].link.down_bytes_s /= 10
-        fleet.run_for(fleet.plan.duration_s - fleet.now_s)
-        assert {final.site for final in fleet.finals} >= {1, 2, 3}

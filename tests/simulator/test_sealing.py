@@ -193,6 +193,19 @@ def test_bytes_that_no_trainer_scores_do_not_ship(quick):
         assert (sealing_s(fleet) < 300) == quick
 
 
+@pytest.mark.parametrize(("start_s", "sealed"), [(300, [1000]), (DAY_S, [])])
+def test_an_order_that_came_in_aligning_leaves_trainers_ten_minutes_to_start_and_score(start_s, sealed):
+    with sealing(4, duration_s=4 * HOUR_S) as (fleet, trouble):
+        until_all(fleet, "averaged")
+        give_order(fleet, 0, fleet.cutoff_s, quick=True)
+        until_all(fleet, "sealing")
+        for machine in fleet.machines:
+            machine.trainer_start_s = start_s
+        restart(trouble, range(4))
+        assert sealed_passes(fleet) == sealed
+        assert sealing_s(fleet) < 2 * LEAST_TRAINERS_S < fleet.plan.align.duration_s
+
+
 @pytest.mark.parametrize(("lost", "sealed", "reason"), [(1, [1000], None), (9, [], UNSCORED), (12, [], UNSCORED)])
 def test_nobody_waits_for_trainers_that_are_known_to_be_lost(lost, sealed, reason):
     with sealing() as (fleet, _):

@@ -59,3 +59,12 @@ def test_two_last_holders_in_one_cell_send_each_other_their_copies(passes):
         for site in fleet.topology.keepers(last)[:2]:
             trouble.crash(site, power_loss=True)
         assert contributors(fleet) == set(range(8))
+
+
+def test_a_downlink_at_a_tenth_of_its_rate_does_not_make_three_other_sites_miss_the_deadline():
+    with story(4) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        trouble.harmed.add(0)
+        fleet.machines[0].link.down_bytes_s /= 10
+        fleet.run_for(fleet.plan.duration_s - fleet.now_s)
+        assert {final.site for final in fleet.finals} >= {1, 2, 3}

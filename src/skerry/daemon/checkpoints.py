@@ -52,7 +52,7 @@ class Label(Struct, frozen=True, kw_only=True):
     behind: bool  # the site had not yet caught up with its peers' model
     correction: Correction | None = None  # which the weights include
     refused: str | None = None  # why the weights must not be shared: the site's readings are far from the fleet's
-    met: dict[int, int] = {}  # by peer: the weight with which it has shaped these weights through gossip
+    met: dict[int, float] = {}  # by peer: the weight that gossip would give it here, by the planned cutoff
     version: int = CHECKPOINT_VERSION
 
 

@@ -70,7 +70,7 @@ class FolderLearner:
                 return self._trained(last)
         return None
 
-    async def peers_met(self) -> dict[int, int]:
+    async def peers_met(self) -> dict[int, float]:
         with suppress(OSError):
             if last := await asyncio.to_thread(self._read_last, gives_up=True):
                 return last.label.met

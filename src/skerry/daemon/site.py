@@ -184,7 +184,7 @@ class Site:
                 return
             if self._context.reaches_quorum() and not any(item.sites for item in self._commit.out_of_reach()):
                 able_at = now()
-            if not self._commit.sum.is_behind_most():
+            if not (self._commit.sum.is_behind_most() or self._commit.copies.is_behind_most()):
                 abreast_at = now()
             if (
                 self._commit.has_disk_failed()

@@ -48,8 +48,11 @@ class Learner(Protocol):
     async def checkpoint(self, steps: int) -> Trained | None:
         """What the site froze after so many steps, if it still has that."""
 
-    async def peers_met(self) -> dict[int, int]:
-        """The weight with which each has shaped the site's model through gossip, as far as its disk says."""
+    async def peers_met(self) -> dict[int, float]:
+        """The weight with which each has shaped the site's model through gossip, as far as its disk says.
+
+        That is its rows, times the square of the share of the planned training after which it was last met.
+        """
 
     async def initial(self) -> State:
         """The weights that every site started from."""

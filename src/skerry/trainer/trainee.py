@@ -78,7 +78,7 @@ class Trainee:
         self.habits: Stateful | None = None  # what has been seen of the user's loop
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
-        self._met: dict[int, int] = {}
+        self._met: dict[int, float] = {}
         self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
         self._reset()
 
@@ -244,7 +244,7 @@ class Trainee:
     def _meet(self, number: int, peer_rows: float) -> None:
         """A peer that is last met early has given little, and later steps wear that away."""
         if (peer := partner(self._plan, number, self._profile.site)) is not None:
-            self._met[peer] = round(peer_rows * round_progress(self._plan.gossip, number) ** 2)
+            self._met[peer] = round(peer_rows * round_progress(self._plan.gossip, number) ** 2, 6)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         self._met = checkpoint.label.met | self._met

@@ -242,9 +242,11 @@ class Attendance:
         return not self._part.has_average or room_bytes >= max(amount, self._schedule.pass_bytes)
 
     def _is_slow(self) -> bool:
-        peers = self._context.peers
+        """A link that was slow in the commit may be sound again, so that counts only while few are slow."""
+        peers, is_past = self._context.peers, self._log.end.had_many_slow and self._part.has_average
+        was_slow = peers.standing.slow and not peers.standing.late and not is_past
         is_late = self.fetched_slowly or (self.is_fetching and not self._log.end.is_roll_call)
-        return is_late or (peers.standing.slow and not peers.standing.late) or peers.is_own_link_slow()
+        return is_late or was_slow or peers.is_own_link_slow()
 
     def _asks_to_return(self) -> bool:
         """A site that keeps dropping out stays away for longer each time, since each absence stalls the turn."""

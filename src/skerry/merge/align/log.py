@@ -43,6 +43,7 @@ class Position:
     lineage: bytes = b""
     absent: frozenset[int] = frozenset()
     slow: frozenset[int] = frozenset()
+    had_many_slow: bool = False  # too many to be spared
     broken: frozenset[Link] = frozenset()
     spent: frozenset[int] = frozenset()  # that have left for lack of bytes
     adders: frozenset[int] = frozenset()  # to any slice of the last round
@@ -133,6 +134,7 @@ class Log:
         absent = _changed(end.absent, [each.back for each in totals], [each.missing + each.leaving for each in totals])
         toggled = {site for each in totals for site in each.slow}
         slow = end.slow ^ toggled if toggled else end.slow
+        are_many_slow = len(slow & lit) > MOST_SLOW_SHARE * len(lit)
         links = {link for each in totals for link in each.links}
         changes = {each.toggled for each in totals}
         adders = frozenset[int]().union(*(end.adders.symmetric_difference(each) for each in changes))
@@ -140,7 +142,8 @@ class Log:
             end,
             lineage=lineage,
             absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
-            slow=slow if len(slow & lit) <= MOST_SLOW_SHARE * len(lit) else slow - lit,
+            slow=slow - lit if are_many_slow else slow,
+            had_many_slow=end.had_many_slow or are_many_slow,
             broken=end.broken ^ links if links else end.broken,
             spent=_changed(end.spent, [], [each.leaving for each in totals]),
             adders=end.adders if adders == end.adders else adders,

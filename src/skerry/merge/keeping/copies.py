@@ -43,6 +43,12 @@ class Copies:
         kept = (copy for copy in self.by_series.values() if copy.record.site == site and copy.keeping)
         return next((c.record.digest for c in kept if c.own_third() and c.keep_fetcher.has(c.own_third())), None)
 
+    def is_behind_most(self) -> bool:
+        """Whether its own contribution is decided, and most that it keeps are still coming from their sites."""
+        kept = [copy for copy in self.by_series.values() if copy.keeping and not copy.is_decided()]
+        behind = sum(copy.record.site in copy.keep_fetcher.flowing_from() for copy in kept)
+        return 2 * behind > KEEPERS and isinstance(self._voter.decided(self._context.me), Record)
+
     def settle(self, site: int) -> None:
         """Act on a slot's decision: drop what lost, and restore our copy if we are named as a holder."""
         decision = self._voter.decided(site)

@@ -3,6 +3,7 @@
 import asyncio
 
 from skerry.budget.meter import Purpose
+from skerry.cell.clock import RunClock
 from skerry.cell.context import Context
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.chunks import chunks_series
@@ -17,8 +18,9 @@ LOOK_EVERY_S = 5.0
 
 
 class Assessor:
-    def __init__(self, context: Context, store: PieceStore, chunks: Chunks, learner: Learner) -> None:
+    def __init__(self, context: Context, clock: RunClock, store: PieceStore, chunks: Chunks, learner: Learner) -> None:
         self._context, self._store, self._chunks, self._learner = context, store, chunks, learner
+        self._clock = clock
         self._work: dict[Candidate | None, asyncio.Task[object]] = {}
         self._scores: dict[Candidate | None, Withheld | None] = {}
         self._trainer = asyncio.Lock()  # it answers one question at a time
@@ -109,7 +111,8 @@ class Assessor:
             if candidate not in self._scores:
                 if candidate and self._excluded and not self._lost:
                     met = await self._learner.peers_met()
-                    self._lost = {site: met[site] for site in self._excluded.intersection(met)}
+                    share = max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s  # `finish` may have moved it
+                    self._lost = {site: round(met[site] / share**2) for site in self._excluded.intersection(met)}
                 adjusts = bool(candidate and candidate.adjusts)
                 self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
                 self.changed.fire()

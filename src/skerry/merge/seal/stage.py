@@ -7,6 +7,7 @@ many are down, few start together. A gap grows with the time that the seal has t
 
 import math
 from collections.abc import Awaitable, Callable
+from functools import partial
 from random import Random
 
 import msgspec
@@ -24,7 +25,7 @@ from skerry.merge.pieces.fetcher import PieceFetcher
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.seal.assessor import Assessor
 from skerry.merge.seal.canvass import NoQuorum, Relayer
-from skerry.merge.seal.proposer import Proposer
+from skerry.merge.seal.proposer import LEAST_TRAINERS_S, Proposer
 from skerry.waiting import change, now, race, until
 
 GAP_SHARE = 0.125  # of the time since aligning or the last outage ended
@@ -42,9 +43,9 @@ def gaps_before(place: int) -> float:
 
 class Sealing:
     def __init__(
-        self, context: Context, voter: Voter, store: PieceStore, assessor: Assessor, is_hurried: Callable[[], bool]
+        self, context: Context, voter: Voter, store: PieceStore, assessor: Assessor, is_ordered: Callable[[], bool]
     ) -> None:
-        self._context, self._voter, self._store, self._is_hurried = context, voter, store, is_hurried
+        self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
         self._assessor, self._relayer = assessor, Relayer(context)
         self._proposer: Proposer | None = None
         self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
@@ -158,7 +159,9 @@ class Sealing:
             self._busy_until = now() + context.patience_s
         self.began_at = now()
         context.emit("sealing")
-        self._proposer = Proposer(context, self._voter, weights, self._is_hurried)
+        self._proposer = Proposer(
+            context, self._voter, weights, partial(self._is_hurried, self._is_ordered(), self.began_at)
+        )
         order = proposers(context.plan)
         gaps = gaps_before(order.index(context.me))
         while True:
@@ -169,6 +172,11 @@ class Sealing:
             except NoQuorum:  # it may be this site's own fault, so others go first next time
                 gaps = gaps_before(len(order)) + context.random.random()
                 self._busy_until = max(self._busy_until, now())
+
+    def _is_hurried(self, was_ordered: bool, began_at: float) -> bool:
+        """An order that came before the seal was to close aligning, and not to drop its passes."""
+        waited_s = now() - max(began_at, self._context.peers.recovered_at)
+        return self._is_ordered() and (not was_ordered or waited_s > LEAST_TRAINERS_S)
 
     async def _until_turn(self, began_at: float, gaps: float) -> None:
         context, voter = self._context, self._voter
