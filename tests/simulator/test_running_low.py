@@ -153,10 +153,7 @@ def test_restarts_do_not_hide_a_slow_keeper():
         assert contributors(fleet) >= set(range(1, 7))
 
 
-REDONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="sums are made again while bytes are held back")
-
-
-@pytest.mark.parametrize("precision", [pytest.param(None, marks=REDONE), 12.4])
+@pytest.mark.parametrize("precision", [None, 12.4])
 def test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_end(precision):
     with story(12, cell_size=4, precision=precision) as (fleet, _):
         run_to(fleet, "cutoff")

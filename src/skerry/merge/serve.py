@@ -1,5 +1,6 @@
 """Answering pulls: from the piece store, and by fetching or making what a peer waits for."""
 
+import asyncio
 from collections.abc import Callable, Coroutine
 from functools import partial
 
@@ -52,6 +53,7 @@ class Server:
             raise Refusal("there is no such piece")
         if not await self._is_willing(purpose):
             return Pieces({}, False, context.peers.standing)
+        deadline = now() + request.hold_s
         coming = peer != OBSERVER and request.hold_s > 0 and await self._wait_for(peer, request)
         pieces = shorten(await self._piece_store.get(request.series, request.pieces), request.begun)
         if (
@@ -59,7 +61,9 @@ class Server:
             and request.series not in (DECISIONS, SEAL)
             and not self._copies.sender.take(peer, request.series, pieces, purpose)
         ):
-            return Pieces({}, False, context.peers.standing)
+            is_put_off = purpose is Purpose.SPREAD and self._copies.sender.is_holding_back()
+            await asyncio.sleep(deadline - now() if is_put_off else 0)
+            return Pieces({}, is_put_off, context.peers.standing)
         if pieces:
             self.last_served_at = now()
         return Pieces(pieces, coming, context.peers.standing)

@@ -71,6 +71,11 @@ class Sender:
                     standing = replace(standing, slow=True, late=False)
                 peers.share_standing(standing, Purpose.STORE)
 
+    def is_holding_back(self) -> bool:
+        """Whether it has the bytes for the spread, and will spend them on it unless somebody wants its last copies."""
+        since, deadline_s = self._unclaimed_since, self._context.plan.merge.store_deadline_s
+        return since is not None and now() - since <= deadline_s
+
     def affords(self, claim: Claim, payload_bytes: float) -> bool:
         """Whether the policy would now let the site send this much."""
         needed_bytes = billed_bytes(self._context.plan, payload_bytes) + self._by_policy(claim, self._debts())
