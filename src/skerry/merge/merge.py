@@ -25,6 +25,7 @@ from skerry.merge.commit import Commit
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.seal.assessor import Assessor
+from skerry.merge.seal.proposer import LEAST_TRAINERS_S
 from skerry.merge.seal.stage import Sealing
 from skerry.storage.disk import Disk
 from skerry.tensors import correction
@@ -125,8 +126,8 @@ class Merge:
         return seal
 
     async def _align(self, average: Manifest) -> Outcome:
-        align = self.align
-        assert align
+        align, schedule = self.align, self._context.plan.align
+        assert align and schedule
 
         async def close_when_ordered() -> None:
             await self._quick.wait()
@@ -135,6 +136,8 @@ class Merge:
         await self._member.caught_up.wait()
         self._context.tasks.spawn(close_when_ordered())
         names = {entry.site for entry in average.excluded}
+        if self._context.name(self._context.me) not in names:
+            align.trainer.expect(max(LEAST_TRAINERS_S, schedule.duration_s))  # as long as the seal would wait
         return await align.run({index for index, site in enumerate(self._context.plan.sites) if site.name in names})
 
     async def _assemble(self, decisions: list[Decision], totals: list[bytes]) -> State:

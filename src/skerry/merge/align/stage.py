@@ -42,7 +42,6 @@ from skerry.merge.align.watch import Watch
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.seal.proposer import LEAST_TRAINERS_S
 from skerry.waiting import Background, Signal, now, race, until
 
 LEAST_STARTING_S = 180.0  # a trainer may first have to read all of its data
@@ -87,8 +86,6 @@ class Align:
     async def run(self, excluded: Container[int]) -> Outcome:
         """Call once the average is on disk. Cancelling it ends the site's part."""
         self._context.emit("aligning", turn=self.batons.current.handover.course.turns)
-        if self._context.me not in excluded:
-            self.trainer.expect(max(LEAST_TRAINERS_S, self._schedule.duration_s))  # as long as the seal would wait
         self._part.begin(excluded)
         self._join()
         try:
