@@ -9,9 +9,9 @@ seeds 300 to 359: `test_every_promise_holds_where_upkeep_takes_much_of_the_budge
 **The four stories that were pinned to 12 bits** now run at the default precision too. Two pass unchanged. One counts the copies that a site sends, and is held under 4 there:
 it sends 3.95, and would send 4.3 if the cell did not help. At 12 bits its limit stays 3.9.
 
-**The fourth shows a bug that is open.** All sites wrongly believe that they hold the last copies, and have a quarter more bytes than the rest of the merge needs. They refuse to spread the sum
+**The fourth shows a bug,** which was [fixed later](bug-held-back-sums-are-made-again.md). All sites wrongly believe that they hold the last copies, and have a quarter more bytes than the rest of the merge needs. They refuse to spread the sum
 for a storing deadline, to keep bytes for those copies. Their peers make the sums again meanwhile, and nine of twelve never finish. With no such wait it passes, but true last copies would
-then be unguarded. A wait of one grace period still fails. `test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_end[None]` is expected to fail.
+then be unguarded. A wait of one grace period still fails. `test_bytes_held_back_for_pieces_that_nobody_wants_go_to_the_spread_in_the_end[None]` shows it.
 
 **`digits` does not keep the two points,** and no fix was tried. The bar is 94.71. On the 16 models of its old test, eight runs whose budgets differ by up to 5% scored 94.0 to 95.2, and one missed.
 That is too close to hold either way, so its test stays at 93.5. On five models the planner makes no passes, and it scores 53 to 60: `test_small_digits_on_five_models_end_within_two_points` is expected to fail.

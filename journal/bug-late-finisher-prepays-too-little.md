@@ -6,6 +6,9 @@
 
 **Cause.** A site prepays a whole download just before it leaves, and a quorum must record that. The others count their stay from their own finish, and have left by then.
 
-**Still open.** Prepaying it all at once would let a lost disk forfeit the bytes that the site needs itself. A fix would keep the others until their neighbours have prepaid, and was not tried.
+**Fix.** The first member to leave gives notice in its standing, and stays two patiences more. Every finished member then prepays, however long its own stay still is.
+Prepaying it all at once would have let a lost disk forfeit the bytes that the site needs itself.
 
-**Test.** `test_a_site_that_finishes_half_a_minute_after_its_cell_can_serve_the_result_alone`, which is expected to fail.
+**Cost.** One more field in a standing, and one greeting to each member. A site leaves two patiences after its `linger`. One that had to prepay used to stay four.
+
+**Test.** `test_a_site_that_finishes_half_a_minute_after_its_cell_can_serve_the_result_alone`.

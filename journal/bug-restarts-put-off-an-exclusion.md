@@ -6,6 +6,8 @@
 
 **Cause.** A majority must each find the site overdue, and a restart forgets the timer.
 
-**Still open.** Without that member's word a minority would exclude a site. A fix would keep the timer on disk, and was not tried. The bug costs only time.
+**Fix.** A member keeps on disk for how long each undecided site has been unheard, and goes on from there unless it has heard the site since its start. A majority must still each find the site overdue.
 
-**Test.** `test_a_dead_member_is_excluded_while_one_that_the_quorum_needs_keeps_restarting`, which is expected to fail.
+**Cost.** Sixteen small writes in a grace period, only while an undecided member is silent.
+
+**Test.** `test_a_dead_member_is_excluded_while_one_that_the_quorum_needs_keeps_restarting`.

@@ -1,4 +1,4 @@
-"""Aligning among live sites, some pairs of which cannot reach each other."""
+"""Aligning among live sites, over links that are broken or slow."""
 
 import pytest
 

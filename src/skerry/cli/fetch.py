@@ -20,7 +20,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.score import Scores, headline, pooled_scores
 from skerry.ops.fetch import Fetched, fetch
 from skerry.ops.fetch_snapshot import fetch_snapshot
-from skerry.verify.wording import seal_rows
+from skerry.verify.wording import notes_on_keeping, seal_rows
 
 
 @click.command("fetch")
@@ -102,6 +102,8 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
     )
     if manifest.stage == "average":
         click.echo("No site has the final model yet. Fetch again later, or with --wait, to add it.")
+    for note in notes_on_keeping(manifest):
+        click.echo(note)
     for label, text in seal_rows(withheld_scores(plan, manifest, fetched.summaries.values()), manifest.cut_short):
         click.echo(f"{label}: {text}.")
     metric = headline(next(iter(scores), None), plan.training.metric)

@@ -24,7 +24,7 @@ from skerry.formats.score import describe_scores
 from skerry.rehearsal.faults import Faults
 from skerry.verify.summary import Summary
 from skerry.verify.verdict import listed
-from skerry.verify.wording import budget_would_help, describe_losses, grouped, seal_rows
+from skerry.verify.wording import NO_GAIN, budget_would_help, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 5
 
@@ -118,6 +118,7 @@ def print_summary(summary: Summary) -> None:
     rows += grouped("Data", ((site, note) for site, notes in summary.data_notes.items() for note in notes), MOST_ROWS)
     if summary.passes_planned and summary.contributors:
         sealed = describe_losses(summary.correction) if summary.correction else "the final model is the plain average"
+        sealed += f": {NO_GAIN}" if summary.withheld and not (summary.correction or summary.cut_short) else ""
         rows.append(("Aligning", f"{summary.passes:,} of {summary.passes_planned:,} passes; {sealed}"))
     if budget_would_help(summary.is_falling, summary.cut_short, summary.withheld):
         rows.append(("", "the loss was still falling, so a larger budget would help"))

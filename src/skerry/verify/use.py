@@ -6,7 +6,7 @@ from skerry.formats.manifest import Manifest
 from skerry.formats.score import Metric, Scores, headline, tally_in
 from skerry.formats.withheld import WithheldScores
 from skerry.verify.verdict import USE, Check, judged, unchecked
-from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld
+from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld, notes_on_keeping
 
 _LOOK_AT = "Look at the data, the loss and the budget"
 
@@ -34,6 +34,7 @@ def notes(manifest: Manifest) -> Iterator[str]:
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
     if manifest.cut_short:
         yield f"Aligning was cut short: {manifest.cut_short}."
+    yield from notes_on_keeping(manifest)
     if budget_would_help(manifest.is_falling, manifest.cut_short, manifest.withheld):
         yield "The loss was still falling when aligning ended, so a larger budget would help."
 

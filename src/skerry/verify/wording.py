@@ -4,11 +4,12 @@ from collections.abc import Iterable, Iterator
 
 from skerry.fleet.units import list_names
 from skerry.formats.align import AlignStatus
-from skerry.formats.manifest import Correction
+from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.withheld import WithheldScores
 
 Row = tuple[str, str]
+NO_GAIN = "no correction showed a gain over it on withheld rows"
 
 
 def describe_losses(aligned: AlignStatus | Correction) -> str:
@@ -37,6 +38,12 @@ def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldS
     """Not for a model that is already within the promised 2 points of a perfect score."""
     has_room = not (scores and scores.metric in IN_POINTS and (scores.final or 0) > 98)
     return is_falling and has_room and not cut_short
+
+
+def notes_on_keeping(manifest: Manifest) -> list[str]:
+    """Why the seal kept the average, if nothing had cut aligning short."""
+    has_lost = manifest.judged_weight and not (manifest.corrections or manifest.cut_short)
+    return [f"The final model is the average: {NO_GAIN}."] if has_lost else []
 
 
 def grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:
