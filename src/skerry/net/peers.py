@@ -271,7 +271,8 @@ class Peers:
         return was_up
 
     def _found(self, peer: int) -> None:
-        is_new, self._answered_at[peer] = peer not in self._answered_at, now()
+        is_new, last_at = peer not in self._answered_at, self._answered_at.get(peer, -math.inf)
+        self._answered_at[peer] = now()
         if self.is_up(peer):
             self._up_since.setdefault(peer, now())
             return
@@ -284,13 +285,17 @@ class Peers:
                 self._sweep_gap_s = 0.0
             self._sweep_gap_s = max(2 * self._sweep_gap_s, self.patience.usual_s + outage_s / 8)  # a peer may flap
             self._next_sweep = now() + self._sweep_gap_s
-            self._sweep(presume_up=was_cut_off)
+            self._sweep(last_at - self.patience.planned_s if was_cut_off else math.inf)
         self._note_health()
 
-    def _sweep(self, *, presume_up: bool) -> None:
-        """Whatever cut one peer off may have cut off others. If it was many, the fault was probably our own."""
+    def _sweep(self, cut_off_at: float) -> None:
+        """Whatever cut one peer off may have cut off others. If it was many, the fault was probably our own.
+
+        That does not explain a peer that had failed before this site was cut off.
+        """
         self.recovered_at = now()
-        for peer in list(self.health.down_since):
+        for peer, since in list(self.health.down_since.items()):
+            presume_up = since >= cut_off_at
             if not presume_up and self._is_reported(peer):
                 continue
             self._wakeups[peer].set()

@@ -48,7 +48,7 @@ class Tree:
         seated = [cell[self._seat] for cell in cells]
         self._heads = [site for site in seated if site not in guests and site not in slow] if len(cells) > 1 else []
         self._heads += [head for site in seated if site not in self._heads for head in self._order(site)[:1]]
-        self._adopters = {site: other for site in sorted(self._apart) if (other := self._adopter(site)) is not None}
+        self._adopters = {site: new for site in sorted(self._apart) if (new := self._adopter(site)) is not None}
 
     def ancestors(self, site: int) -> Iterator[int]:
         """From the site's parent up to the root."""
