@@ -45,6 +45,6 @@ def test_a_link_that_was_slow_in_the_commit_does_not_make_a_relay_of_one_that_st
         run_to(fleet, "cutoff")
         heal = trouble.slow_down(0, 0.03)
         fleet.machines[1].incarnation.ask(lambda site: site.peers.hand_off_work())
-        run_to_pass(fleet, 2, site=2)
-        assert log_of(fleet, 2).end.slow == {0}
+        run_to(fleet, "aligned", site=2)
+        assert all(position.slow == {0} for position in log_of(fleet, 2).positions if position.passes)
         heal()
