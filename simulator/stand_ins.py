@@ -197,6 +197,9 @@ class StandInLearner:
     async def peers_met(self) -> dict[int, float]:
         return {}
 
+    async def parent_weights(self) -> dict[int, int]:
+        return {}
+
     async def initial(self) -> State:
         return weights_after(self._layout, self._site, 0)
 

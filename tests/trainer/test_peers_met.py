@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.learner import FolderLearner
 from skerry.formats.events import unheard
+from skerry.formats.manifest import Contributor, average_manifest
 from skerry.planning.gossip import partner
+from skerry.tensors.files import write_state
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from tests.learning.fleet import exchange, plan_for
@@ -34,3 +36,17 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
     Checkpoints.of(bundle).write(restarted.capture(1.0, at_cutoff=True))
     met = asyncio.run(FolderLearner(bundle, None, unheard).peers_met())
     assert met == {partner(plan, 9, 0): 100, partner(plan, late, 0): (late + 1) ** 2}
+
+
+def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    learner, plan, path = FolderLearner(bundle, None, unheard), bundle.plan, tmp_path / "parent.safetensors"
+    assert asyncio.run(learner.parent_weights()) == {}
+    listed = [(plan.sites[2].name, 7), ("retired", 8), (plan.sites[0].name, 9)]
+    contributors = tuple(Contributor(name, weight, 1, "", ()) for name, weight in listed)
+    manifest = replace(average_manifest(plan, [], "", {}), contributors=contributors).sealed()
+    write_state(path, plan.layout, initial_weights(bundle), manifest)
+    monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
+    assert asyncio.run(learner.parent_weights()) == {0: 9, 2: 7}
+    path.write_bytes(b"damaged")
+    assert asyncio.run(learner.parent_weights()) == {}

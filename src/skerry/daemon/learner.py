@@ -8,13 +8,14 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
 from skerry.daemon.workers import in_process
+from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle, file_digest
 from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
 from skerry.formats.status import Waiting
 from skerry.formats.withheld import Withheld
 from skerry.merge.learner import NothingToContribute, Trained
-from skerry.tensors.files import write_state
+from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
 from skerry.waiting import now
 
@@ -75,6 +76,14 @@ class FolderLearner:
             if last := await asyncio.to_thread(self._read_last, gives_up=True):
                 return last.label.met
         return {}
+
+    async def parent_weights(self) -> dict[int, int]:
+        listed: dict[str, int] = {}
+        with suppress(OSError, BadInput):
+            path = await asyncio.to_thread(self._bundle.find_parent)
+            if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
+                listed = {entry.site: entry.weight for entry in manifest.contributors}
+        return {index: listed[site.name] for index, site in enumerate(self._bundle.plan.sites) if site.name in listed}
 
     async def _last_checkpoint(self) -> Checkpoint | None:
         """Waits for a read error to pass. In time to be stored, an older checkpoint is better than none."""

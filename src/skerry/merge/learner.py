@@ -54,6 +54,9 @@ class Learner(Protocol):
         That is its rows, times the square of the share of the planned training after which it was last met.
         """
 
+    async def parent_weights(self) -> dict[int, int]:
+        """Of the sites that contributed to the model that the run started from, if this site has that file."""
+
     async def initial(self) -> State:
         """The weights that every site started from."""
 

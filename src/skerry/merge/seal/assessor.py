@@ -25,14 +25,14 @@ class Assessor:
         self._scores: dict[Candidate | None, Withheld | None] = {}
         self._trainer = asyncio.Lock()  # it answers one question at a time
         self.weight: int | None = None  # this site's in the average, once it has that
-        self._excluded: set[int] = set()
+        self._weights: list[int] = []
         self._lost: dict[int, int] = {}
         self.outcome: Outcome | None = None
         self.has_ended = False  # aligning has: here, or at a quorum
         self.changed = Signal()
 
     def begin(self, weights: list[int]) -> None:
-        self.weight, self._excluded = weights[self._context.me], {site for site, each in enumerate(weights) if not each}
+        self.weight, self._weights = weights[self._context.me], weights
         self.changed.fire()
 
     def end_aligning(self, outcome: Outcome | None = None) -> None:
@@ -103,16 +103,23 @@ class Assessor:
         is_ready = self.weight is not None and self.holds(candidate)
         return candidate in self._scores or (is_ready and self._learner.is_trainer_lost)
 
+    async def _weigh_excluded(self) -> dict[int, int]:
+        """By what each has put into the average: through gossip, or through the model that the run started from."""
+        met, before, weights = await self._learner.peers_met(), await self._learner.parent_weights(), self._weights
+        share = max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s  # `finish` may have moved it
+        stayed = [site for site in before if weights[site]]
+        growth = sum(weights[site] for site in stayed) / sum(before[site] for site in stayed) if stayed else 1
+        excluded = (site for site in met | before if not weights[site])
+        return {site: round(max(met.get(site, 0) / share**2, growth * before.get(site, 0))) for site in excluded}
+
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)
         chunks = await self.obtain(candidate) if candidate else None
         self.changed.fire()
         async with self._trainer:
             if candidate not in self._scores:
-                if candidate and self._excluded and not self._lost:
-                    met = await self._learner.peers_met()
-                    share = max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s  # `finish` may have moved it
-                    self._lost = {site: round(met[site] / share**2) for site in self._excluded.intersection(met)}
+                if candidate and 0 in self._weights and not self._lost:
+                    self._lost = await self._weigh_excluded()
                 adjusts = bool(candidate and candidate.adjusts)
                 self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
                 self.changed.fire()
