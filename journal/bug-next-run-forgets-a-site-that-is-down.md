@@ -7,6 +7,7 @@
 **Cause.** An excluded site counted only by its gossip in this run. But with `init_from`, the average holds what it taught the parent.
 
 **Fix.** Each judge reads the parent's manifest. An excluded site counts with at least its weight there, scaled by how the other sites' weights have changed since.
+One that the parent lists as unreachable counts as a typical site, since it may have gossiped. A first try left those out, and the case still failed.
 
 **Cost.** A small fleet that starts from a parent and lacks one of its sites keeps the average unless the gain is large, and says so.
 

@@ -10,7 +10,7 @@ hold back for twice as many rounds after each absence, and the rounds are now ev
 88 to 92 in 2,310 to 3,030 s, and all ran out of bytes. That was not kept.
 
 **Fix.** The cause lay deeper: every round laid its trees over the broken links again. One such link among six sites made the passes ten times as slow, and kept one site's gradients
-out of most slices. Now a site names in its addend each member that it cannot reach though the others hear it, and the log lists that link until the site reaches it again.
+out of most slices. Now a site names in its addend each member that it cannot reach though the others hear it, at a roll call or in two passes running, and the log lists that link until the site reaches it again.
 `merge/align/tree.py` gives the lower end another parent, which waits for it. So neither end is called missing.
 
 | Simulated fleet | Passes, before and after | Seconds | Sites in a pass's thinnest slice |
@@ -27,5 +27,7 @@ Of 14 fleets of 5 to 16 sites with one to five random broken links, 13 now make 
 A later independent test showed the same on real nodes: with one broken link among four sites, one of them added to 16 of 144 passes, and the fleet kept its average.
 
 **Cost.** One more field in addends and totals, which is left out while no link changes. Sites that take another in relay more, so four sites with one broken link run out of bytes five passes early.
+
+Listing a link after one pass cost a fleet with aborted connections one or two passes of 49, so it takes two. The figures above are from before that change.
 
 **Tests.** `tests/simulator/test_broken_links.py` and `tests/merge/test_tree_detours.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from statistics import median_low
 
 from skerry.daemon.checkpoints import FIRST_PAUSE_S, LONGEST_PAUSE_S, Checkpoint, Checkpoints
 from skerry.daemon.folder import StateFolder
@@ -14,6 +15,7 @@ from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
 from skerry.formats.status import Waiting
 from skerry.formats.withheld import Withheld
+from skerry.merge.decide import UNREACHABLE
 from skerry.merge.learner import NothingToContribute, Trained
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
@@ -83,6 +85,8 @@ class FolderLearner:
             path = await asyncio.to_thread(self._bundle.find_parent)
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
                 listed = {entry.site: entry.weight for entry in manifest.contributors}
+                gone = (entry.site for entry in manifest.excluded if entry.reason == UNREACHABLE)
+                listed |= dict.fromkeys(gone, median_low(listed.values()))  # it may have gossiped until the end
         return {index: listed[site.name] for index, site in enumerate(self._bundle.plan.sites) if site.name in listed}
 
     async def _last_checkpoint(self) -> Checkpoint | None:

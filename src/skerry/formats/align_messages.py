@@ -58,6 +58,7 @@ class Sight(Message, frozen=True):
     has_left: bool = False  # for the seal
     rounds: int = 0  # in its log, if it has the turn
     baton: Baton | None = None  # if it is higher than the asker's
+    was_stuck: bool = False  # it has left because the turn could not go on, and not for lack of bytes
 
 
 class AskHeld(Message, frozen=True, tag=24):

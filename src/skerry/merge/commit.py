@@ -118,7 +118,8 @@ class Commit:
             waiting.append(self.store.waiting())
         if context.account.would_stall(context.plan.merge.batch_bytes, context.patience_s):
             waiting.append(Waiting("its cell to record its next bytes", context.names_down(context.members)))
-        silent_sources = ((what, fetcher.silent_sources(context.patience_s)) for what, fetcher in self._fetchers())
+        quiet_s = context.plan.link.patience_s  # a slow site's own patience can be minutes
+        silent_sources = ((what, fetcher.silent_sources(quiet_s)) for what, fetcher in self._fetchers())
         return waiting or [
             Waiting(f"{what}, from peers that answer", context.names(s)) for what, s in silent_sources if s
         ]

@@ -32,6 +32,7 @@ from skerry.storage.disk import Disk
 from skerry.waiting import Signal, change, now, race, until
 
 KEY = "unheard"
+UNREACHABLE = "its cell could not reach it after the cutoff"
 TOO_LATE = "it did not store its contribution in time"
 TICKS_PER_GRACE = 16
 MOST_GRACES = 2
@@ -215,7 +216,7 @@ class Decide:
         if not self._context.peers.is_up(site):
             silent_s = max(silent_s, self._unheard_s.get(site, 0.0) / MOST_GRACES)
         if silent_s >= self._context.grace_for_s(site):
-            return "its cell could not reach it after the cutoff"
+            return UNREACHABLE
         return TOO_LATE if self._is_late() else None
 
     def _is_late(self) -> bool:

@@ -55,7 +55,7 @@ class Learner(Protocol):
         """
 
     async def parent_weights(self) -> dict[int, int]:
-        """Of the sites that contributed to the model that the run started from, if this site has that file."""
+        """Of the sites that have shaped the model that the run started from, if this site has that file."""
 
     async def initial(self) -> State:
         """The weights that every site started from."""

@@ -107,6 +107,7 @@ class Attendance:
         self.is_fetching = False  # the hand-over
         self.fetched_slowly = False
         self._is_needed = False
+        self._down: set[int] = set()  # at its last addend
         self._absences = self._rounds_absent = 0
         self._changed = Signal()
 
@@ -217,10 +218,11 @@ class Attendance:
         )
 
     def _changed_links(self) -> tuple[Link, ...]:
-        """A link is broken if this site cannot reach a member that the others hear."""
+        """A link is broken if this site cannot reach a member that the others hear, at a roll call or twice running."""
         me, end = self._context.me, self._log.end
         listed = {other for site, other in end.broken if site == me}
-        down = self._context.health.down_since.keys()
+        was_down, self._down = self._down, set(self._context.health.down_since)
+        down = self._down if end.is_roll_call else self._down & (was_down | listed)
         heard = {site for site in down if site in end.adders or (site in self._log.lit and site not in end.absent)}
         return tuple((me, other) for other in sorted((heard - listed) | (listed - down)))
 

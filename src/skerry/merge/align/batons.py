@@ -35,6 +35,7 @@ class Batons:
         self.current, self.rank, self.held = first, rank_of(first), Handover()
         self._trades: dict[int, asyncio.Task[object]] = {}
         self.left: set[int] = set()  # peers that take no more part
+        self.were_any_stuck = False  # of those
         self.changed = Signal()
 
     async def open(self) -> None:
@@ -77,6 +78,7 @@ class Batons:
         sight = await self._context.peers.try_ask(peer, request, Sight, Purpose.UPKEEP)
         if sight:
             (self.left.add if sight.has_left else self.left.discard)(peer)
+            self.were_any_stuck |= sight.was_stuck
         if sight and sight.baton:
             self._adopt(sight.baton)
         is_behind = sight and sight.rank < request.rank and not lacks_ours

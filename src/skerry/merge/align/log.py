@@ -14,6 +14,7 @@ The closing is also open to the members of dark cells. They begin as absent, and
 Rounds reach the disk in the background. A site that loses some in a crash fetches them again.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -27,7 +28,7 @@ from skerry.waiting import Signal, until
 
 LOGS_PREFIX = "align"
 LINEAGE_BYTES = 8
-STRETCH_PASSES = 8
+LAST_PASSES = 16
 ROUNDS_IN_MEMORY = 4  # besides those that are not yet on disk; peers and the trainer ask for little else
 SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but leave it when their bytes are gone
 MANY_SHARE = 0.25  # of the members: more absent ones are worth a wait
@@ -48,7 +49,7 @@ class Position:
     spent: frozenset[int] = frozenset()  # that have left for lack of bytes
     adders: frozenset[int] = frozenset()  # to any slice of the last round
     shapers: frozenset[int] = frozenset()  # to any pass
-    lately: tuple[frozenset[int], frozenset[int]] = frozenset(), frozenset()  # to the last two stretches of passes
+    lately: tuple[frozenset[int], ...] = ()  # to each of the last passes
     is_roll_call: bool = True  # the next round is one
     waits: int = 0  # the roll calls that have just found too few ready
     ready: int = 0  # at the last roll call
@@ -59,6 +60,12 @@ class Position:
     applied: bytes = b""  # the lineage after the last of those
     progress: float = 0.0
     baton: Baton | None = None
+
+    @property
+    def finishers(self) -> list[int]:
+        """Those that added to half of the last passes. A slow site's few addends hold its gradients of all."""
+        counts = Counter(site for adders in self.lately for site in adders)
+        return [site for site, count in counts.items() if 2 * count >= len(self.lately) or site in self.slow]
 
 
 class Log:
@@ -177,8 +184,7 @@ def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
     if is_empty:
         return end
     shapers = end.shapers if end.adders <= end.shapers else end.shapers | end.adders
-    before, last = end.lately if end.passes % STRETCH_PASSES else (end.lately[1], end.adders)
-    lately = before, last if end.adders <= last else last | end.adders
+    lately = (*end.lately, end.adders)[-LAST_PASSES:]
     return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers, lately=lately)
 
 

@@ -181,7 +181,9 @@ class Align:
                 break
             had_quorum = context.reaches_quorum()
         trouble = steering.SHORT_OF_BYTES if part.is_leaving else steering.ORDERED
-        trouble = steering.STUCK if self._watch.is_stuck and part.is_leaving else trouble
+        trouble = (
+            steering.STUCK if (self._watch.is_stuck or self.batons.were_any_stuck) and part.is_leaving else trouble
+        )
         baton, own, result = self.batons.current, self._own_rounds(), self.trainer.result()
         if own and own.turn.is_closing and result:  # its passes need not be lost
             alone = Addend(SliceName(own.tag, len(own.log), 0, None), b"", (context.me,), results=(result,))
@@ -321,7 +323,8 @@ class Align:
     def _sight(self, rank: Rank) -> Sight:
         own, has_left = self._own_rounds(), self._tasks.stopped
         is_stalled, rounds = (own.is_stalled(), len(own.log)) if own else (False, 0)
-        return Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds)
+        was_stuck = bool(self._outcome and self._outcome.cut_short == steering.STUCK)
+        return Sight(rank, self.batons.can_work() and not has_left, is_stalled, has_left, rounds, None, was_stuck)
 
     def _own_rounds(self) -> Rounds | None:
         return self.rounds if self.rounds and self.rounds.tag == self.batons.rank.tag else None

@@ -48,7 +48,7 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
     passes = end.passes + (before.model.passes if before.model else 0)
     shaped_by = _bitmap([*end.shapers, *(before.model.shapers if before.model else ())])
     model = Candidate(result.correction, turn.number, passes, shaped_by, turn.cells, course.adjusts, result.maker)
-    model = replace(model, finished_by=_bitmap(end.lately[0] | end.lately[1]))
+    model = replace(model, finished_by=_bitmap(end.finishers))
     best = before.model if course.best_turn != before.course.best_turn else before.best
     return Handover(course, model, result.state, best), trouble
 

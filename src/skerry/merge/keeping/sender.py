@@ -91,12 +91,13 @@ class Sender:
         """The only site with the result may have bytes for one download. Shared out, they would finish nobody's."""
         context, peers = self._context, self._context.peers
         own = peers.standing
-        is_past_the_spread = own.sealed or (own.averaged and own.slow)  # as a site is that has restarted since
+        has_restarted = own.averaged and own.slow
+        is_past_the_spread = has_restarted or (own.sealed and context.plan.align)
         rivals = peers.sealed if own.sealed else peers.averaged
-        if not (context.plan.align and is_past_the_spread) or any(map(peers.is_up, rivals)):
+        if not is_past_the_spread or any(map(peers.is_up, rivals)):
             return True
         first, served_at = self._latecomer
-        is_short = context.account.ledger.bulk_room < 2 * context.account.ledger.seal_bytes
+        is_short = context.account.ledger.bulk_room < 2 * (context.account.ledger.seal_bytes or self._sum_bytes)
         if is_short and first != peer and peers.is_up(first) and now() < served_at + context.stalled_s:
             return False
         self._latecomer = peer, now()
