@@ -133,3 +133,18 @@ def test_a_bound_shows_long_before_it_is_reached_and_other_habits_are_none(name)
 @pytest.mark.parametrize("foreach", [False, True])
 def test_an_optimizers_own_update_is_no_bound(name, foreach):
     assert not is_refused(lambda *_: None, getattr(torch.optim, name), weight_decay=0.1, foreach=foreach)
+
+
+def test_a_frozen_copy_that_follows_halfway_is_no_bound():
+    model = torch.nn.ModuleDict({"student": torch.nn.Linear(4, 8), "teacher": torch.nn.Linear(4, 8)})
+    model.teacher.requires_grad_(False).load_state_dict(model.student.state_dict())
+    model.forward = lambda x: model.student(x) - model.teacher(x)
+    scaler = scalers_of(convert(model, traced(layout_of(model), model)))[0]
+    scaler.values.fill_(3)
+    bounds = Bounds(model)
+    bounds.is_watching = True
+    bounds.before_step(torch.optim.SGD(model.student.parameters()))
+    model.teacher.bias.lerp_(model.student.bias.detach(), 0.5)
+    bounds.end_batch()
+    assert "teacher" in scaler.scaling.modules
+    bounds.check()

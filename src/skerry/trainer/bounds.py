@@ -28,7 +28,8 @@ class Bounds:
     def __init__(self, model: nn.Module) -> None:
         self._scalers = [] if isinstance(model, Standardized) else scalers_of(model)
         scaled = {name for scaler in self._scalers for pair in scaler.scaling.weights for name in pair}
-        self._names: dict[Tensor, str] = {weight: name for name, weight in model.named_parameters() if name in scaled}
+        trained = ((name, weight) for name, weight in model.named_parameters() if weight.requires_grad)
+        self._names: dict[Tensor, str] = {weight: name for name, weight in trained if name in scaled}
         self._seen: dict[str, tuple[Tensor, Tensor]] = {}  # what the loop last made of each measure, and how often
         self._found: dict[str, bool] = {}  # whether more is held than signs and zeros
         self.is_watching = False
