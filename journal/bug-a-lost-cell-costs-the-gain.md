@@ -13,4 +13,7 @@ The wait is about twice its limit, since a try counts its hold and not the timeo
 **Tried.** Counting each try's real time, and waiting only once, took the seal from 98 s to 48 s in the simulator, with the same verdict. That was not kept:
 the wait is bounded, and the cell's return in it is the only way to the gain.
 
+Knowing [the absent sites' classes](bug-few-absent-sites-with-their-own-class.md) does not settle it. That can show a risk, but cannot rule one out: a cell may have the others' classes, and
+readings that only its own turbines give. Two fleets that differ only in the dark cell's readings can send the other cells the same gradients and scores, and only one of them should seal.
+
 **Test,** expected to fail: `test_absent_sites.py::test_two_cells_of_three_seal_a_moderate_gain_without_the_third`.

@@ -6,6 +6,19 @@
 
 **Cause.** A majority goes on without the rest, and its passes fit only its own rows. The seal compares the result with the average, and not with what all sites could have reached.
 
-**Still open.** The manifest [names the absence](bug-guard-trusts-the-judges-score.md). A fix would keep passes back for the absent, or repeat them on their return. Neither was tried.
+**Still open.** The manifest [names the absence](bug-guard-trusts-the-judges-score.md). Passes cannot be repeated on their return, since the others have spent their bytes.
+
+**Tried.** Keeping the passes back for longer than three minutes, with 3 simulated sites of 8 cut off after the third pass. The plan gave aligning 720 s, and expected 121. Seconds from the cut to the seal, in bold where the absent missed the last passes:
+
+| Away for | Today | Waiting for the plan's spare time | For all of its time |
+| --- | --- | --- | --- |
+| 100 s | 300 | 300 | 300 |
+| 300 s | **320** | 664 | 664 |
+| 500 s | **520** | 1,003 | 1,003 |
+| 900 s | **920** | **920** | **921** |
+| Ever | **1,107** | **1,527** | **1,647** |
+
+That was not kept. It only moves the limit, and takes the fleet past its planned time, also when the sites are gone for good. In the audit they return only once the seal has begun, which no bounded wait can mend.
+A few heavy sites are not waited for at all, since the wait counts members. Counting weight was not tried.
 
 **Test.** `test_two_sites_of_five_that_miss_nearly_all_passes_cost_under_two_points`, which is expected to fail.
