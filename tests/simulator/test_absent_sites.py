@@ -1,8 +1,14 @@
 """What the seal makes of sites that are in the average, and then stay away."""
 
+import dataclasses
+
 import pytest
+from msgspec.structs import replace
 
 from simulator.plans import REGIONS
+from simulator.stand_ins import StandInLearner
+from skerry.formats.class_shares import encode_shares
+from skerry.formats.tally import Tally
 from skerry.merge.seal.proposer import UNCOVERED
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning, run_to_pass, run_to_turn
@@ -17,6 +23,31 @@ def test_other_regions_do_not_vouch_for_one_that_is_wholly_away(away, ships):
         run_to_pass(fleet, 2, site=5)
         heal = trouble.isolate(list(away))
         run_to(fleet, "finished", site=5)
+        heal()
+        contributors(fleet)
+        manifest = fleet.finals[5].manifest
+        assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+
+
+@pytest.mark.parametrize(("owner", "is_back", "ships"), [(7, False, False), (8, False, True), (7, True, True)])
+def test_a_gain_of_three_points_does_not_make_up_for_a_class_that_only_an_absent_site_has(
+    monkeypatch, owner, is_back, ships
+):
+    def trained(self, steps, original=StandInLearner._trained):
+        shares = [0, 0, 1] if self._site == owner else [0.5, 0.5]
+        return dataclasses.replace(original(self, steps), classes=encode_shares(shares))
+
+    async def score(self, correction, *, adjusts, original=StandInLearner.score):
+        sums = await original(self, correction, adjusts=adjusts)
+        final, average = (Tally("classes", [[right, right, 0], [100, 100, 0]]) for right in (93, 90))
+        return replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
+
+    monkeypatch.setattr(StandInLearner, "_trained", trained)
+    monkeypatch.setattr(StandInLearner, "score", score)
+    with aligning(SITES, cell_size=SITES) as (fleet, trouble):
+        run_to_pass(fleet, 2, site=5)
+        heal = trouble.isolate([7])
+        run_to(fleet, "aligned" if is_back else "finished", site=5)
         heal()
         contributors(fleet)
         manifest = fleet.finals[5].manifest

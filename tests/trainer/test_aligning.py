@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.daemon.folder import StateFolder
+from skerry.formats.class_shares import forgettable
 from skerry.tensors.files import read_manifest, read_state
 from tests.trainer import own_loop
 from tests.trainer.sites import running_fleet, wait_until
@@ -66,3 +67,9 @@ def test_the_average_is_that_of_the_sites_own_models_and_passes_are_no_steps(sit
         mean = np.average([each.weights[name] for each in frozen], axis=0, weights=weights)
         np.testing.assert_allclose(average[name], mean, atol=1e-6)
     assert not all(np.array_equal(final[name], average[name]) for name in trained)
+
+
+def test_a_task_and_a_loop_and_a_restarted_site_all_tell_their_classes(sites):
+    for site in sites[:3]:
+        shares = site.last_checkpoint().label.classes
+        assert forgettable({0: (1, shares)}, [0], evenly=True) == 1 and len(shares) == 2

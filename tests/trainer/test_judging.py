@@ -11,6 +11,7 @@ from torch.utils.data import IterableDataset
 
 from skerry.data.batches import Rows, in_order
 from skerry.data.skipping import GuardedStream
+from skerry.formats.class_shares import forgettable
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored, Withheld, pool
@@ -20,6 +21,7 @@ from skerry.learning.align.withheld import withheld_rows
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning import judging
+from skerry.trainer.class_counter import ClassCounter
 
 NAMES = ["a", "b", "c", "d"]
 
@@ -290,17 +292,49 @@ def test_a_large_fleet_seals_a_gain_unless_many_are_away_and_no_judge_has_some_c
     assert Withheld(sites=round(600 * (1 - unseen)), final=final, average=average).covers(unseen) is covers
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a few absent sites of a large fleet pass for ordinary ones"
-)
 def test_a_large_fleet_does_not_seal_a_model_that_has_forgotten_the_class_of_its_few_absent_sites(judge):
     average, final = linear(torch.eye(3).tolist(), [0.4, 0, 0]), linear(torch.eye(3).tolist(), [0, 0, -9.0])
-    *present, absent = judge([one_class(label) for label in range(3)], average, final)
+    sites = [one_class(label) for label in range(3)]
+    *present, absent = judge(sites, average, final)
     judges = pool(273 * present)
     everybody = pool([judges, *54 * [absent]])
     scores = everybody.scores(None, NAMES)
-    ships = judges.improves and judges.covers(1 - judges.weight / everybody.weight)
-    assert scores.final >= scores.average or not ships
+    shares = [shares_of(in_order(each, 500)) for each in sites]
+    fleet = dict(enumerate((2000, each) for each in 273 * shares[:2] + 54 * shares[2:]))
+
+    def ships(away):
+        at_risk = forgettable(fleet, away, evenly=judges.is_balanced(None))
+        return judges.improves and judges.covers(1 - judges.weight / everybody.weight, 0, at_risk)
+
+    assert scores.final < scores.average and not ships(range(546, 600))
+    assert ships(range(54)), "as many sites with ordinary classes may be away"
+
+
+def shares_of(batches):
+    counter = ClassCounter()
+    for batch in batches:
+        counter.see(batch)
+    return counter.shares
+
+
+@pytest.mark.parametrize(
+    ("form", "at_risk"),
+    [
+        (lambda labels: labels, 1 / 3),
+        (lambda labels: labels.float(), 1 / 2),
+        (lambda labels: labels[:, None].repeat(1, 5), 1 / 3),
+        (lambda labels: torch.eye(3)[labels], 1 / 3),
+        (lambda labels: torch.eye(3)[labels].bool(), 1 / 3),
+        (lambda labels: (labels == 2).float(), 1),
+        (lambda labels: labels + 0.5, 0),
+    ],
+    ids=["classes", "as floats", "sequences", "flags", "booleans", "one flag", "quantities"],
+)
+def test_a_class_or_flag_of_one_site_is_at_risk_and_one_that_all_have_hardly_is(form, at_risk):
+    usual, lone = (shares_of([(torch.ones(8, 2), form(torch.tensor(4 * each)))]) for each in ([0, 1], [0, 2]))
+    fleet = {site: (100, usual if site else lone) for site in range(100)}
+    assert forgettable(fleet, [0], evenly=True) == pytest.approx(at_risk, abs=0.001)
+    assert forgettable(fleet, [1], evenly=True) < 0.001
 
 
 @pytest.mark.parametrize(("rows", "right", "ships"), [(500, 85, True), (500, 55, False), (24, 85, False)])

@@ -151,7 +151,7 @@ class FolderLearner:
     def _trained(self, checkpoint: Checkpoint) -> Trained:
         label, plan = checkpoint.label, self._bundle.plan
         correction = label.correction or (STILL_TO_ALIGN if plan.version == 2 and plan.align else None)
-        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, correction)
+        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, correction, label.classes)
 
 
 def _why_untrained(trainer: TrainerStatus) -> str:

@@ -42,6 +42,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     steps: int
     keepers: tuple[int, ...] = ()
     correction: Correction | None = None  # in version 2, one that the site had added by itself
+    classes: bytes = b""  # see `formats.class_shares`; empty where they are unknown
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):

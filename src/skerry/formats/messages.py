@@ -262,7 +262,7 @@ class Assessment(Message, frozen=True):
     weight: int = 0  # in the average, of the sites that have scored
     withheld: Withheld | None = None
     declined: int = 0  # the weight of those that hold the correction and cannot score it
-    outside: int = 0  # the weight of those that have scored it, and were not in its last passes
+    outside: tuple[int, ...] = ()  # the sites that have scored it, and were not in its last passes
     stand_ins: int = 0  # the weight of those that had only training rows to score it on
     lost: dict[int, int] = {}  # by excluded site: the weight with which it has shaped the average through gossip
 

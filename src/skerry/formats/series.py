@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import msgspec
 from blake3 import blake3
 
-from skerry.formats.manifest import Decision
+from skerry.formats.manifest import Decision, Record
 
 COPY_PREFIX, TOTALS_PREFIX = "copy/", "total/"
 DECISIONS = "decisions"  # piece c is cell c's list of decisions in MessagePack, in the order of the cell's members
@@ -40,4 +40,6 @@ def decode_decisions(piece: bytes) -> list[Decision]:
 
 
 def _fingerprint(decisions: Sequence[Decision]) -> str:
-    return blake3(msgspec.msgpack.encode(decisions)).hexdigest(length=8)
+    """Without a record's classes, which the names of sums that earlier releases stored do not cover."""
+    named = [(0, *msgspec.structs.astuple(each)[:-1]) if isinstance(each, Record) else each for each in decisions]
+    return blake3(msgspec.msgpack.encode(named)).hexdigest(length=8)

@@ -183,16 +183,18 @@ class Withheld(Struct, frozen=True, array_like=True):
             bool(evidence > min(MOST_DOUBT, doubt)) or self._is_far_more_accurate
         )
 
-    def covers(self, unseen: float, apart: float = 0.0) -> bool:
+    def covers(self, unseen: float, apart: float = 0.0, forgettable: float = 0.0) -> bool:
         """Whether the gain outweighs what may be lost at sites with this share of the weight, which nobody has seen.
 
         The judges' scores say nothing of theirs, so they could fall from perfect to the worst. A small share of a large
-        fleet is likely to be like the rest, but not the part of it that is known to be `apart`.
+        fleet is likely to be like the rest, but not the part of it that is known to be `apart`, nor the share that is
+        `forgettable` since few others have its classes.
         """
         tally = self.average.tally if self.average else None
         lacks_class = bool(tally and tally.kind == "classes" and not all(tally.sums[1]))
         lone = 1.0 if lacks_class and unseen > USUALLY_AWAY else max(unseen, LONE_SITES / max(LONE_SITES, self.sites))
         risk = min(unseen, apart + (unseen - apart) * lone)
+        risk = max(risk, forgettable) if tally and tally.kind != "quantities" else risk
         gain, stake, slight = self.gain, FORGOTTEN_LOSS, SLIGHT_SHARE
         if tally and (lacks_class or not self.wanted):
             final, average = self._scores(self.final), self._scores(self.average)
@@ -202,6 +204,11 @@ class Withheld(Struct, frozen=True, array_like=True):
                 worst = min(average[names[0]], 50.0 if tally.kind == "flags" else 0.0)
                 gain, stake, slight = max(final[name] - average[name] for name in names), 100 - worst, SLIGHT_POINTS
         return risk * stake <= (1 - unseen) * max(0.0, gain) + slight
+
+    def is_balanced(self, chosen: Metric | None) -> bool:
+        """Whether a rare class counts as much in the headline as a common one."""
+        metric = headline(self._scores(self.average), chosen)
+        return bool(self.wanted or (metric and metric.name in ("balanced_accuracy", "f1")))
 
     @property
     def gain(self) -> float:

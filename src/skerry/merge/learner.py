@@ -23,6 +23,7 @@ class Trained:
     steps: int
     typical_weight: float  # of the peers met in gossip, or the site's own; only steers the rounding
     correction: Correction | None = None  # which `state` includes, if a trainer of format 2 wrote it
+    classes: bytes = b""  # their shares of its rows
 
 
 class NothingToContribute(Exception):

@@ -86,7 +86,7 @@ class Merge:
         seal = None
         if is_sealed(plan, decisions):
             del state, raw  # aligning takes hours, and the trainer needs the memory
-            seal = await self._seal(average)
+            seal = await self._seal(average, decisions)
             chunks = await self._assessor.obtain(seal.correction) if seal.correction else None
             if seal.correction and chunks:
                 index = await self._offload(partial(index_of, chunks))
@@ -115,12 +115,12 @@ class Merge:
             return self.commit.waiting()
         return self.align.waiting() if self.align and self.phase() == "aligning" else self.sealing.waiting()
 
-    async def _seal(self, average: Manifest) -> Seal:
+    async def _seal(self, average: Manifest, decisions: list[Decision]) -> Seal:
         context = self._context
         context.account.ledger.start_aligning()
         context.account.review()
         context.peers.share_standing(replace(context.peers.standing, averaged=True), Purpose.SPREAD)
-        seal = await self.sealing.run(average, lambda: self._align(average))
+        seal = await self.sealing.run(decisions, lambda: self._align(average))
         assert self.align
         self.align.stop()
         return seal

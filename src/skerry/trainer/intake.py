@@ -52,6 +52,7 @@ class Intake:
                 elif len(sample) >= min(LEAST_BATCHES - 1, most_batches(batch)):
                     self._sample = None
                     self._check_loop(sample)
+            self._trainee.classes.see(batch, has_flags=self._objective.kind == "flags")
             self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
             yield screened(self._trainee.model, batch)
 

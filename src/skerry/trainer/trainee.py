@@ -25,6 +25,7 @@ from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
+from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
 from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.optimizers import wrapped_by
@@ -70,7 +71,7 @@ class Trainee:
         self.feed = Feed(
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
-        self.size = LoopSize(plan.training.least_rows)
+        self.size, self.classes = LoopSize(plan.training.least_rows), ClassCounter()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
         self._devices = _devices(model)
@@ -137,7 +138,7 @@ class Trainee:
             typical_weight=typical_weight,
             behind=not mixer.may_contribute_at(clock_progress),
         )
-        label = replace(label, refused=self.refusal, met=dict(self._met))
+        label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         rest = {
             "optimizer": self._optimizer.state_dict(),
             "mixer": None if at_cutoff else mixer.state_dict(),
@@ -278,7 +279,8 @@ class Trainee:
 
     def _readings(self) -> list[Stateful]:
         """What has been learned of the data and the loss, which no rollback undoes."""
-        return [screen_of(self.model), *(each for each in scalers_of(self.model) if isinstance(each, OutputScaler))]
+        scalers = (each for each in scalers_of(self.model) if isinstance(each, OutputScaler))
+        return [screen_of(self.model), *scalers, self.classes]
 
     def _extra_state(self) -> dict[str, Any]:
         return {name: item.state_dict() for name, item in self._extra.items()}

@@ -94,7 +94,8 @@ class Assessor:
             withheld=withheld,
             declined=weight * (is_through and not has_sums),
             stand_ins=weight * (has_sums and not has_scored),
-            outside=weight * bool(has_scored and candidate and self._context.me not in candidate.finishers),
+            outside=(self._context.me,)
+            * bool(weight and has_scored and candidate and self._context.me not in candidate.finishers),
             lost=self._lost,
         )
 

@@ -76,7 +76,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         chunks=sum(part.chunks for part in parts),
         weight=sum(part.weight for part in parts),
         declined=sum(part.declined for part in parts),
-        outside=sum(part.outside for part in parts),
+        outside=tuple(sorted(site for part in parts for site in part.outside)),
         stand_ins=sum(part.stand_ins for part in parts),
         lost=dict(sorted(pair for part in parts for pair in part.lost.items())),  # the largest for each site
         withheld=pool(part.withheld for part in parts),

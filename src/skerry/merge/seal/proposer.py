@@ -19,6 +19,7 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
+from skerry.formats.class_shares import SiteClasses, forgettable
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
 from skerry.formats.withheld import LONE_SITES, Withheld
@@ -46,10 +47,12 @@ class Decided(Exception):
 
 
 class Proposer:
-    def __init__(self, context: Context, voter: Voter, weights: list[int], is_hurried: Callable[[], bool]) -> None:
+    def __init__(
+        self, context: Context, voter: Voter, weights: list[int], classes: SiteClasses, is_hurried: Callable[[], bool]
+    ) -> None:
         """`weights` has each site's in the average."""
         self._context, self._voter, self._weights, self._is_hurried = context, voter, weights, is_hurried
-        self._total_weight = sum(weights)
+        self._total_weight, self._classes = sum(weights), classes
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
@@ -187,12 +190,14 @@ class Proposer:
     def _covers(self, candidate: Candidate, found: Assessment) -> bool:
         weights = [weight or found.lost.get(site, 0) for site, weight in enumerate(self._weights)]
         weights += [weight for site, weight in found.lost.items() if site >= len(self._weights)]  # gone from a salvage
-        unseen = (total := sum(weights)) - sum(weights[site] for site in candidate.finishers) - found.outside
+        unseen = (total := sum(weights)) - sum(weights[site] for site in (*candidate.finishers, *found.outside))
         regions = [site.region for site in self._context.plan.sites]
         sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
         dark = (site for site, region in enumerate(regions) if region not in seen and sizes[region] > LONE_SITES)
         apart = min(unseen, sum(weights[site] for site in dark))
-        return _withheld(found).covers(unseen / total, apart / total)
+        sums, away = _withheld(found), self._classes.keys() - {*candidate.finishers, *found.outside}
+        at_risk = forgettable(self._classes, away, evenly=sums.is_balanced(self._context.plan.training.metric))
+        return sums.covers(unseen / total, apart / total, at_risk)
 
     def _missed(self, candidate: Candidate | None) -> str | None:
         """The passes go on without a minority, so they may all have been made and still be of less worth."""

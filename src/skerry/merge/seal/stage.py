@@ -17,7 +17,8 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.formats import messages as m
 from skerry.formats.align import Outcome
-from skerry.formats.manifest import SEAL_SLOT, Manifest, Seal
+from skerry.formats.class_shares import SiteClasses
+from skerry.formats.manifest import SEAL_SLOT, Decision, Record, Seal
 from skerry.formats.plan import Plan
 from skerry.formats.series import SEAL
 from skerry.formats.status import Waiting
@@ -48,6 +49,7 @@ class Sealing:
         self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
         self._assessor, self._relayer = assessor, Relayer(context)
         self._proposer: Proposer | None = None
+        self._classes: SiteClasses = {}
         self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
         self.began_at: float | None = None
 
@@ -60,11 +62,12 @@ class Sealing:
             if isinstance(seal, Seal):
                 self._assessor.keep(seal.correction)
 
-    async def run(self, average: Manifest, align: Callable[[], Awaitable[Outcome]]) -> Seal:
+    async def run(self, decisions: list[Decision], align: Callable[[], Awaitable[Outcome]]) -> Seal:
         """Align, and return the decision once it is on disk. A latecomer may hear of it at any time."""
         context = self._context
-        listed = {entry.site: entry.weight for entry in average.contributors}
-        weights = [listed.get(site.name, 0) for site in context.plan.sites]
+        records = {each.site: each for each in decisions if isinstance(each, Record)}
+        weights = [records[site].weight if site in records else 0 for site in range(len(context.plan.sites))]
+        self._classes = {site: (each.weight, each.classes) for site, each in records.items()}
         self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
         await race(self._take_part(None if is_over else align, weights), self._learn())
@@ -160,7 +163,7 @@ class Sealing:
         self.began_at = now()
         context.emit("sealing")
         self._proposer = Proposer(
-            context, self._voter, weights, partial(self._is_hurried, self._is_ordered(), self.began_at)
+            context, self._voter, weights, self._classes, partial(self._is_hurried, self._is_ordered(), self.began_at)
         )
         order = proposers(context.plan)
         gaps = gaps_before(order.index(context.me))

@@ -1,0 +1,49 @@
+"""Counts the classes or flags in the batches that a site trains on, whether they are a task's or a loop's."""
+
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from skerry.data.batches import IGNORED
+from skerry.data.nested import leaves
+from skerry.formats.class_shares import MOST_CLASSES, encode_shares
+
+
+class ClassCounter:
+    """It takes a batch's last tensor for the labels. The seal looks at the counts only if they are such."""
+
+    def __init__(self) -> None:
+        self._counts, self._labels = np.zeros(MOST_CLASSES), 0
+        self._are_quantities = False
+
+    @property
+    def shares(self) -> bytes:
+        return b"" if self._are_quantities else encode_shares(self._counts / max(1, self._labels))
+
+    def see(self, batch: Any, *, has_flags: bool = False) -> None:
+        """Integers are classes, unless the task `has_flags`."""
+        tensors = [] if self._are_quantities else [each for each in leaves(batch) if isinstance(each, Tensor)]
+        if len(tensors) < 2 or (last := tensors[-1]).layout != torch.strided or last.is_nested or last.is_complex():
+            return
+        if not (last.ndim and last.numel()):
+            return
+        labels = last.detach().reshape(len(last), -1).float().nan_to_num().cpu().numpy()
+        may_be_flags = has_flags or last.is_floating_point() or last.dtype == torch.bool
+        if may_be_flags and ((labels <= 0) | (labels == 1)).all():
+            found, count = np.nonzero(labels == 1)[1], len(labels)
+        elif last.is_floating_point() and (labels != labels.round()).any():
+            self._are_quantities = True
+            return
+        else:
+            found = labels[labels != IGNORED].clip(0, 1 << 24).astype(np.int64)
+            count = len(found)
+        self._counts += np.bincount(found % MOST_CLASSES, minlength=MOST_CLASSES)
+        self._labels += count
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"counts": self._counts.copy(), "labels": self._labels}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._counts, self._labels = np.array(state["counts"]), state["labels"]
