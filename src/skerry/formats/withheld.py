@@ -8,7 +8,6 @@ import heapq
 import math
 from collections.abc import Iterable, Sequence
 from functools import reduce
-from itertools import zip_longest
 from typing import TypeVar
 
 import numpy as np
@@ -32,27 +31,13 @@ _FEW_ROWS = 8  # a site with so few counts half in the ranking of the worst
 
 
 class Paired(Struct, frozen=True, array_like=True):
-    """The differences between two models on the same rows: their weighted sum, and the sum of their squares.
-
-    Rows that err together are summed in `stretches`, each of which is one observation for the whole fleet.
-    """
+    """The differences between two models on the same rows: their weighted sum, and the sum of their squares."""
 
     total: float = 0.0
     squares: float = 0.0
-    stretches: tuple[float, ...] = ()
-
-    @classmethod
-    def of_stretches(cls, sums: Iterable[float]) -> "Paired":
-        sums = tuple(sums)
-        return cls(sum(sums), sum(each * each for each in sums), sums if any(sums) else ())
 
     def __add__(self, other: "Paired") -> "Paired":
-        if (self.stretches or not self.squares) and (other.stretches or not other.squares):
-            return Paired.of_stretches(map(sum, zip_longest(self.stretches, other.stretches, fillvalue=0.0)))
         return Paired(self.total + other.total, self.squares + other.squares)
-
-    def __neg__(self) -> "Paired":
-        return Paired(-self.total, self.squares)
 
     @property
     def standard_errors(self) -> float:
@@ -124,8 +109,6 @@ class Withheld(Struct, frozen=True, array_like=True):
     wanted: Tally | None = None  # the mix of classes to score by, where the passes took each site's own out of the loss
     stands_in: bool = False  # its sites withheld no rows, so these are training rows, which count only if nobody did
     lead: Paired = Paired()  # of the candidate over the average: in errors, or in loss where errors are not the aim
-    heldout: "Withheld | None" = None  # the same, without tallies, on the rows that the task holds out at each site
-    expected: Paired = Paired()  # the average's excess on withheld rows, at the sites that have given `heldout`
 
     def __add__(self, other: "Withheld") -> "Withheld":
         if self.rows and other.rows and self.stands_in != other.stands_in:
@@ -146,33 +129,15 @@ class Withheld(Struct, frozen=True, array_like=True):
             _either(self.wanted, other.wanted),
             self.stands_in or other.stands_in,
             self.lead + other.lead,
-            _either(self.heldout, other.heldout),
-            self.expected + other.expected,
         )
 
     @property
     def improves(self) -> bool:
-        """Whether the candidate should ship in place of the average. With nothing to judge by, it should not."""
-        return self._leads and not self.is_refuted
+        """Whether the candidate should ship in place of the average. With nothing to judge by, it should not.
 
-    @property
-    def is_refuted(self) -> bool:
-        """Whether held-out rows overrule a lead on the withheld ones, which may have had twins in training.
-
-        They have no say unless they show a clear loss, or clearly less of a gain. Then the lead must hold on them too.
-        """
-        if not ((rows := self.heldout) and rows.average and 2 * rows.weight > self.loss_weight):
-            return False
-        found = rows.average.excess
-        is_at_odds = found.standard_errors < -CLEARLY or (found + -self.expected).standard_errors < -MOST_DOUBT
-        return is_at_odds and self._leads and not rows.improves
-
-    @property
-    def _leads(self) -> bool:
-        """The evidence is its lead in standard errors, with one more for a lower loss or one less for a higher.
-
-        The fewer the rows, the larger the loss that they can overlook. So few rows must show a clear gain, and many
-        only that nothing is lost.
+        The evidence is its lead in standard errors, with one more for a lower loss or one less for a higher. The fewer
+        the rows, the larger the loss that they can overlook. So few rows must show a clear gain, and many only that
+        nothing is lost.
         """
         if not (self.final and self.average):
             return False
@@ -223,7 +188,8 @@ class Withheld(Struct, frozen=True, array_like=True):
         """For a seal of no correction, where the average is the final model."""
         if not (self.average and self.final):
             return self
-        parent = self.parent and replace(self.parent, excess=self.parent.excess + -self.average.excess)
+        less = Paired(-self.average.excess.total, self.average.excess.squares)
+        parent = self.parent and replace(self.parent, excess=self.parent.excess + less)
         average = replace(self.average, excess=Paired())
         worst = (replace(each, error=each.average_error) for each in self.worst)
         return replace(self, final=average, average=average, parent=parent, worst=tuple(worst), lead=Paired())
@@ -307,7 +273,7 @@ def _site_score(name: str, site: SiteError, tally: Tally | None) -> SiteScore:
     return SiteScore(name, site.rows, metric, score if math.isfinite(score) else None)
 
 
-_Sum = TypeVar("_Sum", Scored, Tally, Withheld)
+_Sum = TypeVar("_Sum", Scored, Tally)
 
 
 def _either(ours: _Sum | None, theirs: _Sum | None) -> _Sum | None:

@@ -6,18 +6,20 @@ from itertools import islice
 from pathlib import Path
 
 import msgspec
+import numpy as np
+import torch
 from torch import nn
+from torch.utils.data import IterableDataset, Subset
 
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
-from skerry.data.batches import Data, row_count
+from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.manifest import Excluded
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
-from skerry.learning.align.heldout import sample_of
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
@@ -132,7 +134,7 @@ class Spotcheck:
         try:
             if (heldout := task.site_heldout(site)) is not None:
                 with task.blamed("reading held-out rows"):
-                    self._candidates = [sample_of(heldout, site.seed, max(SPOTCHECK_ROWS, least_rows)), heldout]
+                    self._candidates = [_sample(heldout, site.seed, max(SPOTCHECK_ROWS, least_rows)), heldout]
         except BadInput as error:
             self.problem = describe_error(error)
 
@@ -154,3 +156,12 @@ class Spotcheck:
                 self._not_before_s = time.monotonic() + (time.thread_time() - began_cpu_s) / SPOTCHECK_SHARE
                 return _shareable(scores, self._task, self._least_rows)
         return None
+
+
+def _sample(data: Data, seed: int, rows: int) -> Data:
+    if isinstance(data, IterableDataset):
+        return data
+    indexes = np.random.default_rng(seed).choice(row_count(data), min(rows, row_count(data)), replace=False)
+    if isinstance(data, Table) and len(batch := data.take(torch.from_numpy(indexes))) == 2:
+        return Rows(*batch)
+    return Subset(data, indexes.tolist())

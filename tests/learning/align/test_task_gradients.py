@@ -37,16 +37,14 @@ def figures(path, mix, scramble=1, **settings):
     align = {"models": 2000, "most_passes": 60, "settings": {"fleet_rows": 1024}}
     torch.set_num_threads(1)
     found = run(msgspec.convert({"task": str(path), "sites": 4, "steps": 50, "align": align, **settings}, Trial))
-    return found["accuracy"], found["passes"], found.get("loss_after"), found["plain_accuracy"]
+    return found["accuracy"], found["passes"], found.get("loss_after")
 
 
 def test_the_loss_is_adjusted_only_if_a_sites_own_held_out_labels_ask_for_it(tmp_path):
     any_class = figures(tmp_path / "any.py", "torch.ones(4)")
     usual_classes = figures(tmp_path / "usual.py", "usual(site.index)")
     assert any_class[0] > usual_classes[0] + 10
-    assert figures(tmp_path / "scaled.py", "torch.ones(4)", scramble=1.2) == any_class
-    vetoed = figures(tmp_path / "scrambled.py", "torch.ones(4)", scramble=-3)
-    assert vetoed == (any_class[-1], *any_class[1:]), "their features change no pass, and can only keep the average"
+    assert figures(tmp_path / "scrambled.py", "torch.ones(4)", scramble=-3) == any_class
 
 
 RAW_UNITS = """

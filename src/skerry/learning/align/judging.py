@@ -3,14 +3,13 @@
 import math
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, replace
-from functools import partial, reduce
+from dataclasses import dataclass
+from functools import reduce
 from itertools import islice
 from operator import add
 from typing import Any, Protocol
 
 import torch
-from msgspec import structs
 from torch import Tensor, nn
 
 from skerry.data.batches import IGNORED
@@ -20,14 +19,13 @@ from skerry.formats.score import headline
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
 from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.heldout import STRETCHES, HeldoutRows
 from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
 from skerry.tasks.conversion import screened, spreads_of
-from skerry.tasks.loading import SiteInfo, Task
+from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_state
-from skerry.tasks.objective import Objective, split
+from skerry.tasks.objective import split
 from skerry.tasks.scaling.tamed import with_gaps
 from skerry.tasks.scoring import MOST_POOLED, Prediction, evaluating, predictions, predicts_targets, tally_of
 from skerry.tasks.undo import random_state_kept, seed_random_state
@@ -75,12 +73,14 @@ class Judging:
         model, tried, withheld = self.model, dict[str, Tried](), self._readable(lambda: gradients.judging)
         if not (batches := withheld or self._readable(lambda: islice(gradients.batches, 1))):
             return Withheld(self.rows, 1)
-        objective = gradients.objective
+        objective, guesses = gradients.objective, list[Prediction]()
         for name in self._each_model(gradients, tried):
-            guesses = self._guesses(objective, batches[0], (screened(model, each) for each in batches))
+            with suppress(Exception), evaluating(model):
+                if objective.kind and predicts_targets(objective, model, batches[0]):
+                    guesses = list(predictions(objective, model, (screened(model, each) for each in batches)))
             with evaluating(model):
                 total, terms = gradients.judging_loss()
-                tried[name] = total / terms if terms else math.nan, gradients.judging_parts(), guesses
+                tried[name], guesses = (total / terms if terms else math.nan, gradients.judging_parts(), guesses), []
         return self._sums(gradients, objective.kind, batches, tried, stands_in=not withheld)
 
     def by_loop(
@@ -90,38 +90,6 @@ class Judging:
         for name in self._each_model(gradients, tried) if batches else ():
             tried[name] = yield from try_model()
         return self._sums(gradients, kind, batches, tried)
-
-    def checked(self, sums: Withheld, task: Task, *, has_own_loop: bool = False) -> Withheld:
-        """With how the candidate does on the site's held-out rows, by the task's measure.
-
-        That may not be a loop's, unless the loop's outputs are guesses or the task has a loss.
-        """
-        is_alike = bool(sums.average and sums.average.tally) or not has_own_loop
-        if not (sums.average and "final" in self.states and (is_alike or task.loss)):
-            return sums
-        plain = replace(self, states={name: self.states[name] for name in ("average", "final")}, adjusts=False)
-        found = plain._by_heldout(HeldoutRows(task, self.model, self.site, self.training.least_rows))
-        if not (found.final and found.average):
-            return sums
-        is_alike &= bool(found.average.tally) == bool(sums.average.tally)
-        final, average = (structs.replace(each, tally=None) for each in (found.final, found.average))
-        heldout = structs.replace(found, final=final, average=average, worst=())
-        return structs.replace(sums, heldout=heldout, expected=sums.average.excess if is_alike else Paired())
-
-    def _by_heldout(self, rows: HeldoutRows) -> Withheld:
-        tried = dict[str, Tried]()
-        for name in self._each_model(rows, tried) if rows.judging else ():
-            with evaluating(self.model):
-                losses = rows.judging_parts()
-            loss = sum(losses) / len(losses) if losses else math.nan
-            tried[name] = loss, losses, self._guesses(rows.objective, rows.judging[0], rows.judging)
-        return self._sums(rows, rows.objective.kind, rows.judging, tried, stretches=STRETCHES)
-
-    def _guesses(self, objective: Objective, first: Any, batches: Iterable[Any]) -> list[Prediction]:
-        with suppress(Exception), evaluating(self.model):
-            if objective.kind and predicts_targets(objective, self.model, first):
-                return list(predictions(objective, self.model, batches))
-        return []
 
     def _readable(self, batches: Callable[[], Iterable[Any]]) -> list[Any]:
         with suppress(Exception):
@@ -149,7 +117,6 @@ class Judging:
         tried: dict[str, Tried],
         *,
         stands_in: bool = False,
-        stretches: int = 0,
     ) -> Withheld:
         if not tried:
             return Withheld(self.rows, 1)
@@ -165,10 +132,9 @@ class Judging:
         are_paired = tried["average"][1] and len({len(each[1]) for each in tried.values()}) == 1
         parts = {name: _column(each[1] if are_paired else [each[0]]) for name, each in tried.items()}
         errors, scored, repeats = errors or parts, {}, gradients.repeats if errors else 1.0
-        excess = partial(_excess, rows=rows, stretches=stretches)
         for name, loss in losses.items():
             tally = tallies[name].times(rows / len(errors[name])) if tallies else None
-            scored[name] = Scored(rows * loss if has_loss else 0.0, tally, excess(errors, name, repeats))
+            scored[name] = Scored(rows * loss if has_loss else 0.0, tally, _excess(errors, name, rows, repeats))
         # Errors on a site's own mix of classes favour a model that guesses it.
         metric = headline(tallies["final"].scores() if tallies else None, self.training.metric)
         errors_count = wanted is None and metric and metric.name in OF_ERRORS
@@ -193,7 +159,7 @@ class Judging:
             final=scored["final"],
             average=scored["average"],
             parent=scored.get("parent"),
-            lead=excess(errors, "average", repeats) if errors_count else excess(parts, "average"),
+            lead=_excess(errors, "average", rows, repeats) if errors_count else _excess(parts, "average", rows),
         )
 
 
@@ -201,11 +167,9 @@ def _column(values: list[float]) -> Tensor:
     return torch.tensor(values, dtype=torch.float64)
 
 
-def _excess(errors: Mapping[str, Tensor], name: str, repeats: float = 1.0, *, rows: int, stretches: int) -> Paired:
+def _excess(errors: Mapping[str, Tensor], name: str, rows: int, repeats: float = 1.0) -> Paired:
     """Over the final model's, where these errors stand for so many rows. A row that repeats is no more evidence."""
     excess = rows / len(errors[name]) * (errors[name] - errors["final"]).nan_to_num(0, 1e100, -1e100)
-    if stretches:
-        return Paired.of_stretches(float(each.sum()) for each in excess.tensor_split(stretches))
     return Paired(float(excess.sum()), repeats * float(excess @ excess))
 
 

@@ -42,7 +42,7 @@ class TaskGradients:
         batch_rows: int = 256,
         recall: Recall | None = None,
     ) -> None:
-        self.task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
+        self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
         parts = split_rows(
             data,
             site=site.index,
@@ -143,7 +143,7 @@ class TaskGradients:
 
     @cached_property
     def objective(self) -> Objective:
-        return self.task.objective(self._model, self._data)
+        return self._task.objective(self._model, self._data)
 
     def _loss(self, batch: Any) -> Tensor:
         objective = self.objective

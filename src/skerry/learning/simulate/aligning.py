@@ -126,12 +126,13 @@ class _Fleet:
         model, task, training = self._model, self._task, TrainingPlan(None, 0, 0.0, least_rows=LEAST_ROWS)
         states = {"average": self._average}
         states |= {"final": apply(self._average, correction, layout_of(model))} if correction else {}
-
-        def sums(site: SiteInfo, data: Data) -> Withheld:
-            judging = Judging(site, row_count(data), training, model, states, adjusts)
-            return judging.checked(judging.by_task(TaskGradients(task, model, data, site)), task)
-
-        return pool(sums(site, data) for site, data in self._rows.items() if site.index not in self._deaths)
+        return pool(
+            Judging(site, row_count(data), training, model, states, adjusts).by_task(
+                TaskGradients(task, model, data, site)
+            )
+            for site, data in self._rows.items()
+            if site.index not in self._deaths
+        )
 
     def _alive(self, cells: Sequence[int], progress: float) -> list[Member]:
         dead = {site for site, death in self._deaths.items() if death < progress}

@@ -35,7 +35,6 @@ MISSED = "sites with over a third of the weight missed its last passes"
 OUT_OF_REACH = "too few sites could get the bytes of its last model"
 FORGOTTEN = "no site remembered how it had ended"
 UNSCORED = "sites with half of the weight or more did not score its last model"
-REFUTED = "its last model gained on withheld rows, but not on the sites' held-out rows"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
 
 
@@ -112,7 +111,6 @@ class Proposer:
                     winners[candidate] = found
                 else:
                     trouble = trouble or (UNCOVERED if _withheld(found).improves else None)
-                    trouble = trouble or (REFUTED if _withheld(found).is_refuted else None)
                     lost = replace(found, withheld=_withheld(found).without_candidate())
             if winners:
                 best = max(winners, key=lambda candidate: _withheld(winners[candidate]).gain)

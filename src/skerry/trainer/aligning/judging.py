@@ -38,10 +38,9 @@ def judge(
     states |= {"parent": initial_weights(bundle)} if scores_parent(bundle) else {}
     judging = Judging(site_info(bundle), rows, bundle.plan.training, model, states, adjusts, bundle.index)
     if isinstance(gradients, TaskGradients):
-        return judging.checked(judging.by_task(gradients), gradients.task)
-    task, objective = None, Objective(None)
+        return judging.by_task(gradients)
+    objective = Objective(None)
     with suppress(Exception):
         task = site_task(bundle)
         objective = task.objective(model, task.site_data(site_info(bundle)))
-    sums = yield from judging.by_loop(gradients, objective.kind, partial(loop_guesses, model, gradients, objective))
-    return judging.checked(sums, task, has_own_loop=True) if task else sums
+    return (yield from judging.by_loop(gradients, objective.kind, partial(loop_guesses, model, gradients, objective)))
