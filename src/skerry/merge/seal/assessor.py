@@ -110,7 +110,7 @@ class Assessor:
         share = max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s  # `finish` may have moved it
         stayed = [site for site in before if weights[site]]
         growth = sum(weights[site] for site in stayed) / sum(before[site] for site in stayed) if stayed else 1
-        excluded = (site for site in met | before if not weights[site])
+        excluded = (site for site, weight in enumerate(weights) if not weight and (site in met or site in before))
         return {site: round(max(met.get(site, 0) / share**2, growth * before.get(site, 0))) for site in excluded}
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
