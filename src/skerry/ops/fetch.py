@@ -42,6 +42,7 @@ from skerry.verify.fetched import FetchedFolder
 from skerry.verify.models import open_model
 
 ORDER_POLL_S = 1.0  # `skerry finish` may be run while `fetch --wait` is waiting
+MOST_EARLY_LOOKS, EARLY_TRIES = 16, 3  # before the cutoff, and the silent sites that one look may try
 SEAL_BYTES = 2000  # a guess
 NEEDS_SEED = (
     "%s: build_model() draws random values that are not in the model's state dict, and so not in its file. The file "
@@ -128,7 +129,15 @@ async def _await_merge(bundle: Bundle, observer: Caller) -> None:
             return (await observer.ask(site, Hello(Standing()), Standing)).sealed
         return None
 
+    look_at_s = plan.start_unix_s
     while (left_s := plan.start_unix_s + ordered_cutoff_s(bundle) - time.time()) > 0:
+        if time.time() >= look_at_s:  # the order may have come from another copy of this bundle
+            for site in random.sample(everyone, min(EARLY_TRIES, len(everyone))):
+                if answer := await has_finished(site):
+                    return
+                if answer is not None:
+                    break
+            look_at_s = time.time() + max(plan.merge.linger_s / 8, plan.cutoff_s / MOST_EARLY_LOOKS)
         await asyncio.sleep(min(left_s, ORDER_POLL_S))
     pause_s, longest_s = max(1.0, plan.merge.store_s / 4), max(1.0, plan.merge.linger_s / 8)
     while not (answer := await has_finished(random.choice(everyone))):
