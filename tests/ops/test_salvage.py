@@ -1,5 +1,6 @@
 """A salvage follows from the stuck run's record, whatever has become of the fleet file, the task and the data."""
 
+import asyncio
 import json
 import shutil
 from pathlib import Path
@@ -9,6 +10,8 @@ import pytest
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.learner import FolderLearner
+from skerry.formats.events import unheard
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.scales import fold
@@ -236,3 +239,17 @@ def test_an_authority_that_lacks_the_stuck_run_too_leaves_a_salvage_as_it_is(pro
     shutil.rmtree(project.folder / "authority/runs")
     project.set(name="first-run-salvage")
     assert "later backup" in " ".join(project.provision(status=2).split())
+
+
+def test_the_weights_of_peers_follow_them_into_a_salvage_and_a_spare_gets_none(project):
+    add_sites(project, "hill")
+    project.provision()
+    with (stuck := project.bundle("west")).occupy():
+        label = Label(steps=1, weight=100, typical_weight=100, behind=False, met={0: 10, 1: 11, 2: 12, 3: 13})
+        Checkpoints.of(stuck).write(Checkpoint(label, dict(initial_weights(stuck)), {}))
+    edit(project.folder / "sites.csv", "hill", "dale")
+    salvage(project, "--without", "hill", "--without", "east")
+    with (west := project.bundle("west")).occupy():
+        met = asyncio.run(FolderLearner(west, None, unheard).peers_met())
+    names = [*(site.name for site in west.plan.sites), "hill", "east"]
+    assert {names[peer]: weight for peer, weight in met.items()} == {"hill": 10, "north": 11, "east": 12, "south": 13}

@@ -17,7 +17,7 @@ from tests.simulator.turns import aligning
         (6, {0: 5000}, False, True),  # it has no contribution, but takes part in the passes
         (6, {0: 5, 1: 5000}, True, True),
         (20, {0: 250}, True, True),
-        (6, {0: 5, 6: 5000}, True, True),  # a salvaged checkpoint may name a site that this plan lacks
+        (6, {0: 5, 6: 5000}, True, False),  # the latter is a site that a salvage has left out
     ],
 )
 def test_the_gain_must_cover_an_excluded_site_that_has_shaped_the_average(monkeypatch, sites, met, is_away, ships):

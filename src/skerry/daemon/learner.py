@@ -76,7 +76,8 @@ class FolderLearner:
     async def peers_met(self) -> dict[int, float]:
         with suppress(OSError):
             if last := await asyncio.to_thread(self._read_last, gives_up=True):
-                return last.label.met
+                stuck, sites = self._bundle.settings.stuck, len(self._bundle.plan.sites)
+                return {stuck.index_now(peer, sites) if stuck else peer: each for peer, each in last.label.met.items()}
         return {}
 
     async def parent_weights(self) -> dict[int, int]:

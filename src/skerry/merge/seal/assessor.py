@@ -110,7 +110,7 @@ class Assessor:
         share = max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s  # `finish` may have moved it
         stayed = [site for site in before if weights[site]]
         growth = sum(weights[site] for site in stayed) / sum(before[site] for site in stayed) if stayed else 1
-        excluded = (site for site, weight in enumerate(weights) if not weight and (site in met or site in before))
+        excluded = (site for site in sorted(met | before) if site >= len(weights) or not weights[site])
         return {site: round(max(met.get(site, 0) / share**2, growth * before.get(site, 0))) for site in excluded}
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
@@ -119,7 +119,8 @@ class Assessor:
         self.changed.fire()
         async with self._trainer:
             if candidate not in self._scores:
-                if candidate and 0 in self._weights and not self._lost:
+                may_salvage = not self._context.plan.gossip.rounds  # and so have left sites out of the plan
+                if candidate and (0 in self._weights or may_salvage) and not self._lost:
                     self._lost = await self._weigh_excluded()
                 adjusts = bool(candidate and candidate.adjusts)
                 self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
