@@ -9,7 +9,8 @@ trainer failed at its first step with that refusal's message, and the run had no
 **Cause.** Tracing records several passes, and takes their gradients afterwards. Autograd refuses that if a tensor that one pass read has since been written in place.
 0eaadd0 added one more training pass before the gradients, so that every such model met this. Some already did before.
 
-**Fix.** A recorded pass keeps its own copy of each tensor that its gradients need (`tasks/tracing/recorder.py`).
+**Fix.** A recorded pass keeps its own copy of each tensor that its gradients need (`tasks/tracing/recorder.py`). The first try, c77a1e7, asked for those copies
+round the whole pass, and an independent test found that `torch.func.grad` refuses to run there. They are now asked for at each operation (`test_a_pass_may_take_a_gradient_of_its_own`).
 
 **Tests.** `test_a_pass_may_write_in_place_to_what_an_earlier_pass_read` and `test_a_sentinel_that_only_evaluating_reads_is_refused_before_the_run`.
 

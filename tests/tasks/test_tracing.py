@@ -253,3 +253,9 @@ def test_a_pass_may_write_in_place_to_what_an_earlier_pass_read(function):
     model.register_buffer("spread", torch.ones(()))
     assert narrowed(model) == {"a": (W, 8), "b": (3, W)}
     assert ("spread" in [spec.name for spec in trace(model).tensors if spec.changes]) == (function is by_running_spread)
+
+
+def test_a_pass_may_take_a_gradient_of_its_own():
+    slope = torch.func.grad(lambda x: x.sin().sum())
+    model = Net(lambda m, x: m.b(m.a(slope(x)).relu()), a=L(8, 300), b=L(300, 3))
+    assert narrowed(model) == {"a": (W, 8), "b": (3, W)}

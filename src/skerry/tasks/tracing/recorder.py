@@ -5,7 +5,8 @@ and what is left of the graph joins each layer's output to the inputs of the nex
 concatenations and functions lie between. Gradients then show which unit reaches which column.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -63,20 +64,16 @@ class Recorder(TorchFunctionMode):
             hooks.register_module_forward_pre_hook(lambda module, _: self._modules.append(module)),
             hooks.register_module_forward_hook(leave),
             torch.enable_grad(),
-            torch.autograd.graph.saved_tensors_hooks(self._kept, lambda tensor: tensor),
             self,
         ):
             (self.losses if is_loss else self.outputs).extend(floats_in(call(model, batch)))
-
-    def _kept(self, tensor: Tensor) -> Tensor:
-        """Gradients are taken after other passes, which may write in place to a buffer or weight that this one read."""
-        return tensor if tensor is self.gate else tensor.detach().clone()
 
     def __torch_function__(
         self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
     ) -> Any:
         kwargs = kwargs or {}
-        result, is_first = func(*args, **kwargs), bool(self.inputs) and not self.writes
+        with _saving_copies():
+            result, is_first = func(*args, **kwargs), bool(self.inputs) and not self.writes
         if func in DENSE and len(args) > 1 and isinstance(weight := args[1], nn.Parameter) and weight.ndim > 1:
             axis = 1 - weight.ndim
             cuttable = weight if args[0].shape[axis] == weight.shape[1] else None  # a grouped convolution is not
@@ -109,3 +106,13 @@ class Recorder(TorchFunctionMode):
             return tensor
         note(leaf := tensor.detach().requires_grad_())
         return leaf.clone()  # the next operation may work in place
+
+
+@contextmanager
+def _saving_copies() -> Iterator[None]:
+    """Gradients are taken after other passes, which may write in place to a buffer or weight that this one read."""
+    hooks = torch.autograd.graph.saved_tensors_hooks(lambda tensor: tensor.detach().clone(), lambda tensor: tensor)
+    with ExitStack() as stack:
+        with suppress(RuntimeError):  # `torch.func.grad` allows none
+            stack.enter_context(hooks)
+        yield
