@@ -128,3 +128,17 @@ def test_the_observers_first_download_of_the_final_model_may_take_a_sites_last_b
     ledger.charge(ledger.align_room, Purpose.PASSES)
     ledger.finish()
     assert ledger.affords(plan.seal_bytes, Purpose.OBSERVER, bulk=True)
+
+
+@pytest.mark.parametrize(("stage", "left_bytes"), [(Ledger.start_aligning, 20_000), (Ledger.finish, 8000)])
+def test_looks_do_not_use_up_the_observers_first_download_and_it_gets_only_one(stage, left_bytes):
+    ledger = Ledger(plan := replace(PLAN, merge_bytes=20_000, seal_bytes=8000), BUDGET)
+    stage(ledger)
+    ledger.charge(plan.observer_bytes + 2 * plan.seal_bytes, Purpose.OBSERVER)
+    ledger.charge(ledger.bulk_room - left_bytes, Purpose.PASSES)
+    assert not ledger.affords(1, Purpose.OBSERVER, bulk=True)
+    ledger.begin_download()
+    assert ledger.affords(plan.seal_bytes, Purpose.OBSERVER, bulk=True)
+    ledger.charge(plan.seal_bytes // 2, Purpose.OBSERVER)
+    ledger.begin_download()
+    assert not ledger.affords(plan.seal_bytes // 2 + 1, Purpose.OBSERVER, bulk=True)

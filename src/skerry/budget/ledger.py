@@ -40,6 +40,7 @@ class Ledger:
         self._merging = self._aligning = self._finished = False
         self._earlier_traffic_bytes = 0  # of this incarnation, before it finished
         self._forgiven_bytes = 0  # that the observer had beyond its allowance, before the newest file
+        self._is_downloading = False  # the observer has asked for that file
         self.spent = self.reserved = self.witnessed = 0
         self.excess_bytes = 0  # what the finished sum costs to send beyond the plan's figure: uneven weights add some
         self.prepaid = 0  # the part of `spent` that has not been sent: see `budget.prepaid`
@@ -144,13 +145,21 @@ class Ledger:
     def start_aligning(self) -> None:
         """The site has the average."""
         self._merging = self._aligning = True
-        self._forgiven_bytes = max(0, -self._unused(Purpose.OBSERVER))
+        self._forgive_observer(is_downloading=False)
 
     def finish(self) -> None:
         """Tranches start small again, since little may follow."""
         self._merging, self._aligning, self._finished = True, False, True
-        self._forgiven_bytes = max(0, -self._unused(Purpose.OBSERVER))
+        self._forgive_observer(is_downloading=False)
         self._least_tranche, self._earlier_traffic_bytes = self._step, self.this_incarnation.total()
+
+    def begin_download(self) -> None:
+        """The observer asks for a piece of the result. The looks that it took before do not count against that."""
+        if not self._is_downloading:
+            self._forgive_observer(is_downloading=True)
+
+    def _forgive_observer(self, *, is_downloading: bool) -> None:
+        self._forgiven_bytes, self._is_downloading = max(0, -self._unused(Purpose.OBSERVER)), is_downloading
 
     def prepay(self, amount: int) -> None:
         self.spent += amount
@@ -238,7 +247,7 @@ class Ledger:
         return max(self.seal_bytes, int(RESULT_SHARE * self._plan.merge_bytes))
 
     def _first_download_bytes(self) -> int:
-        """What the observer has left of its allowance and one download, counted from when there was a new file."""
+        """What the observer has left of its allowance and one download, counted from when it asked for the file."""
         return self._unused(Purpose.OBSERVER) + self._forgiven_bytes + self._download_bytes
 
     def _unused(self, purpose: Purpose) -> int:

@@ -90,6 +90,8 @@ class Router:
             raise Refusal("only members of this cell may ask that, and only about each other")
 
     async def answer(self, peer: int, request: m.Request) -> object:
+        if peer == OBSERVER and isinstance(request, m.Pull) and request.series.startswith(RESULT):
+            self._context.account.ledger.begin_download()
         match request:
             case m.Hello():
                 if peer != OBSERVER:
