@@ -26,7 +26,7 @@ Of 14 fleets of 5 to 16 sites with one to five random broken links, 13 now make 
 
 A later independent test showed the same on real nodes: with one broken link among four sites, one of them added to 16 of 144 passes, and the fleet kept its average.
 
-**Cost.** One more field in addends and totals, which is left out while no link changes. Sites that take another in relay more, so four sites with one broken link run out of bytes five passes early.
+**Cost.** One more field in addends and totals, which takes a byte while no link changes. Sites that take another in relay more, so four sites with one broken link run out of bytes five passes early.
 
 Listing a link after one pass cost a fleet with aborted connections one or two passes of 49, so it takes two. The figures above are from before that change.
 

@@ -104,7 +104,7 @@ class Log:
 
     def append(self, totals: list[Total]) -> None:
         assert all(total.lineage == self.end.lineage for total in totals)
-        entry = self._unsaved[len(self)] = msgspec.msgpack.encode(totals)
+        entry = self._unsaved[len(self)] = _encode(totals)
         self._advance(entry, totals)
 
     def truncate(self, rounds: int) -> None:
@@ -191,6 +191,11 @@ def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
 def _changed(sites: frozenset[int], out: Sequence[Sequence[int]], into: Sequence[Sequence[int]]) -> frozenset[int]:
     """The same object if nothing changes, since a long turn has a thousand positions."""
     return sites.difference(*out).union(*into) if any(out) or any(into) else sites
+
+
+def _encode(totals: list[Total]) -> bytes:
+    """Without empty links, so that a copy of a round that an earlier release logged has the same lineage."""
+    return msgspec.msgpack.encode([each if each.links else msgspec.structs.astuple(each)[:-1] for each in totals])
 
 
 def _lineage_after(entry: bytes) -> bytes:
