@@ -51,6 +51,16 @@ def test_the_observer_sums_up_the_fleet(project, monkeypatch):
     } <= set(lines)
 
 
+def test_status_says_that_no_correction_showed_a_gain(project, monkeypatch):
+    project.provision()
+    for no_gain in (False, True):
+        north = snapshot("north", phase="finished", model_digest="abc", no_gain=no_gain)
+        write_snapshot(project.bundle("north").status_path, north)
+        monkeypatch.setattr("skerry.ops.observer.inspect_fleet", lambda *_, north=north: ({"north": north}, {}))
+        for bundle in (project.site("north"), project.observer):
+            assert ("no correction showed a gain" in " ".join(skerry("status", bundle).split())) == no_gain
+
+
 def test_an_answer_thins_the_history_but_keeps_its_end():
     whole = snapshot("north", range(100))
     answer = read_answer(answer_inspection(STATUS, lambda: whole))

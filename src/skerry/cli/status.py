@@ -17,7 +17,7 @@ from skerry.formats.plan import OBSERVER, Plan
 from skerry.formats.score import describe_scores
 from skerry.formats.status import SiteStatus, as_ordered
 from skerry.ops.overview import Need, Overview, Trend, is_overdue, needs, overview_of, own_snapshot, problems
-from skerry.verify.wording import Row, describe_losses, grouped, seal_rows
+from skerry.verify.wording import NO_GAIN, Row, describe_losses, grouped, seal_rows
 
 MOST_ROWS = 20
 MOST_WAITERS = 2
@@ -163,6 +163,8 @@ def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -
                 "Turn",
                 f"{report.turn + 1} of {report.turns}, by {whose}; about {format_duration(report.left_s)} left",
             )
+    if seen.no_gain:
+        yield "Final model", f"is the average: {NO_GAIN}"
     yield from seal_rows(seen.withheld, seen.cut_short)
 
 

@@ -120,6 +120,7 @@ class Site:
             align=self.align.status() if self.align else None,
             cut_short=self.manifest.cut_short if self.manifest else self._merge.cut_short(),
             withheld=self.manifest.withheld if self.manifest else None,
+            no_gain=bool(self.manifest and self.manifest.has_no_gain),
         )
 
     async def _answer_itself(self, peer: int, request: Request) -> object:

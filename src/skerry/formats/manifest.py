@@ -104,6 +104,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     judged_weight: int = 0  # of the contributors whose rows those are
     seal: str = ""  # a checksum of the other fields
 
+    @property
+    def has_no_gain(self) -> bool:
+        """Whether the seal kept the average, though nothing had cut aligning short."""
+        return bool(self.judged_weight and not (self.corrections or self.cut_short))
+
     def sealed(self) -> "Manifest":
         unsealed = canonical_json(replace(self, seal=""))
         return replace(self, seal=blake3(unsealed).hexdigest())

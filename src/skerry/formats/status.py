@@ -41,6 +41,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     average_digest: str | None = None  # once the site holds the average
     cut_short: str | None = None  # what ended aligning early
     withheld: WithheldScores | None = None  # the final manifest's
+    no_gain: bool = False  # the seal kept the average, since no correction showed a gain
 
 
 def as_ordered(plan: Plan, sites: Iterable[SiteStatus]) -> Plan:

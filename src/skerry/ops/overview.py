@@ -56,6 +56,7 @@ class Overview:
     align: AlignStatus | None  # by the site that is furthest along
     cut_short: str | None
     withheld: WithheldScores | None
+    no_gain: bool
 
 
 def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> Overview:
@@ -74,6 +75,7 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         align=max((s.align for s in sites if s.align), key=lambda each: (each.passes, not each.cells), default=None),
         cut_short=next((s.cut_short for s in [s for s in sites if s.model_digest] or sites if s.cut_short), None),
         withheld=withheld_scores(plan, None, snapshots.values()),
+        no_gain=any(site.no_gain for site in sites),
     )
 
 
