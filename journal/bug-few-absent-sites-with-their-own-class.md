@@ -18,3 +18,5 @@ Counting the absent in full whenever no judge has some class was worked out and 
 The names of stored sums leave the new field out, so they stay as they were.
 
 **What stays.** A gain that outweighs the class still ships without it. Nothing is known of the classes of an excluded site, or of a contribution that an earlier release trained. More than 64 classes share their places, which hides a lone one.
+`test_the_class_of_an_excluded_site_is_guarded` and `test_the_class_of_an_absent_site_is_guarded_among_many_classes[64]` show both, and are expected to fail.
+The first needs the shares to travel with gossip, and the second a record that grows with the classes. Neither was tried.

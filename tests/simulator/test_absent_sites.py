@@ -3,13 +3,14 @@
 import dataclasses
 
 import pytest
+import torch
 from msgspec.structs import replace
 
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner
-from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
 from skerry.merge.seal.proposer import UNCOVERED
+from skerry.trainer.class_counter import ClassCounter
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning, run_to_pass, run_to_turn
 
@@ -29,21 +30,28 @@ def test_other_regions_do_not_vouch_for_one_that_is_wholly_away(away, ships):
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
 
 
-@pytest.mark.parametrize(("owner", "is_back", "ships"), [(7, False, False), (8, False, True), (7, True, True)])
-def test_a_gain_of_three_points_does_not_make_up_for_a_class_that_only_an_absent_site_has(
-    monkeypatch, owner, is_back, ships
-):
+def give_a_class_to(monkeypatch, owner, lone=2):
+    """The other sites have classes 0 and 1, and gain three points on them."""
+
     def trained(self, steps, original=StandInLearner._trained):
-        shares = [0, 0, 1] if self._site == owner else [0.5, 0.5]
-        return dataclasses.replace(original(self, steps), classes=encode_shares(shares))
+        counter = ClassCounter()
+        counter.see((torch.ones(2), torch.tensor([lone, lone] if self._site == owner else [0, 1])))
+        return dataclasses.replace(original(self, steps), classes=counter.shares)
 
     async def score(self, correction, *, adjusts, original=StandInLearner.score):
-        sums = await original(self, correction, adjusts=adjusts)
-        final, average = (Tally("classes", [[right, right, 0], [100, 100, 0]]) for right in (93, 90))
+        sums, unseen = await original(self, correction, adjusts=adjusts), [0] * (lone - 1)
+        final, average = (Tally("classes", [[right, right, *unseen], [100, 100, *unseen]]) for right in (93, 90))
         return replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
 
     monkeypatch.setattr(StandInLearner, "_trained", trained)
     monkeypatch.setattr(StandInLearner, "score", score)
+
+
+@pytest.mark.parametrize(("owner", "is_back", "ships"), [(7, False, False), (8, False, True), (7, True, True)])
+def test_a_gain_of_three_points_does_not_make_up_for_a_class_that_only_an_absent_site_has(
+    monkeypatch, owner, is_back, ships
+):
+    give_a_class_to(monkeypatch, owner)
     with aligning(SITES, cell_size=SITES) as (fleet, trouble):
         run_to_pass(fleet, 2, site=5)
         heal = trouble.isolate([7])
@@ -52,6 +60,33 @@ def test_a_gain_of_three_points_does_not_make_up_for_a_class_that_only_an_absent
         contributors(fleet)
         manifest = fleet.finals[5].manifest
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+
+
+SHARES_A_PLACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="class 64 is counted with class 0")
+
+
+@pytest.mark.parametrize("lone", [63, pytest.param(64, marks=SHARES_A_PLACE)])
+def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, lone):
+    give_a_class_to(monkeypatch, 7, lone)
+    with aligning(SITES, cell_size=SITES) as (fleet, trouble):
+        run_to_pass(fleet, 2, site=5)
+        trouble.crash(7)
+        contributors(fleet)
+    assert not fleet.finals[0].manifest.corrections
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a contribution's record tells a site's classes")
+def test_the_class_of_an_excluded_site_is_guarded(monkeypatch):
+    async def peers_met(self):
+        return {7: self._trained(1).weight}
+
+    give_a_class_to(monkeypatch, 7)
+    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    with aligning(SITES, cell_size=SITES) as (fleet, trouble):
+        run_to(fleet, "cutoff")
+        trouble.crash(7)
+        contributors(fleet)
+    assert not fleet.finals[0].manifest.corrections
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain does not cover what the dark cell could lose")
