@@ -4,6 +4,7 @@ import pytest
 
 from simulator.orders import give_order
 from simulator.stand_ins import StandInLearner
+from skerry.daemon.learner import weights_in
 from skerry.merge.learner import NothingToContribute
 from skerry.merge.seal.proposer import UNCOVERED
 from tests.simulator.telling import contributors, run_to
@@ -70,3 +71,21 @@ def test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent
         assert 0 not in contributors(fleet)
         manifest = fleet.finals[0].manifest
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+
+
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest does not say who had gossiped")
+
+
+@pytest.mark.parametrize(
+    ("met", "loss"), [({}, 0.7), ({}, 1.1), ({0: 500}, 0.7), pytest.param({0: 500}, 1.1, marks=NO_TRACE)]
+)
+def test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped(monkeypatch, met, loss):
+    async def peers_met(self):
+        return met
+
+    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    with aligning(5, linger_s=600) as (fleet, trouble):
+        fleet.loss = lambda passes: loss
+        trouble.crash(0)
+        contributors(fleet)
+    assert ("site-0" in weights_in(fleet.finals[0].manifest)) == bool(met)

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.learner import FolderLearner
 from skerry.formats.events import unheard
-from skerry.formats.manifest import Contributor, Excluded, average_manifest
+from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
 from skerry.merge.decide import UNREACHABLE
+from skerry.merge.seal.proposer import UNCOVERED
 from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
 from skerry.trainer.initial import build_model, initial_weights, site_task
@@ -46,9 +47,15 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     listed = [(plan.sites[2].name, 7), ("retired", 8), (plan.sites[0].name, 9)]
     contributors = tuple(Contributor(name, weight, 1, "", ()) for name, weight in listed)
     excluded = Excluded(plan.sites[1].name, UNREACHABLE), Excluded(plan.sites[3].name, "it has too few rows")
-    manifest = replace(average_manifest(plan, [], "", {}), contributors=contributors, excluded=excluded).sealed()
-    write_state(path, plan.layout, initial_weights(bundle), manifest)
+    manifest = replace(average_manifest(plan, [], "", {}), contributors=contributors, excluded=excluded)
     monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
-    assert asyncio.run(learner.parent_weights()) == {0: 9, 1: 8, 2: 7}
+
+    def weights(**sealed):
+        write_state(path, plan.layout, initial_weights(bundle), replace(manifest, **sealed).sealed())
+        return asyncio.run(learner.parent_weights())
+
+    shaped = Correction("", 1, 1, None, None, (plan.sites[1].name,))
+    assert weights(cut_short=UNCOVERED) == weights(corrections=(shaped,)) == {0: 9, 1: 8, 2: 7}
+    assert weights() == {0: 9, 2: 7}
     path.write_bytes(b"damaged")
     assert asyncio.run(learner.parent_weights()) == {}

@@ -17,6 +17,7 @@ from skerry.formats.status import Waiting
 from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
 from skerry.merge.learner import NothingToContribute, Trained
+from skerry.merge.seal.proposer import UNCOVERED
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
 from skerry.waiting import now
@@ -85,9 +86,7 @@ class FolderLearner:
         with suppress(OSError, BadInput):
             path = await asyncio.to_thread(self._bundle.find_parent)
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
-                listed = {entry.site: entry.weight for entry in manifest.contributors}
-                gone = (entry.site for entry in manifest.excluded if entry.reason == UNREACHABLE)
-                listed |= dict.fromkeys(gone, median_low(listed.values()))  # it may have gossiped until the end
+                listed = weights_in(manifest)
         return {index: listed[site.name] for index, site in enumerate(self._bundle.plan.sites) if site.name in listed}
 
     async def _last_checkpoint(self) -> Checkpoint | None:
@@ -153,6 +152,15 @@ class FolderLearner:
         label, plan = checkpoint.label, self._bundle.plan
         correction = label.correction or (STILL_TO_ALIGN if plan.version == 2 and plan.align else None)
         return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, correction, label.classes)
+
+
+def weights_in(manifest: Manifest) -> dict[str, int]:
+    """An unreachable site may never have run. It counts as a typical one if the seal shows that it has left a trace."""
+    listed = {entry.site: entry.weight for entry in manifest.contributors}
+    gone = {entry.site for entry in manifest.excluded if entry.reason == UNREACHABLE}
+    if manifest.cut_short != UNCOVERED:
+        gone &= {site for each in manifest.corrections for site in each.shaped_by}
+    return listed | dict.fromkeys(gone, median_low(listed.values()))
 
 
 def _why_untrained(trainer: TrainerStatus) -> str:
