@@ -1,4 +1,4 @@
-"""A round that is copied from a peer must get the lineage that it has in that peer's log, whichever release wrote it."""
+"""A copied round must get the lineage that it has in the peer's log, whichever release wrote it."""
 
 import asyncio
 
