@@ -12,3 +12,9 @@ swapped. `# wind power` over columns that spaces divide, as `numpy.savetxt` writ
 **Tests.** `test_a_comment_may_not_list_the_columns_in_another_order_than_names` and the one after it.
 
 **Cost.** A remark that happens to be such a list is refused.
+
+**What it broke.** An independent test of the fix found two faults, both from counting a comment's words. Over columns that spaces divide,
+`# timestamp temp wind power` was passed over if `names` had a date and a clock, and the columns were swapped. And `# Hourly wind power data`
+was refused over four columns. Words are now judged by the order of the names among them, which must stand close together
+(`test_a_list_in_another_order_may_have_more_or_fewer_words_than_names` and the one after it). A title such as `# Wind power time series`
+over four columns that begin with `time` is still refused, by its line.

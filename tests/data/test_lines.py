@@ -275,3 +275,47 @@ def test_a_comment_may_not_list_the_columns_in_another_order_than_names(tmp_path
 @pytest.mark.parametrize("comment", ["# wind power", "# Power curve", "# power against wind", "## wind (m/s) power"])
 def test_other_comments_leave_names_as_they_are(tmp_path, comment, delimiter):
     assert winds(read(tmp_path, f"{comment}\n7{delimiter}1000\n", names=["wind", "power"])) == [7]
+
+
+@pytest.mark.parametrize(
+    ("comment", "delimiter", "first"),
+    [
+        ("# timestamp temp wind power", " ", ["date", "clock"]),
+        ("# timestamp, temp, rh, wind, power", " ", ["date", "clock", "humidity"]),
+        ("# Columns = temp wind power", " ", []),
+        ("# columns temp wind power", ",", []),
+        ("# timestamp temp wind power", ",", ["time"]),
+    ],
+)
+def test_a_list_in_another_order_may_have_more_or_fewer_words_than_names(tmp_path, comment, delimiter, first):
+    names = [*first, "wind", "temp", "power"]
+    row = delimiter.join("7" * len(names)) + "\n"
+    with pytest.raises(BadInput, match="a comment lists the columns in another order"):
+        read(tmp_path, f"{comment}\n{row}", names=names)
+    in_order = comment.replace("temp", "@").replace("wind", "temp").replace("@", "wind")
+    assert winds(read(tmp_path, f"{in_order}\n{row}", names=names)) == [7]
+
+
+@pytest.mark.parametrize("title", ["wind power data", "time and wind", "power against wind", "power and wind by time"])
+def test_a_title_with_names_in_it_is_no_list_of_columns(tmp_path, title):
+    assert winds(read(tmp_path, f"# {title}\n{lines([0, 1])}", names=["time", "wind", "power"])) == [0, 1]
+    assert winds(read(tmp_path, f"{HEADER}{lines([0])}# {title}\n{lines([1])}")) == [0, 1]
+
+
+@pytest.mark.parametrize("other", ["0.csv", "z.csv"])
+def test_a_file_of_averages_beside_the_readings_holds_no_rows(tmp_path, other):
+    (tmp_path / other).write_text(HEADER + "".join(f"2026-03-0{day} average,99,99\n" for day in range(1, 8)))
+    rows = read(tmp_path, HEADER + lines(range(9)))
+    assert winds(rows) == list(range(9))
+    assert rows.notes == [f"lines that are unlike the rows, such as totals, left out: 7 ({other})"]
+    assert len(read(tmp_path, f"{HEADER}2026-04-01 average,1,1\n")) == 8
+
+    (tmp_path / other).write_text("turbine,wind,power\nT01 average,99,99\n")
+    with pytest.raises(BadInput, match="may be totals or readings"):
+        read(tmp_path, "turbine,wind,power\n" + "T01,1,1\n" * 9)
+
+
+@pytest.mark.parametrize("names", [["Day 1 mean", "Day 2 mean", "Week 1 mean"], ["Q1 average", "north", "Q2 average"]])
+def test_averages_of_other_lines_never_pass_for_rows(tmp_path, names):
+    with pytest.raises(BadInput, match="may be totals or readings"):
+        read(tmp_path, "name,wind,power\n" + "".join(f"{name},1,1\n" for name in names))

@@ -207,3 +207,27 @@ def test_equal_readings_that_are_kept_are_counted(tmp_path):
     write(tmp_path / "a.csv", log(range(100)) + log(range(50, 100)) + log([99], [99]), "")
     notes = read_rows(tmp_path, None, features=["n"], time="time").notes
     assert "equal readings of one time, taken for readings of their own: 1" in notes
+
+
+def all_or_refused(folder, readings):
+    try:
+        found = values(folder)
+    except BadInput:
+        return True
+    return found == sorted(n for *_, n in readings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files read like one turbine's overlapping exports")
+def test_unnamed_turbines_that_stand_still_while_their_files_overlap_both_count(tmp_path):
+    first = [(time, 0, time * (time < 20)) for time in range(60)]
+    second = [(time, 1, time * (time >= 80)) for time in range(40, 100)]
+    write(tmp_path / "a.csv", first, "")
+    write(tmp_path / "b.csv", second, "")
+    assert all_or_refused(tmp_path, first + second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like three turbines, two of them alike")
+def test_a_reading_that_a_file_holds_twice_beside_its_revision_counts_once(tmp_path):
+    readings, revision = [(time, 0, time) for time in range(100)], [(99, 0, -1)]
+    write(tmp_path / "a.csv", readings + readings[50:] + revision, "")
+    assert all_or_refused(tmp_path, readings + revision)

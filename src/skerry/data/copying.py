@@ -24,6 +24,7 @@ from skerry.data.options import BY_FILE, BY_FOLDER, Notes, Options
 from skerry.data.repeats import NoCopiesWithinFiles, Repeats
 from skerry.data.snapshot import Snapshot
 from skerry.data.sources import read_chunks
+from skerry.data.summaries import Averages, AveragesAmongRows
 from skerry.data.timeline import Timeline, Windows, has_gap
 from skerry.errors import BadInput, QuotingError
 from skerry.fleet.units import list_names
@@ -54,21 +55,32 @@ class Summary(msgspec.Struct):
 
 
 def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options) -> None:
-    try:
-        _copy(copy, sources, source, files, snapshot, options, thins_files=True)
-    except NoCopiesWithinFiles:
-        _copy(copy, sources, source, files, snapshot, options, thins_files=False)
+    thins_files = may_be_rows = True
+    while True:  # neither is raised twice
+        try:
+            return _copy(copy, sources, source, files, snapshot, options, Averages(may_be_rows), thins_files)
+        except NoCopiesWithinFiles:
+            thins_files = False
+        except AveragesAmongRows:
+            may_be_rows = False
 
 
 def _copy(
-    copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options, *, thins_files: bool
+    copy: Path,
+    sources: str,
+    source: str,
+    files: list[Path],
+    snapshot: Snapshot,
+    options: Options,
+    averages: Averages,
+    thins_files: bool,
 ) -> None:
     shutil.rmtree(copy.parent)  # an older copy, or what a crash left of one
     copy.parent.mkdir(0o700)
     notes, converter = Notes(), Converter(options)
     with replacing(copy) as draft, draft.open("wb") as out, tempfile.TemporaryDirectory(dir=copy.parent) as scratch:
         writer = _Writer(out, Summary(sources, window=options.window, has_time=bool(options.time)), options, notes)
-        read = _records(_chunks(files, snapshot, options, notes, Path(scratch)), converter, options)
+        read = _records(_chunks(files, snapshot, options, notes, Path(scratch), averages), converter, options)
         chunks = _without_copies(read, options, notes)
         if options.needs_order:
             repeats = Repeats(options, notes, thins_files)
@@ -104,15 +116,20 @@ def first_features(files: list[Path], options: Options) -> list[str]:
     """The columns that `make_copy` would take as features, from the first rows alone."""
     converter = Converter(options)
     with tempfile.TemporaryDirectory() as scratch:
-        chunks = (read_chunks(file, file, options, Notes(), Path(scratch), Snapshot([])) for file in files)
+        chunks = (read_chunks(file, file, options, Notes(), Path(scratch), Snapshot([]), Averages()) for file in files)
         if next(_records(itertools.chain.from_iterable(chunks), converter, options), None) is None:
             raise BadInput(f"{files[0]}: there are no rows.")
     return converter.features
 
 
-def _chunks(files: list[Path], snapshot: Snapshot, options: Options, notes: Notes, scratch: Path) -> Iterator[Chunk]:
+def _chunks(
+    files: list[Path], snapshot: Snapshot, options: Options, notes: Notes, scratch: Path, averages: Averages
+) -> Iterator[Chunk]:
     for file in files:
-        yield from read_chunks(file, file, options, notes, scratch, snapshot)
+        for chunk in read_chunks(file, file, options, notes, scratch, snapshot, averages):
+            if not chunk.delimiter:
+                averages.meet("")
+            yield chunk
         snapshot.check([file, *label_files(file, options).values()])
 
 

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from skerry.data.fields import BOOLEANS, Chunk
 from skerry.data.header import STAMP, Header, find_header, lists_another_order, moves_a_name, split_rows
 from skerry.data.options import Notes, Options, column_key
-from skerry.data.summaries import MOST_FOOT_LINES, Summaries
+from skerry.data.summaries import MOST_FOOT_LINES, Averages, Summaries
 from skerry.errors import BadInput
 
 BLOCK_CHARACTERS = 4 << 20
@@ -43,7 +43,9 @@ def _mark_cut_letter(error: UnicodeError) -> tuple[str, int]:
 codecs.register_error("skerry-cut-letter", _mark_cut_letter)
 
 
-def read_delimited(content: BinaryIO, shown: Path, options: Options, notes: Notes) -> Iterator[Chunk]:
+def read_delimited(
+    content: BinaryIO, shown: Path, options: Options, notes: Notes, averages: Averages
+) -> Iterator[Chunk]:
     """Every cell comes as text, so that no type is guessed from the first rows."""
     try:
         with io.TextIOWrapper(content, options.encoding, "skerry-cut-letter") as text:
@@ -52,7 +54,7 @@ def read_delimited(content: BinaryIO, shown: Path, options: Options, notes: Note
                 notes.add("empty files", file=shown)
                 return
             header = find_header(head, shown, options, notes)
-            yield from _Body(shown, header, head, options, notes).chunks(text)
+            yield from _Body(shown, header, head, options, notes, averages).chunks(text)
     except UnicodeError as error:
         likely = "utf-16" if getattr(error, "object", b"")[:2] in (b"\xff\xfe", b"\xfe\xff") else "cp1252"
         advice = f'Pass its encoding, such as encoding="{likely}", or move it away'
@@ -68,7 +70,9 @@ def _read_line(text: TextIO, shown: Path) -> str:
 class _Body:
     """The lines under a header."""
 
-    def __init__(self, shown: Path, header: Header, head: list[str], options: Options, notes: Notes) -> None:
+    def __init__(
+        self, shown: Path, header: Header, head: list[str], options: Options, notes: Notes, averages: Averages
+    ) -> None:
         self._shown, self._header, self._options, self._notes = shown, header, options, notes
         self._top, self._unread = head[: header.lines], "".join(head[header.lines :])
         self._lines_done = self._stretch = 0
@@ -77,7 +81,7 @@ class _Body:
         self._has_comments = 2 * sum(bool(re.match(r"#[^\s#]", line)) for line in rows) <= len(rows)  # or names, as #1
         self._has_gap_lines = len(header.names) == 1 and 2 * rows.count("\n") < len(rows)  # and is not double-spaced
         first_row = next(split_rows(rows, header.delimiter), (0, []))[1]
-        self._summaries = Summaries(shown, header.names, first_row, options)
+        self._summaries = Summaries(shown, header.names, first_row, options, averages)
         self._read = set(map(column_key, [*options.named_columns, *(options.features or header.names)]))
         edge = re.escape(header.delimiter) + r"\n"
         many = len(header.names) - 1

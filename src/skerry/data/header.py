@@ -56,11 +56,13 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
         are_columns = not (is_comment and header.delimiter == " ")  # spaces cut a comment into its words
         if are_columns and wanted and wanted <= set(map(column_key, cells)):  # so what stood above it was a title
             names, place = cells, number
-        elif options.names and (
-            (are_columns and moves_a_name(cells, names))
-            or (is_comment and lists_another_order(head[line - 1], names, header.delimiter))
-        ):
+        elif options.names and are_columns and moves_a_name(cells, names):
             raise BadInput(f"{shown}: its header has another order than names=[...]. Mend the header, or drop names=.")
+        elif options.names and is_comment and lists_another_order(head[line - 1], names, header.delimiter):
+            raise BadInput(
+                f"{shown}, line {line}: a comment lists the columns in another order than names=[...]. "
+                "Put the columns in that order, or delete the comment if it is no such list."
+            )
     words = [cells for _, cells in under if not cells[0].startswith("#")]
     if options.names and names is header.names and words and not any(_confirms(each, names, options) for each in words):
         raise BadInput(
@@ -95,12 +97,23 @@ def moves_a_name(cells: list[str], names: list[str]) -> bool:
 def lists_another_order(comment: str, names: list[str], delimiter: str) -> bool:
     """Whether a comment lists the columns, and moves a name. One name is enough only among the rows' own delimiters."""
     listed, keys = re.sub(r"^[\s#]*([^:]*:)?|[(\[][^)\]]*[)\]]", "", comment).strip(), set(map(column_key, names))
-    for mark in (*DELIMITERS, None):
+    for mark in (*DELIMITERS, None) if delimiter == " " else DELIMITERS:
         cells = [cell.strip(' "') for cell in listed.split(mark)]
         is_list = len(cells) == len(names) and (mark == delimiter or len(keys.intersection(map(column_key, cells))) > 1)
         if is_list and moves_a_name(cells, names):
             return True
-    return False
+    return _words_swap_names(re.findall(r'[^\s,;|"]+', listed), names, delimiter)
+
+
+def _words_swap_names(words: list[str], names: list[str], delimiter: str) -> bool:
+    """Prose may hold names too, so they must stand close together, and closer if no spaces divide the rows."""
+    ranks = {column_key(name): rank for rank, name in enumerate(names)}
+    found = {place: ranks[key] for place, key in enumerate(map(column_key, words)) if key in ranks}
+    if list(found.values()) == sorted(found.values()):
+        return False
+    span = max(found) - min(found) + 1
+    is_whole = len(names) in (len(words), len(found)) and (len(found) > 2 or span == 2)
+    return span <= len(names) and (delimiter == " " or is_whole)
 
 
 def _spellings(cell: str) -> set[str]:

@@ -18,6 +18,7 @@ from skerry.data.fields import Chunk, Column
 from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options
 from skerry.data.snapshot import Snapshot
+from skerry.data.summaries import Averages
 from skerry.errors import BadInput
 
 CHUNK_BYTES = 8 << 20
@@ -26,7 +27,7 @@ DAMAGE = (ValueError, EOFError, RuntimeError, pa.ArrowException, zipfile.BadZipF
 
 
 def read_chunks(
-    path: Path, shown: Path, options: Options, notes: Notes, scratch: Path, snapshot: Snapshot
+    path: Path, shown: Path, options: Options, notes: Notes, scratch: Path, snapshot: Snapshot, averages: Averages
 ) -> Iterator[Chunk]:
     """Messages call the file `shown`, which differs from `path` inside an archive."""
     inner = uncompressed_name(path)
@@ -38,7 +39,7 @@ def read_chunks(
             with tempfile.TemporaryDirectory(dir=scratch) as folder:
                 with snapshot.open(path) as packed, Path(folder, inner.name).open("wb") as plain:
                     shutil.copyfileobj(unpacked(path, packed), plain)
-                yield from read_chunks(Path(folder, inner.name), shown, options, notes, scratch, snapshot)
+                yield from read_chunks(Path(folder, inner.name), shown, options, notes, scratch, snapshot, averages)
         elif suffix in (".parquet", ".pq") or ".parquet" in path.suffixes:  # pandas' manual writes a.parquet.gzip
             yield from _read_parquet(path, shown)
         elif suffix == ".npy":
@@ -53,10 +54,10 @@ def read_chunks(
                 else:
                     for member in find_files(folder, options, notes):
                         inside = shown / member.relative_to(folder)
-                        yield from read_chunks(member, inside, options, notes, scratch, snapshot)
+                        yield from read_chunks(member, inside, options, notes, scratch, snapshot, averages)
         else:
             with snapshot.open(path) as content:
-                yield from read_delimited(unpacked(path, content), shown, options, notes)
+                yield from read_delimited(unpacked(path, content), shown, options, notes, averages)
     except (OSError, *DAMAGE) as error:  # a library's own message may quote the file
         cause = getattr(error, "strerror", None) or f"it is damaged, cut short, or no {path.suffix} file"
         raise BadInput(f"{shown}: cannot be read: {cause}. Mend it, or move it away.") from None

@@ -23,15 +23,44 @@ _MONTH_FIRST = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?[-/ ]
 _TIME = rf"(?i)^\s*({_WEEKDAY})?({STAMP}|{_MONTH_FIRST})"
 
 
+class AveragesAmongRows(Exception):
+    """The averages that were taken for rows are not all that the source holds, so it must be read again."""
+
+
+class Averages:
+    """They are a source's rows if all its lines are called so, and in the same words. Then they sum up no others."""
+
+    def __init__(self, may_be_rows: bool = True) -> None:
+        self._wording: str | None = None if may_be_rows else ""  # as the first lines show it. Empty for other rows
+
+    def are_rows(self, cells: Any) -> bool:
+        """Is told the names of all lines, a block at a time."""
+        if self._wording != "":
+            cells = cells.filter(~_match(cells, _TOTAL) & ~_match(cells, r"(?i)^\s*(average|mean)[\s:]*$"))
+            if not (_match(cells, _AVERAGE) & _match(cells, r"\d")).all():
+                self.meet("")
+            elif len(cells):
+                wordings = pc.replace_substring_regex(cells, rf"{_TIME}|[\d\s]", "").unique().to_pylist()
+                self.meet(wordings[0] if len(wordings) == 1 else "")
+        return bool(self._wording)
+
+    def meet(self, wording: str) -> None:
+        if self._wording is None:
+            self._wording = wording
+        elif self._wording not in ("", wording):
+            raise AveragesAmongRows
+
+
 class Summaries:
     """They begin with a word where rows begin with a time, or end the file and lack a time or number that rows have.
 
     Many such lines in a row must be called totals, or they could as well be rows, and are refused.
-    Averages of no other lines are the rows themselves.
     A line with a word among its values is none: it may be the header of columns in another order.
     """
 
-    def __init__(self, shown: Path, names: list[str], first_row: list[str], options: Options) -> None:
+    def __init__(
+        self, shown: Path, names: list[str], first_row: list[str], options: Options, averages: Averages
+    ) -> None:
         keys, time = list(map(column_key, names)), column_key(options.time or "")
         read = {*map(column_key, [*options.named_columns, *(options.features or names)])} - {""}
         words = {*options.categories, *map(column_key, options.ordering_columns)}
@@ -45,17 +74,18 @@ class Summaries:
         self._is_timed = keys[self._key] == time != "" or bool(first_row and re.match(_TIME, first_row[self._key]))
         inputs = read - set(map(column_key, options.ordering_columns))
         self._captions = [place for place in {0, self._key} if has_digits and keys[place] not in inputs]
-        self._rows_are_averages: dict[int, bool] = {}  # by column, as the first block shows it
+        self._averages = averages
         self._has_plain_numbers = True  # in every row so far
         self._rows = self._rows_with_digits = self._rows_with_stamps = self._last_run = self._foot = 0
 
     def among(self, table: Any, is_last: bool) -> NDArray[np.bool_]:
         found = np.zeros(table.num_rows, bool)
+        rows_are_averages = self._averages.are_rows(table.column(self._key))
         if not self._can_tell:
             return found
         is_time = _match(table.column(self._key), _TIME)
         for place in self._captions:
-            found |= self._are_called(table.column(place), place) & (~is_time | (place == self._key))
+            found |= _are_called(table.column(place), rows_are_averages) & (~is_time | (place == self._key))
         is_called = found.copy()
         firsts, cells = table.select([0, self._key]).filter(~found).columns
         found[~found] = self._unlike_rows(firsts, cells, is_time[~found], is_last)
@@ -71,19 +101,10 @@ class Summaries:
                 )
         return found
 
-    def _are_called(self, cells: Any, place: int) -> NDArray[np.bool_]:
-        is_total, is_average = _match(cells, _TOTAL), _match(cells, _AVERAGE)
-        if not (self._rows_are_averages.get(place, True) and len(cells)):
-            return is_total | is_average
-        is_numbered = _match(cells, r"\d") & ~is_total
-        if self._rows_are_averages.setdefault(place, bool(is_numbered.any() and is_average[is_numbered].all())):
-            is_average &= ~is_numbered
-        return is_total | is_average
-
     def _could_be_rows(self, table: Any, is_called: NDArray[np.bool_], is_last: bool) -> bool:
         """Whether such a line has a number in its name, and a value, and is no footer under plain numbers."""
         lines = table.filter(is_called)
-        if self._has_plain_numbers and is_last:  # a turbine's name would come again
+        if self._rows and self._has_plain_numbers and is_last:  # a turbine's name would come again
             is_in_foot = np.arange(table.num_rows)[is_called] >= table.num_rows - MOST_FOOT_LINES
             if len(lines.column(self._key).filter(is_in_foot).unique()) == is_in_foot.sum():
                 lines = lines.filter(~is_in_foot)
@@ -123,6 +144,11 @@ class Summaries:
 
 def _match(cells: Any, pattern: str) -> NDArray[np.bool_]:
     return np.array(pc.match_substring_regex(cells, pattern), bool)
+
+
+def _are_called(cells: Any, rows_are_averages: bool) -> NDArray[np.bool_]:
+    is_average = _match(cells, _AVERAGE)
+    return _match(cells, _TOTAL) | (is_average & ~_match(cells, r"\d") if rows_are_averages else is_average)
 
 
 def _are_gaps(cells: Any) -> NDArray[np.bool_]:
