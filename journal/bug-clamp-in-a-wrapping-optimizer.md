@@ -11,4 +11,5 @@ A trial is repeated up to three times, since one step in five of Lookahead also 
 
 **Test.** `test_a_clamp_around_another_optimizers_step_is_applied_and_nothing_else_changes`.
 
-**Cost.** A wrapper takes three to nine idle steps at each trial. A clamp is still unseen in an optimizer that needs a closure, or that pulls the weights in every third step or more often.
+**Cost.** A wrapper takes three to nine idle steps at each trial. A clamp is still unseen in an optimizer that pulls the weights in every third step or more often:
+`test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step`. So is one in an optimizer that needs a closure, but a task's is never given one, and cannot train.

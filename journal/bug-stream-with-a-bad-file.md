@@ -10,5 +10,5 @@
 
 **Test.** `test_a_stream_that_always_fails_past_its_first_rows_is_counted`.
 
-**Cost.** Such a site reads its data once more at each start. A stream of quantities still fails once, and keeps its stated weight if over half of it can be read.
+**Cost.** Such a site reads its data once more at each start. A stream of quantities still fails once, and keeps its stated weight if over half of it can be read (`test_a_stream_of_quantities_weighs_only_its_readable_rows`).
 Reading every stream in full at every start would mend that, and delay each restart of a sound site by a pass over its data.

@@ -44,6 +44,8 @@ def test_a_trainer_that_vanishes_has_failed_only_if_the_site_still_needs_it(has_
         ("aligning", False, 300, True),
         ("stopped", False, 30, False),
         ("stopped", False, 300, True),
+        ("failed", False, 30, False),
+        ("failed", False, 300, True),
         ("done", False, 0, True),
     ],
 )

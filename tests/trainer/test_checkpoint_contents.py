@@ -3,6 +3,7 @@
 The daemon here is a stand-in that only gives the clock, so that a program can be stopped at any step, many times over.
 """
 
+import itertools
 import random
 import time
 from collections import defaultdict, deque
@@ -372,6 +373,22 @@ def test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, da
     with_stops(site, lambda: loop(site, data(), rows=300), [2])
     assert ("training.least_rows" in (site.last().label.refused or "")) == is_refused
     assert ("training.least_rows" in (site.statuses[-1].problem or "")) == is_refused
+
+
+class Noised(TensorDataset):
+    def __getitem__(self, index):
+        features, label = super().__getitem__(index)
+        return features + 0.01 * torch.randn_like(features), label
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such batches could hold all the stated rows")
+@pytest.mark.parametrize(
+    "data",
+    [lambda: DataLoader(Noised(*task.rows(0, 3)), 3), lambda: lambda _: itertools.repeat(task.rows(0, 3))],
+    ids=["noised", "from a function"],
+)
+def test_a_loop_of_three_rows_is_refused_whatever_its_batches_are_like(lone, data):
+    test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused=True)
 
 
 @pytest.mark.parametrize(

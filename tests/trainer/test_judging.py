@@ -90,6 +90,19 @@ def test_r2_is_of_the_pooled_rows_and_names_the_worst_site(judge):
     assert pooled.without_candidate().scores(None, NAMES).final == scores.average
 
 
+def test_a_site_that_judged_by_few_rows_is_ranked_without_its_score(judge):
+    pooled = pool(judge([climate(0), climate(1, 200, noise=2)], linear([[8]]), linear([[10]])))
+    few, many = pooled.scores(None, NAMES, 48).worst
+    assert (few.site, few.score) == ("b", None) and few.rows < 48 <= many.rows and many.score > 0
+    assert pooled.scores(None, NAMES, few.rows).worst[0].score > many.score
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without them, small sites could seal nothing")
+def test_a_site_sends_no_sums_of_fewer_withheld_rows_than_least_rows(judge):
+    for sent in judge([climate(centre, 100) for centre in range(4)], linear([[8]]), linear([[10]])):
+        assert not sent.final or sent.rows >= 16
+
+
 def test_the_constant_is_the_fleets_and_rows_count_by_their_sites_size(judge):
     sites = [one_class(0, 60_000), one_class(1, 120_000), one_class(2, 20_000)]
     good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [0, 1.0, 0])

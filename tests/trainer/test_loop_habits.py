@@ -17,6 +17,8 @@ from tests.trainer.lone_site import LoneSite
 from tests.trainer.loops import loss_of, plain
 from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model, trained
 
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loop is not tried for so many batches")
+
 
 def clamps(least, every):
     def body(model, optimizer, batch, number):
@@ -75,6 +77,28 @@ def test_a_clamp_that_runs_rarely_holds_too():
     gradients, loop = gradients_of(model, trained(model, optimizer, body))
     drive(loop, gradients.settle(), body, optimizer)
     assert model[2].weight.min() >= 0
+
+
+@pytest.mark.parametrize(
+    ("every", "is_reached"),
+    [(1000, True), pytest.param(1100, True, marks=UNSEEN), (4, False), pytest.param(10, False, marks=UNSEEN)],
+)
+def test_a_clamp_holds_however_rare_it_is(every, is_reached):
+    def body(model, optimizer, batch, _):
+        clamps(-5, every)(model, optimizer, batch, next(numbers))
+
+    model, numbers = new_model(), itertools.count(1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    gradients, loop = gradients_of(model)
+    with loop.watch.watching():
+        for number in range(2 * every):
+            model[2].weight.data[0, 0] = -9 if is_reached else 0  # as gossip might
+            loop.watch.begin_batch(number, True)
+            body(model, optimizer, BATCHES[0], number)
+            loop.watch.end_batch()
+    model[2].weight.data[0, 0] = -9
+    drive(loop, gradients.settle(), body, optimizer)
+    assert model[2].weight.min() == -5
 
 
 def test_a_rare_clamp_holds_beside_a_frequent_one_and_costs_the_passes_nothing():

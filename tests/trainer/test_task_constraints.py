@@ -56,11 +56,30 @@ class Clamping(Wrapper):
         self.param_groups[0]["params"][0].data.clamp_(min=0)
 
 
+class Bare(torch.optim.Optimizer):
+    """Like Accelerate's wrapper, it never calls `Optimizer.__init__`."""
+
+    param_groups = property(lambda self: self.inner.param_groups)
+    state = property(lambda self: self.inner.state)
+
+    def __init__(self, parameters):
+        self.inner = torch.optim.AdamW(parameters)
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def step(self):
+        self.inner.step()
+        self.param_groups[0]["params"][0].data.clamp_(min=0)
+
+
 class LookingAhead(Lookahead):
+    period = 5
+
     def step(self):
         self.inner.step()
         self.count, weight = self.count + 1, self.param_groups[0]["params"][0]
-        if self.count % 5 == 0:
+        if self.count % self.period == 0:
             weight.data.copy_(self.slow[0].lerp_(weight.data, 0.5))
         weight.data.clamp_(min=0)
 
@@ -70,10 +89,11 @@ class LookingAhead(Lookahead):
     "build",
     [
         lambda weight: Clamping([weight], 0.1),
+        lambda weight: Bare([weight]),
         lambda weight: LookingAhead([weight], 0.1),
         lambda weight: patched(torch.optim.AdamW([weight]), weight),
     ],
-    ids=["wrapper", "lookahead", "replaced step"],
+    ids=["wrapper", "bare wrapper", "lookahead", "replaced step"],
 )
 def test_a_clamp_around_another_optimizers_step_is_applied_and_nothing_else_changes(build, steps):
     optimizer = build(weight := torch.nn.Parameter(torch.ones(3)))
@@ -94,3 +114,11 @@ def test_a_clamp_around_another_optimizers_step_is_applied_and_nothing_else_chan
 def test_an_optimizer_without_a_clamp_moves_nothing(kind):
     optimizer = kind([weight := torch.nn.Parameter(-torch.ones(3))], 0.1)
     assert not project(optimizer) and weight.tolist() == [-1] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial of three steps is free of the pull")
+def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step():
+    optimizer = LookingAhead([weight := torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))], 0.1)
+    optimizer.period = 2
+    project(optimizer)
+    assert weight.min() >= 0

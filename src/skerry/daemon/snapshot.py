@@ -92,7 +92,8 @@ def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Sna
     reports = [each for each in snapshots if each]
     parts = (msgspec.msgpack.decode(each.withheld, type=Withheld) for each in reports if each.withheld)
     known = (each.withheld for each in (sealed, *(report.site for report in reports)) if each and each.withheld)
-    return next(known, None) or pool(parts).scores(plan.training.metric, [site.name for site in plan.sites])
+    names = [site.name for site in plan.sites]
+    return next(known, None) or pool(parts).scores(plan.training.metric, names, plan.training.least_rows)
 
 
 def read_snapshot(path: Path, stamp: str = "") -> Snapshot | None:

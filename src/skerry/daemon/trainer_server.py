@@ -121,7 +121,7 @@ class TrainerServer:
         await self.wait_for(lambda: not self.attached or self.status.state == "stalled", self.patience_s)
 
     def record_failure(self, problem: str) -> None:
-        self._first_failed_at_s = min(self._first_failed_at_s, self.awake_s())
+        self._note_failure()
         if (self._status.state, self._status.problem) != ("failed", problem):
             self._update(replace(self._status, state="failed", problem=problem))
 
@@ -200,6 +200,8 @@ class TrainerServer:
                 before = self._status  # which may be that of an earlier trainer
                 if status.state == "training" and status.steps > before.steps:
                     self._first_failed_at_s = math.inf
+                elif status.state == "failed":  # no supervisor records this for a program with its own loop
+                    self._note_failure()
                 names = ("problem", "skip_cause", *(() if status.state == "training" else _OF_TRAINING))
                 kept = {name: getattr(status, name) or getattr(before, name) for name in names}
                 self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
@@ -213,6 +215,9 @@ class TrainerServer:
                     self._first_failed_at_s = math.inf
                 self._end_exchange()
                 self._exchange = asyncio.create_task(self._answer_offer(self.align_port, message))
+
+    def _note_failure(self) -> None:
+        self._first_failed_at_s = min(self._first_failed_at_s, self.awake_s())
 
     async def _answer_offer(self, port: TrainerPort, offer: Offer) -> None:
         self._send(await port.exchange(offer))

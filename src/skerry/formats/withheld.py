@@ -194,8 +194,11 @@ class Withheld(Struct, frozen=True, array_like=True):
         worst = (replace(each, error=each.average_error) for each in self.worst)
         return replace(self, final=average, average=average, parent=parent, worst=tuple(worst), lead=Paired())
 
-    def scores(self, chosen: Metric | None, names: Sequence[str]) -> WithheldScores | None:
-        """`chosen` is the plan's metric, and `names` are its sites'. None if no site had rows to judge by."""
+    def scores(self, chosen: Metric | None, names: Sequence[str], least_rows: int = 1) -> WithheldScores | None:
+        """`chosen` is the plan's metric, and `names` are its sites'. None if no site had rows to judge by.
+
+        A site that judged by fewer than `least_rows` has its place among the worst, but no score.
+        """
         if not (self.final and self.average):
             return None
         final, average, parent = (self._scores(each) for each in (self.final, self.average, self.parent))
@@ -219,7 +222,7 @@ class Withheld(Struct, frozen=True, array_like=True):
             reweighted=self.wanted is not None,
             beats_constant=beats,
             trails_parent=trails,
-            worst=tuple(_site_score(names[each.site], each, tally) for each in self.worst),
+            worst=tuple(_site_score(names[each.site], each, tally, least_rows) for each in self.worst),
         )
 
     @property
@@ -263,14 +266,14 @@ def pool(parts: Iterable[Withheld | None]) -> Withheld:
     return reduce(Withheld.__add__, filter(None, parts), Withheld())
 
 
-def _site_score(name: str, site: SiteError, tally: Tally | None) -> SiteScore:
+def _site_score(name: str, site: SiteError, tally: Tally | None, least_rows: int) -> SiteScore:
     if tally is None:
         metric, score = "loss", site.error
     elif tally.kind == "quantities":
         metric, score = "rmse", math.sqrt(site.error)
     else:
         metric, score = "accuracy", 100 * (1 - site.error)
-    return SiteScore(name, site.rows, metric, score if math.isfinite(score) else None)
+    return SiteScore(name, site.rows, metric, score if math.isfinite(score) and site.rows >= least_rows else None)
 
 
 _Sum = TypeVar("_Sum", Scored, Tally)

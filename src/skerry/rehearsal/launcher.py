@@ -16,6 +16,7 @@ from skerry import linux
 from skerry.errors import BAD_INPUT_STATUS, EXCLUDED_STATUS, BadInput, RunFailed
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.plan import Plan
+from skerry.merge.seal.proposer import LEAST_TRAINERS_S
 from skerry.ops.provision import site_folder
 from skerry.rehearsal.faults import EVENTS, Injection, Sides
 from skerry.rehearsal.links import Links
@@ -247,9 +248,13 @@ class Launcher:
         """The longest that a merge which will finish can go without an event, a piece or a pass."""
         plan, gone = self._plan, {index for index, site in self._sites.items() if site.gone}
         stall_s = LEAST_STALL_S + plan.link.patience_s + plan.merge.grace_s + 2 * plan.merge.store_s / self._least_speed
-        if plan.align and any(site.stage in ("aligning", "sealing") for site in self._sites.values()):
+        broken_cells = sum(len(set(cell) - gone) < majority(len(cell)) for cell in plan.cells)
+        if plan.align and (unsealed := {i for i, site in self._sites.items() if site.stage in ("aligning", "sealing")}):
             stall_s += plan.align.duration_s + 2 * plan.align.handover_s / self._least_speed
-        if any(len(set(cell) - gone) < majority(len(cell)) for cell in plan.cells):
+            has_quorum = len(plan.cells) - broken_cells >= majority(len(plan.cells)) and not self._partitioned
+            if has_quorum and unsealed - gone:
+                stall_s += LEAST_TRAINERS_S  # the fleet may wait so long for trainers, and then seals
+        if broken_cells:
             return stall_s  # no timeout mends that
         # Retries slow down while a fault lasts, so the first one after it can come as late again.
         return stall_s + max(plan.merge.store_deadline_s, 2 * plan.merge.grace_s) + self._longest_fault_s

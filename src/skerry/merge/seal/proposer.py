@@ -119,7 +119,8 @@ class Proposer:
 
     def _seal(self, candidate: Candidate | None, outcome: Outcome, trouble: str | None, found: Assessment) -> Seal:
         plan = self._context.plan
-        scores = _withheld(found).scores(plan.training.metric, [site.name for site in plan.sites])
+        names = [site.name for site in plan.sites]
+        scores = _withheld(found).scores(plan.training.metric, names, plan.training.least_rows)
         cut_short = trouble or outcome.cut_short or self._missed(candidate)
         return Seal(candidate, cut_short, _passes(outcome), outcome.is_falling, scores, found.weight)
 
