@@ -101,6 +101,21 @@ def test_a_clamp_holds_however_rare_it_is(every, is_reached):
     assert model[2].weight.min() == -5
 
 
+def test_a_single_write_to_the_weights_is_not_waited_for_again():
+    model = new_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    gradients, loop = gradients_of(model)
+    with loop.watch.watching():
+        for number in range(100):
+            loop.watch.begin_batch(number, True)
+            plain(model, optimizer, BATCHES[0], number)
+            if number == 85:
+                model.load_state_dict({name: 0.9 * each for name, each in model.state_dict().items()})
+            loop.watch.end_batch()
+    drive(loop, gradients.settle(), plain, optimizer)
+    assert loop.watch.constraints.batches <= 100 + 2 * loop.watch.constraints.period < 120
+
+
 def test_a_rare_clamp_holds_beside_a_frequent_one_and_costs_the_passes_nothing():
     def body(model, optimizer, batch, _):
         clamps(0, every=100)(model, optimizer, batch, next(numbers))

@@ -82,7 +82,7 @@ class Constraints:
     def rare(self) -> dict[int, list[Tensor]]:
         """By their periods, the tensors that the loop writes less often than that."""
         found: dict[int, list[Tensor]] = {}
-        for weight, period in zip(self.weights, self.writes.periods(self.batches), strict=False):
+        for weight, period in zip(self.weights, self.writes.gaps, strict=False):
             if self.period < period <= RAREST_PERIOD:
                 found.setdefault(period, []).append(weight)
         return found
@@ -119,11 +119,6 @@ class Writes:
         self.gaps: list[int] = []  # the fewest batches between two writes, or 0
         self._written_at: dict[int, int] = {}
         self._sums: list[int] = []
-
-    def periods(self, batches: int) -> list[int]:
-        """A tensor's only write so far may be the first of many, until the next is overdue."""
-        recent = {place for place, last in self._written_at.items() if batches - last < RAREST_PERIOD}
-        return [gap or RAREST_PERIOD * (place in recent) for place, gap in enumerate(self.gaps)]
 
     def measure(self, weights: Sequence[Tensor]) -> None:
         self._sums = _checksums(weights)
