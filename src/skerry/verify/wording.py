@@ -64,7 +64,7 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None) -> Iterator[
         yield "Withheld", describe_withheld(scores)
     if scores and scores.worst:
         metric = Metric.named(scores.worst[0].metric)
-        sites = (f"{each.site} {metric.format(each.score) or 'not given'} ({each.rows:,} rows)" for each in scores.worst)
+        sites = (f"{each.site} {metric.format(each.score) or 'no score'} ({each.rows:,} rows)" for each in scores.worst)
         yield "Worst sites", f"by {metric.words}: {', '.join(sites)}"
     if scores and scores.beats_constant is False:
         yield "Problem", "the final model is no better than a constant prediction"
