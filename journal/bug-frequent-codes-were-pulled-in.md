@@ -27,7 +27,7 @@ On four real nodes, rows with the code score 99.9 for 999 in 20%, 100.0 for -999
 `test_the_model_reads_a_code_that_all_sites_have_in_a_tenth_of_their_rows_and_the_readings_beside_it`.
 
 **Cost.** An unmasked code thousands of spreads out can blind its feature, as it does with plain standardising. With -9999 in 20% the model scores 54, and says so, and 47 on rows without the code, where it had nearly 100.
-Narrower scales gave 59 on real nodes. Whoever trained with such a code and cleaned only the final model's inputs must now mask it.
+Narrower scales gave 59 on real nodes. Whoever trained with such a code and cleaned only the final model's inputs must now mask it. [A later fix](bug-far-code-blinded-its-feature.md) refuses such a code, or pulls it in.
 A site with a dead sensor in 3% to 50% of its rows now measures twice, and is excluded if it first meets a peer in the run's last quarter. Checkpoints have two more optional keys.
 
 **Still open.** A code that is rarer, that first comes later, or that some site lacks is pulled in as before (`test_a_rare_or_late_code_trains_as_the_final_model_will_meet_it`).

@@ -158,6 +158,58 @@ def test_the_model_reads_a_code_that_all_sites_have_in_a_tenth_of_their_rows_and
     assert nn.functional.mse_loss(sites[0].model.eval()(x), y) < 0.1 * y.var()
 
 
+def wind(code, share):
+    """Two features of which the second has the code, and alone explains the target."""
+
+    def source(share=share):
+        x = 8 + 3 * torch.randn(64, 2)
+        return x.masked_fill((torch.rand(64, 1) < share) & torch.tensor([False, True]), code), 100 * x[:, 1:]
+
+    return source
+
+
+def test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feature_stays_of_use():
+    sites = fleet(*[wind(-9999, 0.2)] * 4)
+    play(sites, range(30))
+    for site in sites:
+        x, y = wind(-9999, 0)()
+        assert scales(site)[1, 1] < 12 and nn.functional.mse_loss(site.model.eval()(x), y) < 0.25 * y.var()
+        [note] = site.mixer.scales.notes()
+        assert note.startswith("feature 1 has a far code") and "misread" in note and "9999" not in note
+
+
+def test_a_code_that_passes_is_named_only_if_it_blinds_its_feature():
+    for code, share, count in [(-9999, 0.7, 1), (999, 0.8, 1), (999, 0.2, 0)]:
+        sites = fleet(*[wind(code, share)] * 4)
+        play(sites, range(12))
+        assert (screened(sites[0].model, sites[0].source())[0] == code).any()
+        assert ["nearly blind" in note for note in sites[0].mixer.scales.notes()] == [True] * count
+
+
+NEAR = pytest.mark.xfail(strict=True, reason="its weights have learned on scales with room for the code")
+
+
+@pytest.mark.parametrize("code", [-9999, pytest.param(999, marks=NEAR)])
+def test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes(code):
+    sites = fleet(*[wind(code, 0)] * 3, wind(code, 0.4))
+    for round in range(80):
+        play(sites[:3], [round])
+        train(sites[3], round)
+    play(sites, range(80, 100))
+    x, y = wind(code, 0)()
+    for site in sites:
+        site.mixer.scales.stop()
+        assert site.mixer.may_contribute and nn.functional.mse_loss(site.model.eval()(x), y) < 0.1 * y.var()
+
+
+def test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet():
+    sites = fleet(*[wind(65535, 0.1)] * 2, *[wind(65535, 0.005)] * 2)
+    for site in sites:
+        site.optimizer = torch.optim.Adam(site.model.parameters(), 0.01)
+    play(sites, range(12))
+    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 12 for site in sites)
+
+
 def test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in():
     sites = fleet(*[readings] * 4)
     play(sites, range(12))

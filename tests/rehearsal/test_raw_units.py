@@ -114,3 +114,4 @@ def test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_trained(tmp_path
     run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
     assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
     assert not failed(run.out) and run.summary["withheld"]["final"] > 95
+    assert "feature 2 has a far code" in (run.out / "sites/site-0/status.json").read_text()

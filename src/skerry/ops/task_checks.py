@@ -9,6 +9,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
+from skerry.tasks.code_check import code_problem
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model
@@ -57,6 +58,8 @@ def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> st
     plan, rows = bundle.plan, row_count(data)
     model = initial_model(task, plan.seed).to(training_device()).train()
     if plan.training.standardize:
+        if problem := code_problem(task, model, data, bundle.name):
+            raise BadInput(problem)
         with task.blamed("a trial of training"):
             is_better_unscaled(task, model, objective, sampled(data))
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)

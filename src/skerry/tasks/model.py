@@ -23,6 +23,7 @@ from skerry.data.batches import Data, for_model, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
+from skerry.tasks.code_check import check_fleets_codes
 from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, release, scalers_of
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
@@ -103,7 +104,9 @@ def fleets_model(fleet: Fleet, task: Task) -> nn.Module:
 
 
 def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
-    return _described(task := fleets_task(fleet), fleets_model(fleet, task), fleet.training.init_from)
+    model = fleets_model(fleet, task := fleets_task(fleet))
+    check_fleets_codes(fleet, task, model)
+    return _described(task, model, fleet.training.init_from)
 
 
 def describe(

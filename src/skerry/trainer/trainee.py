@@ -93,10 +93,11 @@ class Trainee:
         return self.steps > 0 and self.size.rows is not None
 
     def notes(self) -> list[str]:
+        codes = self.mixer.scales.notes()
         if (first := (screen := screen_of(self.model)).first_wild) is None:
-            return []
+            return codes
         name = column_name(self.model, str(first[0]), first[1])
-        return [f"wild readings were kept out of training {screen.wild_rows:,} times, first in {name}"]
+        return [*codes, f"wild readings were kept out of training {screen.wild_rows:,} times, first in {name}"]
 
     def vote(self, *, flags: int = 0, unscaled: bool = False) -> None:
         """On the fleet's loss and scales. Call it before the first batch."""

@@ -19,11 +19,13 @@ from skerry.formats.gossip import GossipPlan
 from skerry.learning.coding import decode
 from skerry.learning.statistics.panel import LEAST_JUDGES, REFUSED_READINGS, Panel, Profile, far_reason, packed, pooled
 from skerry.tasks.conversion import column_name, scalers_of, scales_inputs, screen_of
+from skerry.tasks.scaling.far_codes import far_codes
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.screen import Columns, Flags
 from skerry.tensors.scales import Floats, is_identity
 
 LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many is measured
+CODE_BATCHES = 16  # after which a far code is first looked for
 MEASURED_SHARE = 0.1  # of the run, since a loader may be in the order of time
 LATE_SHARE = 0.25  # of the run
 MEND_SHARE = 0.75  # of the run, after which too little is left to train anew without a dead sensor's code
@@ -31,6 +33,10 @@ QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only o
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
+FAR_CODE = "{} has a far code in many rows, {}. List it under missing_values, or mask it"
+MISREAD = "which is pulled in: the final model will misread such rows, and withheld scores hide that"
+BLINDED = "which leaves the model nearly blind to its other readings"
+MOST_NOTES = 3
 
 
 class Offer(Struct, array_like=True):
@@ -74,6 +80,14 @@ class FleetScales:
     def has_raw_readings(self) -> bool:
         return not all(is_identity(moments.scales()) for moments in self._moments().values())
 
+    def notes(self) -> list[str]:
+        """They reach the observer, so they quote no code."""
+        found = self._screen.columns.items()
+        harms = {(str(place), int(column)): MISREAD for place, each in found for column in np.flatnonzero(each.doubted)}
+        harms |= {(far.part, far.column): BLINDED for far in far_codes(self._screen, self._scalers)}
+        named = {column_name(self._model, *column): harm for column, harm in harms.items()}
+        return [FAR_CODE.format(*each) for each in named.items()][:MOST_NOTES]
+
     def before_step(self, progress: float) -> None:
         self._began, was_early = progress if self._began is None else self._began, self._progress < LATE_SHARE
         self._progress = progress
@@ -83,8 +97,10 @@ class FleetScales:
 
     def after_step(self, progress: float) -> None:
         self._batches += 1
-        is_due = self._batches >= LEAST_BATCHES and self._batches.bit_count() == 1
-        if self._is_measuring and (is_due or progress - (self._began or 0) >= MEASURED_SHARE):
+        has_doubled = self._batches.bit_count() == 1
+        is_due = (has_doubled and self._batches >= LEAST_BATCHES) or progress - (self._began or 0) >= MEASURED_SHARE
+        looks = not self.own.batches and (is_due or (has_doubled and self._batches >= CODE_BATCHES))
+        if not (looks and self._pull_in(self._blinding())) and self._is_measuring and is_due:
             self._sum_up(progress)
         self.before_step(progress)
 
@@ -198,14 +214,26 @@ class FleetScales:
         unshared = {place: each & ~panel.wild_everywhere(str(place), len(each)) for place, each in coded.items()}
         return unshared if any(each.any() for each in unshared.values()) else coded if is_far else {}
 
+    def _blinding(self) -> dict[int, Flags]:
+        """The columns whose codes no scales can make room for. One that most rows have is the usual value."""
+        found = far_codes(self._screen, self._scalers)
+        return {far.place: far.columns & ~self._screen.columns[far.place].mostly_wild for far in found}
+
+    def _pull_in(self, coded: dict[int, Flags]) -> bool:
+        """The site measures anew without these columns' codes. Returns whether there are any."""
+        if not any(each.any() for each in coded.values()):
+            return False
+        for place, columns in coded.items():
+            self._screen.columns[place].doubt_codes(columns)
+        self.own = replace(self.own, batches=0, parts={})
+        for scaler in self._scalers:
+            scaler.forget()
+        return True
+
     def _obey(self) -> None:
         far = self._panel.far_column(self.own)
-        if self._progress < MEND_SHARE and (dead := self._dead_sensors(is_far=bool(far))):
-            for place, columns in dead.items():
-                self._screen.columns[place].doubt_codes(columns)
-            self.own, far = replace(self.own, batches=0, parts={}), None  # it measures anew without them
-            for scaler in self._scalers:
-                scaler.forget()
+        if self._progress < MEND_SHARE and self._pull_in(self._dead_sensors(is_far=bool(far))):
+            far = None
         self.refusal = (self.refusal or far_reason(column_name(self._model, *far[:2]), far[2])) if far else None
         if far or not self._is_decided:
             return

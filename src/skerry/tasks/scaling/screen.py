@@ -11,6 +11,7 @@ is the user's own, it marks a gap that the loss masks, and the rows stay. See `T
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
 trip do, has shown that they are real, and they pass. So does a *code*, one wild value that a feature has in many rows
 while the scales can still make room for it, or in most rows, unless that sets the site apart from another.
+See `far_codes` for one that they cannot make room for.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
 tensor can show that another's readings are real. And the last counts as the targets only until its wild readings have
@@ -42,6 +43,8 @@ WILD_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
 ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # these are wild from one width on
 HEAVIEST = 2.0**24  # in widths: float32 drops all other rows from a sum with such a weight
 CODE_SHARE, CODE_ROWS = 0.02, 8  # a value is a code if that share of the sample has it, and so many rows besides
+FAR_SPREADS = 400.0  # of a code from its column's real readings
+MOST_WIDENING, MOST_NEAR_WIDENING = 32.0, 48.0  # of a column's spread, to make room for a far code or a nearer one
 MOST_CODES = 8  # that one batch may bring
 TRIMMED = 0.05  # of the distinct values, at each end
 FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
@@ -162,6 +165,29 @@ class Columns:
     @property
     def coded(self) -> Flags:
         return reduce(np.logical_or, self.codes.values(), np.zeros(self.size, bool))
+
+    @property
+    def blinded(self) -> Flags:
+        """Whether room for each column's wild readings would leave its other ones too close to tell apart."""
+        real, most = self._real_moments(), np.where(self.reach_far, MOST_WIDENING, MOST_NEAR_WIDENING)
+        room = self._tame_moments(self._sample, np.zeros((1, 1), bool)).around(real)
+        return np.asarray((real.spread > 0) & (room.spread > most * real.spread))
+
+    @property
+    def reach_far(self) -> Flags:
+        real = self._real_moments()
+        return np.asarray(np.fmax.reduce(np.abs(self._sample - real.mean)) > FAR_SPREADS * real.spread)
+
+    def _real_moments(self) -> Moments:
+        return self._tame_moments(self._sample, self.wild(self._sample))
+
+    @property
+    def mostly_wild(self) -> Flags:
+        return np.asarray(2 * self.wild(self._sample).sum(0) > len(self._sample))
+
+    @property
+    def doubted(self) -> Flags:
+        return np.asarray(self._wild_rows < 0)
 
     def doubt_codes(self, columns: Flags) -> None:
         """Those of these columns are wild from now on."""

@@ -1,0 +1,36 @@
+"""Codes so far out that scales with room for them would leave a feature's real readings too close to tell apart.
+
+Only a first layer can show that, since the user's code may mask a code on the way there.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.tasks.scaling.scaler import Scaler
+from skerry.tasks.scaling.screen import Flags, Screen
+
+
+class FarCode(NamedTuple):
+    place: int  # of a batch's tensor
+    columns: Flags  # of that tensor, which have the code
+    part: str  # with `column`, what to call the feature by
+    column: int
+
+
+def far_codes(screen: Screen, scalers: Iterable[Scaler]) -> Iterator[FarCode]:
+    """Those that pass the screen, and reach a layer unmasked."""
+    for scaler in scalers:
+        if scaler.real is None or not scaler.real.had_wild.any() or not (inputs := scaler.real.blinded).any():
+            continue
+        far = {place: each.coded & each.blinded for place, each in screen.columns.items() if each.codes}
+        fitting = (place for place in far if screen.columns[place].shape[-1:] == inputs.shape)
+        same = {place: far[place] & np.resize(inputs, len(far[place])) for place in fitting}
+        for place, columns in (same if any(map(np.any, same.values())) else far).items():
+            if not columns.any():
+                continue
+            if len(screen.columns[place].shape) <= 1 or columns is same.get(place):
+                yield FarCode(place, columns, str(place), int(columns.argmax()))
+            else:  # its features need not lie along its last axis
+                yield FarCode(place, columns, scaler.scaling.name, int(inputs.argmax()))

@@ -1,0 +1,77 @@
+"""A code that would blind its feature is refused before the run, and no other is."""
+
+import pytest
+
+from skerry.errors import BadInput
+from skerry.fleet.config import load_fleet
+from skerry.tasks.model import describe_run
+from tests.fleets import write_fleet
+
+TASK = """
+import numpy as np
+import torch
+from torch import nn
+
+class Net(nn.Sequential):
+    def forward(self, x):
+        return super().forward({mask})
+
+def build_model():
+    return Net(nn.Linear(3, 8), nn.ReLU(), nn.Linear(8, 1))
+
+def site_data(site):
+    random = torch.Generator().manual_seed(site.index)
+    x = 8 + 3 * torch.randn(1000, 3, generator=random)
+    is_coded = (torch.rand(1000, 3, generator=random) < {share}) & torch.tensor([False, True, True])
+    return x.masked_fill(is_coded & (site.index < {sites}), {code}), x.sum(1, keepdim=True)
+"""
+MASKED_LOSS = """
+def loss(model, batch):
+    x, y = batch
+    known = (x != -9999).all(1)
+    return nn.functional.mse_loss(model(x)[known], y[known])
+"""
+
+
+def described(folder, code=-9999, share=0.2, mask="x", sites=4, more="", **training):
+    (task := folder / "task.py").write_text(TASK.format(code=code, share=share, mask=mask, sites=sites) + more)
+    return describe_run(load_fleet(write_fleet(folder, 4, run={"task": str(task)}, training=training)))
+
+
+@pytest.mark.parametrize(
+    ("case", "column"),
+    [({}, 1), ({"share": 0.7}, 1), ({"mask": "x.masked_fill((x == -9999) & (torch.arange(3) == 1), 0)"}, 2)],
+)
+def test_a_far_code_that_reaches_a_layer_is_refused_with_its_column_and_the_remedy(tmp_path, case, column):
+    with pytest.raises(BadInput, match=rf"feature {column} is -9999 in many rows.*missing_values=\[-9999\]"):
+        described(tmp_path, **case)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        {"code": 999},
+        {"code": 999, "share": 0.9},
+        {"share": 0.005},
+        {"sites": 1},
+        {"more": MASKED_LOSS},
+        {"standardize": False},
+        {"mask": "torch.where(x == -9999, 0, x)"},
+        {"mask": "x.clamp(min=0)"},
+        {"mask": "torch.from_numpy(np.maximum(x.detach().numpy(), 0))"},
+    ],
+)
+def test_a_near_rare_or_masked_code_and_one_sites_dead_sensor_are_accepted(tmp_path, case):
+    assert described(tmp_path, **case)[0].size
+
+
+def test_the_remedy_settles_it_for_a_site_that_reads_files(tmp_path):
+    rows = (f"{-9999 if row % 5 == 0 else row % 101 / 10},{row % 37},{row / 7}" for row in range(1000))
+    (file := tmp_path / "rows.csv").write_text("\n".join(["wind,pitch,power", *rows]))
+    reading = f"from skerry import read_rows\ndef site_data(site): return read_rows({str(file)!r}, label='power', {{}})"
+    model = "\ndef build_model(): return nn.Sequential(nn.Linear(2, 8), nn.ReLU(), nn.Linear(8, 1))"
+    options = f"features=['wind', 'pitch'], regression=True, cache={str(tmp_path / 'cache')!r}"
+    with pytest.raises(BadInput, match="the feature wind is -9999") as refusal:
+        described(tmp_path, more=reading.format(options) + model)
+    remedy = str(refusal.value).partition("Pass ")[2].partition(" to read_rows")[0]
+    assert described(tmp_path, more=reading.format(f"{options}, {remedy}") + model)[0].size
