@@ -10,7 +10,7 @@
 
 An optimizer that averages its iterates also moves at a rate of 0. So a change counts only if it repeats and leaves its own result alone.
 
-**Still unseen:** a period of [over 1,024 batches](bug-rare-constraints.md), or of over 4 if training never reached the bound; a loop that left early before any
+**Still unseen:** a period of [over 16 batches](bug-rare-constraints.md), or of over 4 if training never reached the bound; a loop that left early before any
 weight reached it; and a projection in an optimizer that needs a closure. No number of tried batches can show that a loop will never act, and each costs a
 forward and a backward pass. Between its rare clamps, such a loop's own weights break the bound too.
 

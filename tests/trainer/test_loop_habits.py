@@ -17,8 +17,6 @@ from tests.trainer.lone_site import LoneSite
 from tests.trainer.loops import loss_of, plain
 from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model, trained
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loop is not tried for so many batches")
-
 
 def clamps(least, every):
     def body(model, optimizer, batch, number):
@@ -71,34 +69,13 @@ def test_what_is_handed_on_keeps_to_the_constraints(kind, body, loss, least):
     assert repr(optimizer.state_dict()) == repr(before)
 
 
+@pytest.mark.xfail(strict=True, reason="a loop is tried for two periods of at most 16 batches")
 def test_a_clamp_that_runs_rarely_holds_too():
     model, body = new_model(), clamps(0, every=100)
     optimizer = torch.optim.SGD(model.parameters())
     gradients, loop = gradients_of(model, trained(model, optimizer, body))
     drive(loop, gradients.settle(), body, optimizer)
     assert model[2].weight.min() >= 0
-
-
-@pytest.mark.parametrize(
-    ("every", "is_reached"),
-    [(1000, True), pytest.param(1100, True, marks=UNSEEN), (4, False), pytest.param(10, False, marks=UNSEEN)],
-)
-def test_a_clamp_holds_however_rare_it_is(every, is_reached):
-    def body(model, optimizer, batch, _):
-        clamps(-5, every)(model, optimizer, batch, next(numbers))
-
-    model, numbers = new_model(), itertools.count(1)
-    optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    gradients, loop = gradients_of(model)
-    with loop.watch.watching():
-        for number in range(2 * every):
-            model[2].weight.data[0, 0] = -9 if is_reached else 0  # as gossip might
-            loop.watch.begin_batch(number, True)
-            body(model, optimizer, BATCHES[0], number)
-            loop.watch.end_batch()
-    model[2].weight.data[0, 0] = -9
-    drive(loop, gradients.settle(), body, optimizer)
-    assert model[2].weight.min() == -5
 
 
 def test_a_single_write_to_the_weights_is_not_waited_for_again():
@@ -116,25 +93,23 @@ def test_a_single_write_to_the_weights_is_not_waited_for_again():
     assert loop.watch.constraints.batches <= 100 + 2 * loop.watch.constraints.period < 120
 
 
-def test_a_rare_clamp_holds_beside_a_frequent_one_and_costs_the_passes_nothing():
+def test_a_loop_that_goes_back_to_its_best_weights_does_not_undo_the_correction():
     def body(model, optimizer, batch, _):
-        clamps(0, every=100)(model, optimizer, batch, next(numbers))
-        model[0].weight.data.clamp_(max=0.1)
+        plain(model, optimizer, batch, number := next(numbers))
+        if number % 150 == 0:
+            model.load_state_dict(best)
 
     model, numbers = new_model(), itertools.count(1)
-    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    optimizer, best = torch.optim.SGD(model.parameters(), 0.01), copy.deepcopy(model.state_dict())
     gradients, loop = gradients_of(model)
     with loop.watch.watching():
-        for number in range(250):
-            model[0].weight.data[0, 0], model[2].weight.data[0, 0] = 1, -1  # as gossip might
+        for number in range(320):
             loop.watch.begin_batch(number, True)
             body(model, optimizer, BATCHES[0], number)
             loop.watch.end_batch()
-    model[0].weight.data[0, 0], model[2].weight.data[0, 0] = 9, -9
-    drive(loop, gradients.settle(is_brief=True), body, optimizer)
-    assert loop.watch.constraints.batches == 252
+    model[2].weight.data.fill_(3)
     drive(loop, gradients.settle(), body, optimizer)
-    assert model[2].weight.min() == 0 and model[0].weight.max() == 0.1
+    assert model[2].weight.eq(3).all()
 
 
 def test_a_validation_leaves_batchnorm_in_eval_mode():

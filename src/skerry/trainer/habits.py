@@ -1,9 +1,8 @@
 """Two things that a user's loop may do besides descending a loss. See journal/own-loops.md."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
-import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
@@ -12,9 +11,7 @@ from skerry.trainer.bounds import Bounds
 
 WATCHED_STEPS = 256  # after each new optimizer
 ROUNDING = 1e-6  # of a tensor's largest value: what moving it away and back may leave
-USUAL_PERIOD, LONGEST_PERIOD = 4, 16  # in batches: of a constraint that has not been seen twice, and of any in a pass
-RAREST_PERIOD = 1024  # of one that acts only on what is handed on and scored
-INTEGERS = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64, 16: torch.int64}  # by their size
+USUAL_PERIOD, LONGEST_PERIOD = 4, 16  # in batches: of a constraint that has not been seen twice, and of any
 MEASURED_BATCHES = 64  # the first so many, and then one in so many
 
 
@@ -65,7 +62,7 @@ class Constraints:
 
     def __init__(self, model: nn.Module) -> None:
         self.weights = [parameter for parameter in model.parameters() if parameter.requires_grad]
-        self.bounds, self.writes = Bounds(model), Writes()
+        self.bounds = Bounds(model)
         self.batches = 0  # since this program started
         self._is_found = self._is_measured = False
         self._before: list[Tensor] = []
@@ -79,14 +76,6 @@ class Constraints:
         """In how many batches the loop acts once."""
         return int(self._gap) if self._gap <= LONGEST_PERIOD else USUAL_PERIOD
 
-    def rare(self) -> dict[int, list[Tensor]]:
-        """By their periods, the tensors that the loop writes less often than that."""
-        found: dict[int, list[Tensor]] = {}
-        for weight, period in zip(self.weights, self.writes.gaps, strict=False):
-            if self.period < period <= RAREST_PERIOD:
-                found.setdefault(period, []).append(weight)
-        return found
-
     def note_found(self) -> None:
         self._is_found = True
 
@@ -97,12 +86,10 @@ class Constraints:
         self.measure()
 
     def measure(self) -> None:
-        self.writes.measure(self.weights)
         self._before = [weight.detach().clone() for weight in self.weights] if self._is_measured else []
 
     def compare(self) -> None:
         """With the weights as they were last measured, which it then lets go."""
-        self.writes.compare(self.weights, self.batches)
         before, self._before = self._before, []
         changed = [pair for pair in zip(self.weights, before, strict=False) if _has_changed(*pair)]
         for weight, old in changed if self.batches <= MEASURED_BATCHES else ():
@@ -110,32 +97,6 @@ class Constraints:
         if self._changed_at < self.batches and changed:
             self._is_found, self._gap = True, min(self._gap, self.batches - self._changed_at)
             self._changed_at = self.batches
-
-
-class Writes:
-    """How often the loop writes each tensor outside of a step. Checksums are cheap enough to take in every batch."""
-
-    def __init__(self) -> None:
-        self.gaps: list[int] = []  # the fewest batches between two writes, or 0
-        self._written_at: dict[int, int] = {}
-        self._sums: list[int] = []
-
-    def measure(self, weights: Sequence[Tensor]) -> None:
-        self._sums = _checksums(weights)
-        self.gaps += [0] * (len(weights) - len(self.gaps))
-
-    def compare(self, weights: Sequence[Tensor], batch: int) -> None:
-        before, self._sums = self._sums, []
-        for place, (old, new) in enumerate(zip(before, _checksums(weights) if before else (), strict=False)):
-            if old != new:
-                gaps = self.gaps[place], batch - self._written_at.get(place, batch)
-                self.gaps[place], self._written_at[place] = min(filter(None, gaps), default=0), batch
-
-
-def _checksums(weights: Sequence[Tensor]) -> list[int]:
-    """Of their bits. All are fetched together, so a GPU waits once."""
-    sums = [(bits := each.data.view(INTEGERS[each.itemsize])).sum(dtype=bits.dtype) for each in weights]
-    return torch.stack([each.to(sums[0].device) for each in sums]).tolist() if sums else []
 
 
 def _has_changed(now: Tensor, then: Tensor) -> bool:

@@ -11,7 +11,7 @@ alone. They act on the weights at which a gradient or a loss is taken, and on th
 import copy
 import itertools
 import math
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
@@ -31,7 +31,6 @@ from skerry.tasks.objective import Loss
 from skerry.tasks.undo import modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
 from skerry.trainer.aligning.loop_rows import WithheldBatches
-from skerry.trainer.habits import RAREST_PERIOD
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.projections import keep_repeated, project
 from skerry.trainer.schedules import Schedules
@@ -108,7 +107,7 @@ class LoopGradients:
         wanted_rows = aligner.wanted_rows
         self.shift.tell(aligner)
         if self._constraints or self._projects or self._is_unseen:
-            yield from self.settle(is_brief=True)
+            yield from self.settle()
         while (step := (yield from self._step(self.batches))).batches and not self.absence:
             if not aligner.add_gradient(step.rows, math.nan if self.is_sampled else step.loss / step.batches):
                 self._on_error("its gradient is missing, NaN or infinite")
@@ -118,7 +117,7 @@ class LoopGradients:
         if math.isfinite(step.loss):
             for each in aligner.unscored_passes() if self._steering else ():
                 if self._constraints or self._projects:
-                    yield from self.settle(is_brief=True)
+                    yield from self.settle()
                 yield from self.drop_gaps(self._steering)
                 losses = yield from self._withheld_losses(self._steering)
                 aligner.add_withheld_loss(each, sum(losses), len(losses))
@@ -146,38 +145,29 @@ class LoopGradients:
         if len(whole) < len(withheld) and not math.isfinite(sum((yield from self._withheld_losses(withheld)))):
             withheld[:] = whole
 
-    def settle(self, *, is_brief: bool = False) -> Generator[Any, None, float]:
+    def settle(self) -> Generator[Any, None, float]:
         """Let the loop constrain the model's weights. Returns the largest share by which that moved a tensor.
 
         A constraint does the same to the same weights every time. Any other change is undone, such as Lookahead's.
-        Every loop is tried, since the passes may reach a bound that training never did. A pass `is_brief`, and has no
-        time for the constraints that act rarely.
+        Every loop is tried, since the passes may reach a bound that training never did.
         """
         if self.absence:
             return 0.0
         weights = self._constraints.weights
-        before = [weight.detach().clone() for weight in weights]
-        usual = 2 * self._constraints.period
-        if (yield from self._try(weights, usual, usual if is_brief else usual + RAREST_PERIOD)):
-            self._constraints.note_found()
-        for period, written in () if is_brief else sorted(self._constraints.rare().items()):
-            yield from self._try(written, period, period + RAREST_PERIOD)
-        self._projects |= any([*map(project, self._loop.watch.all_optimizers)])
-        self._model.zero_grad()
-        self._is_unseen = False
-        return max(map(_breach, weights, before), default=0.0)
-
-    def _try(self, weights: Sequence[Tensor], first_by: int, second_by: int) -> Generator[Any, None, bool]:
-        """Returns whether the loop has constrained them. It must act twice, each time within so many steps."""
         before, results = [weight.detach().clone() for weight in weights], list[list[Tensor]]()
-        for tried in range(second_by if self._loop.is_running else 0):
-            if len(results) == 2 or (tried >= first_by and not results):
-                break
+        for _ in range(2 * self._constraints.period if self._loop.is_running else 0):
             with self._weights_kept():
                 yield from self._loop_step(self.batches)
                 if not all(map(torch.equal, weights, before)):
                     results.append([weight.detach().clone() for weight in weights])
-        return keep_repeated(weights, results)
+            if len(results) == 2:
+                break
+        if keep_repeated(weights, results):
+            self._constraints.note_found()
+        self._projects |= any([*map(project, self._loop.watch.all_optimizers)])
+        self._model.zero_grad()
+        self._is_unseen = False
+        return max(map(_breach, weights, before), default=0.0)
 
     def _withheld_losses(
         self, withheld: list[Any], watching: AbstractContextManager[Any] | None = None

@@ -81,12 +81,10 @@ class GradientSource:
     def state_dict(self) -> dict[str, Any]:
         """What only training shows of a loop, and a program that is run again after the cutoff must still know."""
         found = [bool(self._watch.rivalry), bool(self._watch.constraints)]
-        gaps = list(self._watch.constraints.writes.gaps)
-        return {"found": found, "has_matched": self._stand_in.has_matched, "sampled": self._sampled, "gaps": gaps}
+        return {"found": found, "has_matched": self._stand_in.has_matched, "sampled": self._sampled}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._stand_in.has_matched, self._sampled = state["has_matched"], state["sampled"]
-        self._watch.constraints.writes.gaps = list(state.get("gaps", ()))
         has_rivals, has_constraints = state["found"]
         if has_rivals:
             self._watch.rivalry.note_found()
