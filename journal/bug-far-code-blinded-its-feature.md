@@ -3,7 +3,7 @@
 **Found by** the measurements of [letting frequent codes pass](bug-frequent-codes-were-pulled-in.md), whose regression it is, and by an independent test of that change.
 
 **How it showed.** With an unmasked -9999 in a fifth of the wind readings, R² on rows without the code was 47, where ea43cdd had nearly 100. The status was 0.
-With 65535 in a tenth of two sites' rows, and in a few cells at two others, it was 63 against 99.5. A loss that left out the rows with the code did not help.
+With 65535 in a tenth of two sites' rows, and in a few cells at two others, it was 63 against 99.5. Padding of -9999 that was masked after the first layer gave 86, against 98.5 if masked before it.
 
 **Cause.** The scales made room for any code, however far. On four real nodes, for a feature that explains half of the target:
 
@@ -22,15 +22,15 @@ The runs that scored 87, 78 and 59 made only about 840 of their 1,024 steps.
 
 **Fix.** A code is *far* if it reaches a first layer over 400 spreads out, and widens the spread over 32 times. So a masked one never is.
 `plan`, `provision` and `local` refuse it if three sites' rows all have it, and `doctor` if the site's do, unless the loss has no gradient for it. They name the column, the code and the remedy.
-In a run, a site pulls it in after 16 batches, as ea43cdd did, unless most rows have it. Either way `status` and the summary of `local` name the column, but not the code.
+In a run, a site pulls it in after 16 batches, as ea43cdd did, unless most rows have it; the steps of sequences count together, and that padding now gives 99.8. Either way `status` and the summary of `local` name the column, but not the code.
 They also name a nearer code that widens the spread over 48 times. That takes most rows, as with 999 for "never", so it still trains.
 
 **Tests.** `tests/tasks/test_code_check.py`, `test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feature_stays_of_use`,
-`test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet`.
+`test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet`, `test_far_padding_in_most_of_the_last_steps_widens_no_scale`.
 
 **Cost.** Planning a new run reads the first site's rows, if they are there. A task with such a code no longer plans until it is masked in the model or listed as a gap, even if its own loop masks it.
 
-**Still open.** A far code that was pulled in is misread by the final model, and the manifest does not say so.
+**Still open.** A far code that was pulled in is misread by the final model, and the manifest does not say so (`test_a_pulled_in_far_code_trains_as_the_final_model_will_meet_it`).
 A site whose dead sensor has a nearer code is excluded if it first meets a peer in the run's last quarter
 (`test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes`). Letting it measure anew that late was tried.
 It contributed, but its weights raised the other sites' error from 0.006 of the variance to between 0.1 and 0.4, so that was not kept. ea43cdd had 0.1 to 0.4 there too.

@@ -178,6 +178,14 @@ def test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feat
         assert note.startswith("feature 1 has a far code") and "misread" in note and "9999" not in note
 
 
+@pytest.mark.xfail(strict=True, reason="no scales suit both the code and the readings")
+def test_a_pulled_in_far_code_trains_as_the_final_model_will_meet_it():
+    sites = fleet(*[wind(-9999, 0.2)] * 4)
+    play(sites, range(12))
+    x, y = sites[0].source()
+    assert nn.functional.mse_loss(sites[0].model.eval()(x), y) < y.var()
+
+
 def test_a_code_that_passes_is_named_only_if_it_blinds_its_feature():
     for code, share, count in [(-9999, 0.7, 1), (999, 0.8, 1), (999, 0.2, 0)]:
         sites = fleet(*[wind(code, share)] * 4)
@@ -208,6 +216,18 @@ def test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet():
         site.optimizer = torch.optim.Adam(site.model.parameters(), 0.01)
     play(sites, range(12))
     assert all(site.mixer.may_contribute and scales(site)[1, 1] < 12 for site in sites)
+
+
+def test_far_padding_in_most_of_the_last_steps_widens_no_scale():
+    def padded():
+        is_real = torch.arange(12) < torch.randint(6, 13, (64, 1))
+        return torch.where(is_real[..., None], x := 1000 + torch.randn(64, 12, 2), -9999), x[..., :1]
+
+    sites = fleet(*[padded] * 4)
+    for site in sites:
+        site.optimizer.param_groups[0]["lr"] = 0
+    play(sites, range(12))
+    assert all(site.mixer.may_contribute and scales(site)[1, :2].max() < 4 for site in sites)
 
 
 def test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in():

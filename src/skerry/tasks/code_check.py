@@ -53,7 +53,7 @@ def code_problem(task: Task, model: nn.Module, data: Data, site: str) -> str | N
         measure_scales(trial, loss := task.objective(model, data).loss, _batches(data, trial))
         for far in far_codes(screen, scalers_of(trial)):
             columns, first = screen.columns[far.place], far.columns.argmax()
-            if columns.mostly_wild[first] and not columns.reach_far[first]:
+            if far.usual[first] and not columns.reach_far[first]:
                 continue  # such as 999 for "never", which is the feature's usual value
             code = next(code for code, has_it in columns.codes.items() if has_it[first])
             if not any(_learns_from(trial, loss, batch, far, code) for batch in _batches(data, trial)):

@@ -34,7 +34,7 @@ AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
 FAR_CODE = "{} has a far code in many rows, {}. List it under missing_values, or mask it"
-MISREAD = "which is pulled in: the final model will misread such rows, and withheld scores hide that"
+MISREAD = "which is pulled in: unless a later mask drops it, the final model misreads it, and withheld scores hide that"
 BLINDED = "which leaves the model nearly blind to its other readings"
 MOST_NOTES = 3
 
@@ -216,8 +216,7 @@ class FleetScales:
 
     def _blinding(self) -> dict[int, Flags]:
         """The columns whose codes no scales can make room for. One that most rows have is the usual value."""
-        found = far_codes(self._screen, self._scalers)
-        return {far.place: far.columns & ~self._screen.columns[far.place].mostly_wild for far in found}
+        return {far.place: far.columns & ~far.usual for far in far_codes(self._screen, self._scalers)}
 
     def _pull_in(self, coded: dict[int, Flags]) -> bool:
         """The site measures anew without these columns' codes. Returns whether there are any."""

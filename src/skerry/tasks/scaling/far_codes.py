@@ -15,6 +15,7 @@ from skerry.tasks.scaling.screen import Flags, Screen
 class FarCode(NamedTuple):
     place: int  # of a batch's tensor
     columns: Flags  # of that tensor, which have the code
+    usual: Flags  # the columns of features that have it in most rows, however many steps a row has
     part: str  # with `column`, what to call the feature by
     column: int
 
@@ -30,7 +31,10 @@ def far_codes(screen: Screen, scalers: Iterable[Scaler]) -> Iterator[FarCode]:
         for place, columns in (same if any(map(np.any, same.values())) else far).items():
             if not columns.any():
                 continue
-            if len(screen.columns[place].shape) <= 1 or columns is same.get(place):
-                yield FarCode(place, columns, str(place), int(columns.argmax()))
+            if columns is same.get(place):
+                usual = np.resize(scaler.real.mostly_wild, len(columns))
+                yield FarCode(place, columns, usual, str(place), int(columns.argmax()))
+            elif len((each := screen.columns[place]).shape) <= 1:
+                yield FarCode(place, columns, each.mostly_wild, str(place), int(columns.argmax()))
             else:  # its features need not lie along its last axis
-                yield FarCode(place, columns, scaler.scaling.name, int(inputs.argmax()))
+                yield FarCode(place, columns, each.mostly_wild, scaler.scaling.name, int(inputs.argmax()))
