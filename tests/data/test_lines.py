@@ -319,3 +319,10 @@ def test_a_file_of_averages_beside_the_readings_holds_no_rows(tmp_path, other):
 def test_averages_of_other_lines_never_pass_for_rows(tmp_path, names):
     with pytest.raises(BadInput, match="may be totals or readings"):
         read(tmp_path, "name,wind,power\n" + "".join(f"{name},1,1\n" for name in names))
+
+
+@pytest.mark.parametrize("above", [0, 2])
+@pytest.mark.parametrize("remark", ["power in kW, wind in m/s", "temp sensor replaced, wind ok"])
+def test_a_remark_among_columns_that_spaces_divide_is_no_list(tmp_path, remark, above):
+    text = "1 7 3 4\n" * above + f"# {remark}\n1 7 3 4\n"
+    assert winds(read(tmp_path, text, names=["time", "wind", "temp", "power"])) == [7] * (above + 1)

@@ -112,8 +112,10 @@ def _words_swap_names(words: list[str], names: list[str], delimiter: str) -> boo
     if list(found.values()) == sorted(found.values()):
         return False
     span = max(found) - min(found) + 1
-    is_whole = len(names) in (len(words), len(found)) and (len(found) > 2 or span == 2)
-    return span <= len(names) and (delimiter == " " or is_whole)
+    is_dense = len(found) > 2 or span == 2
+    if delimiter == " ":  # a time with a space in it has one word for its two columns
+        return span <= len(names) and (is_dense or len(words) < len(names))
+    return span <= len(names) and is_dense and len(names) in (len(words), len(found))
 
 
 def _spellings(cell: str) -> set[str]:
