@@ -241,11 +241,13 @@ def test_an_authority_that_lacks_the_stuck_run_too_leaves_a_salvage_as_it_is(pro
     assert "later backup" in " ".join(project.provision(status=2).split())
 
 
-def test_the_weights_of_peers_follow_them_into_a_salvage_and_a_spare_gets_none(project):
+@pytest.mark.parametrize("progress", [1, 0.25], ids=["trained in full", "finished early"])
+def test_the_weights_of_peers_follow_them_into_a_salvage_and_a_spare_gets_none(project, progress):
     add_sites(project, "hill")
     project.provision()
     with (stuck := project.bundle("west")).occupy():
-        label = Label(steps=1, weight=100, typical_weight=100, behind=False, met={0: 10, 1: 11, 2: 12, 3: 13})
+        met = {peer: (10 + peer) * progress**2 for peer in range(4)}
+        label = Label(steps=1, weight=100, typical_weight=100, behind=False, met=met, progress=progress)
         Checkpoints.of(stuck).write(Checkpoint(label, dict(initial_weights(stuck)), {}))
     edit(project.folder / "sites.csv", "hill", "dale")
     salvage(project, "--without", "hill", "--without", "east")

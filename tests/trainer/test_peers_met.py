@@ -34,7 +34,8 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
     for number in (9, late):
         exchange(ours.mixer, trainee(partner(plan, number, 0), 10_000).mixer, number)
     restarted = trainee(0, 100)
-    restarted.resume(ours.capture(0.9))
+    restarted.resume(early := ours.capture(0.9))
+    assert early.label.progress == 0.9, "by which a salvage weighs them"
     Checkpoints.of(bundle).write(restarted.capture(1.0, at_cutoff=True))
     met = asyncio.run(FolderLearner(bundle, None, unheard).peers_met())
     assert met == {partner(plan, 9, 0): 100, partner(plan, late, 0): (late + 1) ** 2}

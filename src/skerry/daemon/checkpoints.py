@@ -53,6 +53,7 @@ class Label(Struct, frozen=True, kw_only=True):
     correction: Correction | None = None  # which the weights include
     refused: str | None = None  # why the weights must not be shared: the site's readings are far from the fleet's
     met: dict[int, float] = {}  # by peer: the weight that gossip would give it here, by the planned cutoff
+    progress: float = 1.0  # the share of the planned training time that had passed
     classes: bytes = b""  # their shares of the rows that have trained
     version: int = CHECKPOINT_VERSION
 

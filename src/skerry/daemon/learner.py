@@ -78,7 +78,8 @@ class FolderLearner:
         with suppress(OSError):
             if last := await asyncio.to_thread(self._read_last, gives_up=True):
                 stuck, sites = self._bundle.settings.stuck, len(self._bundle.plan.sites)
-                return {stuck.index_now(peer, sites) if stuck else peer: each for peer, each in last.label.met.items()}
+                met, share = last.label.met, last.label.progress or 1  # a stuck run may have trained for less
+                return {stuck.index_now(peer, sites): met[peer] / share**2 for peer in met} if stuck else met
         return {}
 
     async def parent_weights(self) -> dict[int, int]:

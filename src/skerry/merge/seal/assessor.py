@@ -107,7 +107,8 @@ class Assessor:
     async def _weigh_excluded(self) -> dict[int, int]:
         """By what each has put into the average: through gossip, or through the model that the run started from."""
         met, before, weights = await self._learner.peers_met(), await self._learner.parent_weights(), self._weights
-        share = max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s  # `finish` may have moved it
+        plan = self._context.plan  # `finish` may have moved its cutoff, but a salvage's says nothing of training
+        share = max(self._clock.cutoff_s, 1) / plan.cutoff_s if plan.gossip.rounds else 1
         stayed = [site for site in before if weights[site]]
         growth = sum(weights[site] for site in stayed) / sum(before[site] for site in stayed) if stayed else 1
         excluded = (site for site in sorted(met | before) if site >= len(weights) or not weights[site])
