@@ -7,6 +7,7 @@
 **Cause.** Any order to close aligning also cut the seal's wait for trainers to two grace periods.
 
 **Fix.** Only an order that comes while the seal waits does that. After an earlier one it waits ten minutes, from the proposer's start of the seal or the end of its last outage.
+That is only for sites that answer, and whose trainers are starting or scoring. A first try also waited for sites that were down, which a reader found to be against the promise that `finish` seals now.
 It does not wait aligning's whole time, since a repeated order does not spread, and the user would have no way out.
 
 **Cost.** After `finish`, a fleet whose trainers never come keeps its average up to ten minutes later.

@@ -59,7 +59,10 @@ def test_after_an_early_finish_an_excluded_site_counts_by_the_training_that_took
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
 
 
-@pytest.mark.parametrize(("before", "ships"), [({0: 9, 1: 9, 2: 9}, False), ({0: 900, 1: 10**6}, True), ({1: 9}, True)])
+@pytest.mark.parametrize(
+    ("before", "ships"),
+    [({0: 9, 1: 9, 2: 9}, False), ({0: 900, 1: 10**6}, True), ({1: 9}, True), ({1: 9, 5: 9}, False)],
+)
 def test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent(monkeypatch, before, ships):
     async def parent_weights(self):
         return before

@@ -206,6 +206,18 @@ def test_an_order_that_came_in_aligning_leaves_trainers_ten_minutes_to_start_and
         assert sealing_s(fleet) < 2 * LEAST_TRAINERS_S < fleet.plan.align.duration_s
 
 
+def test_after_an_order_in_aligning_the_seal_does_not_wait_long_for_sites_that_are_down():
+    with sealing(5, 5) as (fleet, trouble):
+        until_all(fleet, "averaged")
+        weights = {int(each.site[5:]): each.weight for each in fleet.averages[0].manifest.contributors}
+        giants = sorted(weights, key=weights.get)[-2:]
+        assert 2 * sum(map(weights.get, giants)) > sum(weights.values())
+        for site in giants:
+            trouble.crash(site)
+        give_order(fleet, min(weights, key=weights.get), fleet.cutoff_s, quick=True)
+        assert final(fleet).cut_short == UNSCORED and sealing_s(fleet) < LEAST_TRAINERS_S / 2
+
+
 @pytest.mark.parametrize(("lost", "sealed", "reason"), [(1, [1000], None), (9, [], UNSCORED), (12, [], UNSCORED)])
 def test_nobody_waits_for_trainers_that_are_known_to_be_lost(lost, sealed, reason):
     with sealing() as (fleet, _):

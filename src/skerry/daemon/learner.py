@@ -10,9 +10,10 @@ from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
 from skerry.daemon.workers import in_process
 from skerry.errors import BadInput
-from skerry.fleet.bundle import Bundle, file_digest
+from skerry.fleet.bundle import PLAN_FILE, Bundle, file_digest
 from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
+from skerry.formats.migration import read_plan
 from skerry.formats.status import Waiting
 from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
@@ -88,7 +89,16 @@ class FolderLearner:
             path = await asyncio.to_thread(self._bundle.find_parent)
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
                 listed = weights_in(manifest)
-        return {index: listed[site.name] for index, site in enumerate(self._bundle.plan.sites) if site.name in listed}
+        names = [site.name for site in self._bundle.plan.sites] + await asyncio.to_thread(self._left_out)
+        return {index: listed[name] for index, name in enumerate(names) if name in listed}
+
+    def _left_out(self) -> list[str]:
+        """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""
+        stuck, folder = self._bundle.settings.stuck, self._bundle.salvaged_state_dir
+        with suppress(OSError, BadInput):
+            if stuck and folder and (plan := read_plan(folder / PLAN_FILE)).digest == stuck.plan:
+                return [plan.sites[index].name for index in stuck.gone]
+        return []
 
     async def _last_checkpoint(self) -> Checkpoint | None:
         """Waits for a read error to pass. In time to be stored, an older checkpoint is better than none."""

@@ -138,6 +138,7 @@ class Trainee:
             weight=self.rows,
             typical_weight=typical_weight,
             behind=not mixer.may_contribute_at(clock_progress),
+            progress=clock_progress,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         rest = {

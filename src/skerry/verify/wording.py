@@ -42,8 +42,7 @@ def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldS
 
 def notes_on_keeping(manifest: Manifest) -> list[str]:
     """Why the seal kept the average, if nothing had cut aligning short."""
-    has_lost = manifest.judged_weight and not (manifest.corrections or manifest.cut_short)
-    return [f"The final model is the average: {NO_GAIN}."] if has_lost else []
+    return [f"The final model is the average: {NO_GAIN}."] if manifest.has_no_gain else []
 
 
 def grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | None) -> Iterator[Row]:

@@ -109,7 +109,7 @@ class Assessor:
         met, before, weights = await self._learner.peers_met(), await self._learner.parent_weights(), self._weights
         plan = self._context.plan  # `finish` may have moved its cutoff, but a salvage's says nothing of training
         share = max(self._clock.cutoff_s, 1) / plan.cutoff_s if plan.gossip.rounds else 1
-        stayed = [site for site in before if weights[site]]
+        stayed = [site for site in before if site < len(weights) and weights[site]]
         growth = sum(weights[site] for site in stayed) / sum(before[site] for site in stayed) if stayed else 1
         excluded = (site for site in sorted(met | before) if site >= len(weights) or not weights[site])
         return {site: round(max(met.get(site, 0) / share**2, growth * before.get(site, 0))) for site in excluded}

@@ -47,9 +47,14 @@ class Decided(Exception):
 
 class Proposer:
     def __init__(
-        self, context: Context, voter: Voter, weights: list[int], classes: SiteClasses, is_hurried: Callable[[], bool]
+        self,
+        context: Context,
+        voter: Voter,
+        weights: list[int],
+        classes: SiteClasses,
+        is_hurried: Callable[[int], bool],
     ) -> None:
-        """`weights` has each site's in the average."""
+        """`weights` has each site's in the average. `is_hurried` is told how many sites' scores are on their way."""
         self._context, self._voter, self._weights, self._is_hurried = context, voter, weights, is_hurried
         self._total_weight, self._classes = sum(weights), classes
         assert context.plan.align
@@ -145,7 +150,7 @@ class Proposer:
             if is_in_doubt and not (has_moved or found.pending):  # a relay's own links may be why scores are missing
                 shift = (shift + 1) % RELAYS_TRIED
             may_come = found.pending > 0 or not self._is_most(found.weight + found.declined)
-            limit_s = self._limit_s(for_trainers=is_held and may_come)
+            limit_s = self._limit_s(is_patient=is_held and may_come and not self._is_hurried(found.pending))
             if has_moved:
                 stalled_s, before = 0.0, found
             elif stalled_s >= limit_s:
@@ -158,9 +163,8 @@ class Proposer:
             stalled_s += hold_s
             hold_s = min(HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8))
 
-    def _limit_s(self, *, for_trainers: bool) -> float:
+    def _limit_s(self, *, is_patient: bool) -> float:
         limit_s = ABSENT_GRACES * self._context.grace_s + self._context.slowness * self._schedule.seal_s
-        is_patient = for_trainers and not self._is_hurried()
         return max(limit_s, LEAST_TRAINERS_S, self._schedule.duration_s) if is_patient else limit_s
 
     async def _survey(self, hold_s: float, spare_s: float = 0) -> dict[int, Assessment]:

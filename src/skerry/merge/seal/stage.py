@@ -176,10 +176,10 @@ class Sealing:
                 gaps = gaps_before(len(order)) + context.random.random()
                 self._busy_until = max(self._busy_until, now())
 
-    def _is_hurried(self, was_ordered: bool, began_at: float) -> bool:
-        """An order that came before the seal was to close aligning, and not to drop its passes."""
+    def _is_hurried(self, was_ordered: bool, began_at: float, pending: int) -> bool:
+        """An order that came before the seal was to close aligning, and not to drop scores that are coming."""
         waited_s = now() - max(began_at, self._context.peers.recovered_at)
-        return self._is_ordered() and (not was_ordered or waited_s > LEAST_TRAINERS_S)
+        return self._is_ordered() and (not (was_ordered and pending) or waited_s > LEAST_TRAINERS_S)
 
     async def _until_turn(self, began_at: float, gaps: float) -> None:
         context, voter = self._context, self._voter
