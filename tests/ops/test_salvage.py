@@ -89,13 +89,17 @@ def test_provision_mends_a_salvage_and_never_puts_the_stuck_run_back(project):
     assert (north.plan, north.settings.salvages, north.addresses[0][0]) == (plan, "first-run", "127.0.0.2")
 
 
-def test_a_small_budget_lowers_the_precision_until_it_is_refused_by_name(project):
+@pytest.mark.parametrize(("has_core", "budget"), [(True, "0.25 models"), (False, "1.1 models")])
+def test_a_small_budget_lowers_the_precision_until_it_is_refused_by_name(project, has_core, budget):
     edit(project.folder / "task.py", "nn.ReLU()", "nn.ReLU(), nn.Linear(256, 2048), nn.Linear(2048, 256)")
     project.set(budget="5 models", duration="10 min")
-    edit(project.fleet, "[merge]", "[gossip]\ncore = false\n[merge]")
+    if not has_core:
+        edit(project.fleet, "[merge]", "[gossip]\ncore = false\n[merge]")
     project.provision()
-    salvage(project, "--budget", "1.1 models")
-    assert project.bundle("north").plan.merge.bits <= 4
+    salvage(project, "--budget", budget)
+    plan = project.bundle("north").plan
+    assert any(tensor.core for tensor in plan.layout.tensors) == has_core
+    assert plan.merge.bits <= 4
     assert "--budget: " in salvage(project, "--budget", "0.1 models", status=2)
 
 
