@@ -276,3 +276,19 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
         weights = asyncio.run(FolderLearner(west, None, unheard).parent_weights())
     names = [*(site.name for site in west.plan.sites), "east"]
     assert {names[site]: weight for site, weight in weights.items()} == {"east": 4, "north": 5}
+
+
+@pytest.mark.parametrize("waited_s", [60, 7200])
+def test_a_salvage_that_was_mended_after_a_restore_can_be_repeated(project, pass_time, waited_s):  # noqa: F811
+    project.provision()
+    salvage(project)
+    plan = project.bundle("north").plan
+    (project.folder / "authority/runs/first-run-salvage.json").unlink()
+    pass_time(waited_s)
+    project.set(name="first-run-salvage")
+    project.provision()
+    project.set(name="first-run")
+    salvage(project)
+    assert project.bundle("north").plan == plan
+    salvage(project, start="in 2 h", status=2 * (waited_s > 3600))
+    assert (project.bundle("north").plan == plan) == (waited_s > 3600)

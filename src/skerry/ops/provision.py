@@ -44,6 +44,7 @@ from skerry.ops.overlay_recovery import GivenKeys
 from skerry.ops.pinning import pinned, requested_sites
 from skerry.ops.run_records import (
     AUTHORITY_DIR,
+    UNKNOWN_DELAY_S,
     Inputs,
     Record,
     authority_folder,
@@ -113,7 +114,7 @@ def unrecorded_salvage(fleet: Fleet, out: Path, name: str) -> Record | None:
             "both. Restore it from a later backup"
         )
     request = dataclasses.replace(stuck.request, name=name, start_unix_s=plan.start_unix_s, sites=requested_sites(plan))
-    return Record(plan, None, request, as_salvage(stuck.inputs, fleet, stuck.plan, plan.sites))
+    return Record(plan, UNKNOWN_DELAY_S, request, as_salvage(stuck.inputs, fleet, stuck.plan, plan.sites))
 
 
 def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePlan]) -> Inputs:

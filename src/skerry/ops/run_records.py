@@ -22,6 +22,7 @@ from skerry.planning.request import PlanRequest
 from skerry.storage.files import write_atomically
 
 AUTHORITY_DIR = "authority"
+UNKNOWN_DELAY_S = -1.0  # of a record that was made from bundles: a plan does not show how its start was given
 
 
 class Inputs(Struct, frozen=True):

@@ -25,7 +25,7 @@ from skerry.fleet.schema import site_index
 from skerry.fleet.units import Budget, format_time, list_names
 from skerry.formats.plan import Plan, SitePlan
 from skerry.ops.provision import as_salvage, present_run, salvaged_in, unrecorded_salvage
-from skerry.ops.run_records import Record, authority_folder, earlier_records, last_record
+from skerry.ops.run_records import UNKNOWN_DELAY_S, Record, authority_folder, earlier_records, last_record
 from skerry.planning.core import with_core
 from skerry.planning.gossip import gossip_bytes
 from skerry.planning.options import LEAST_TRAINING_SHARE
@@ -48,8 +48,8 @@ def plan_salvage(
     sites = _sites(fleet, stuck, without)
     rosters = _with_budgets(stuck.plan, sites, budget)
     inputs, last = as_salvage(stuck.inputs, fleet, stuck.plan, sites), last_record(fleet, name)
-    if not last and (found := unrecorded_salvage(fleet, out, name)):
-        last = dataclasses.replace(found, delay_s=start.delay_s)  # a plan does not show how its start was given
+    if (last := last or unrecorded_salvage(fleet, out, name)) and last.delay_s == UNKNOWN_DELAY_S:
+        last = dataclasses.replace(last, delay_s=start.delay_s)
     for known in (*filter(None, [last]), *earlier_records(fleet, name)):
         is_of_this_run = known.inputs is None or known.inputs.salvages == inputs.salvages
         if is_of_this_run and known.request.sites in rosters and known.starts_at(start):
