@@ -79,6 +79,7 @@ def later_blackout(stage):
     fleet.first_event("manifest")
     time.sleep(stage.random.uniform(0, 1))
     fleet.power_cut(fleet.sites)
+    fleet.claim("the blackout came before anyone finished", not any(site.finished for site in fleet.sites))
     fleet.start()
 
 

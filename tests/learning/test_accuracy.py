@@ -57,7 +57,10 @@ def test_small_digits_on_five_models_end_within_two_points():
 def test_small_digits_which_miss_the_two_points_get_no_worse():
     """One class a site, with BatchNorm. Runs score 94.0 to 95.3, and the baseline 96.71: see journal/rules.md."""
     pytest.importorskip("mlxtend")
-    assert run(trial(DIGITS, 8, 48, sites=8, seed=1, steps=512))["accuracy"] > 93.5
+    accuracy = run(trial(DIGITS, 8, 48, sites=8, seed=1, steps=512))["accuracy"]
+    assert accuracy > 93.5
+    if accuracy <= 96.71 - 2:
+        pytest.xfail("it misses the two points on some processors")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that site passes for one with a climate of its own")

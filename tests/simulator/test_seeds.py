@@ -22,10 +22,10 @@ def test_every_promise_holds(group):
     assert not [f"seed {outcome.seed}: {outcome.broken}" for outcome in outcomes if outcome.broken]
 
 
-@pytest.mark.parametrize("group", range(GROUPS // 4))
+@pytest.mark.parametrize("group", range(GROUPS))
 def test_every_promise_holds_where_upkeep_takes_much_of_the_budget(group):
-    seeds = [seed for seed in range(300, 360) if draw_setting(Random(seed), small=True).sites <= 40]
-    outcomes = [run_seed(seed, small=True)[0] for seed in seeds[group :: GROUPS // 4]]
+    seeds = [seed for seed in range(360) if draw_setting(Random(seed), small=True).sites <= 40]
+    outcomes = [run_seed(seed, small=True)[0] for seed in seeds[group::GROUPS]]
     assert not [f"seed {outcome.seed}: {outcome.broken}" for outcome in outcomes if outcome.broken]
 
 

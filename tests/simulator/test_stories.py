@@ -43,7 +43,14 @@ def test_a_site_that_dies_once_its_thirds_are_out_is_still_counted():
         assert 0 in contributors(fleet)
 
 
-@pytest.mark.parametrize(("precision", "most_copies"), [(None, 4.0), (12.1, 3.9)])
+@pytest.mark.parametrize(
+    ("precision", "most_copies"),
+    [
+        (None, 4.0),
+        (12.1, 3.9),
+        pytest.param(None, 3.9, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it sends 3.95")),
+    ],
+)
 def test_while_the_merge_waits_the_cell_restores_a_dead_keepers_copies_for_its_mates(precision, most_copies):
     """Without the fault a site sends 3.2 copies. One that restored its own alone would send 4.3."""
     with story(12, precision=precision) as (fleet, trouble):

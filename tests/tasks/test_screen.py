@@ -95,10 +95,16 @@ def test_wild_readings_are_real_once_unusual_classes_go_with_them(form, classes,
     assert (screened is given) == passes
 
 
+FIRST_SIGHT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a tensor's use shows only after it is screened"
+)
+
+
 @pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1)])
-def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order):
+@pytest.mark.parametrize("has_weighed", [False, pytest.param(True, marks=FIRST_SIGHT, id="from the first batch")])
+def test_the_weights_of_rows_pass_and_codes_in_their_place_do_not(order, has_weighed):
     torch.manual_seed(0)
-    screen, has_weighed = Screen(), False
+    screen = Screen()
     screen.has_own_loss = True
     for seed in range(100):
         labels = torch.multinomial(torch.tensor([0.7, 0.29, 0.01]), 32, replacement=True)
@@ -147,8 +153,8 @@ def test_weights_are_known_beside_a_loss_that_is_written_by_hand(loss):
     assert y.equal(labels) and weights[0].item() == 100
 
 
-@pytest.mark.parametrize("keys", ["xy", "yx", "x"])
-def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys):
+@pytest.mark.parametrize(("keys", "first"), [("xy", 0), ("yx", 1), ("x", 0), pytest.param("yx", 0, marks=FIRST_SIGHT)])
+def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys, first):
     screen = Screen()
     screen.has_own_loss = True
     for seed in range(20):
@@ -156,8 +162,7 @@ def test_no_row_is_dropped_for_a_code_in_its_features_wherever_they_stand(keys):
         parts["x"][::4, 1] = -9999
         seen = screen({key: parts[key] for key in keys})["x"]
         nn.Linear(3, 1)(torch.where(seen == -9999, 0, seen))
-        is_first_sight = seed == 0 and keys == "yx"
-        assert ((seen == -9999).equal(parts["x"] == -9999) or is_first_sight) and seen.min().item() > -100
+        assert ((seen == -9999).equal(parts["x"] == -9999) or seed < first) and seen.min().item() > -100
 
 
 FORMS = {
@@ -215,10 +220,10 @@ def test_a_row_with_a_wild_target_is_left_out_if_the_targets_come_first(loss, ke
         parts["y"][3::8] = -9999
         seen = screen({key: parts[key] for key in keys})
         LOSSES[loss](model(seen["x"]), seen["y"]).backward()
-    if "masked" in loss:
-        assert seen["x"].equal(parts["x"]) and (seen["y"] == parts["y"]).all()
-    else:
-        assert (seen["y"] == 100 * seen["x"][:, :1]).all() and screen.name(*screen.first_wild, []) == "the target"
+        if seed and "masked" in loss:
+            assert seen["x"].equal(parts["x"]) and (seen["y"] == parts["y"]).all()
+        elif seed:
+            assert (seen["y"] == 100 * seen["x"][:, :1]).all() and screen.name(*screen.first_wild, []) == "the target"
 
 
 @pytest.mark.parametrize("link", [lambda out: out, lambda out: nn.functional.softplus(out).log()])
@@ -392,8 +397,11 @@ def test_a_mask_sees_a_code_after_the_readings_have_left_their_tensor(mask):
 
 @pytest.mark.xfail(strict=True, reason="only the pulled-in readings get out of a batch's tensor")
 @pytest.mark.parametrize("mask", LEAVING[:2])
-def test_a_mask_sees_a_rare_or_late_code_after_the_readings_have_left_their_tensor(mask):
-    check_mask(mask, Screen())
+@pytest.mark.parametrize("has_room", [False, pytest.param(True, id="a frequent code's first batch")])
+def test_a_mask_sees_a_rare_or_late_code_after_the_readings_have_left_their_tensor(mask, has_room):
+    screen = Screen()
+    screen.has_room = has_room
+    check_mask(mask, screen)
 
 
 def check_mask(mask, screen):
