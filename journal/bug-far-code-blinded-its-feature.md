@@ -23,7 +23,7 @@ The runs that scored 87, 78 and 59 made only about 840 of their 1,024 steps.
 **Fix.** A code is *far* if it reaches a first layer over 400 spreads out, and widens the spread over 32 times. So a masked one never is.
 `plan`, `provision` and `local` refuse it if three sites' rows all have it, and `doctor` if the site's do, unless the loss has no gradient for it. They name the column, the code and the remedy.
 In a run, a site pulls it in after 16 batches, as ea43cdd did, unless most rows have it; the steps of sequences count together, and that padding now gives 99.8. Either way `status` and the summary of `local` name the column, but not the code.
-They also name a nearer code that widens the spread over 48 times. That takes most rows, as with 999 for "never", so it still trains.
+The baseline pulls it in too. Those notes also name a nearer code that widens the spread over 48 times. That takes most rows, as with 999 for "never", so it still trains.
 
 **Tests.** `tests/tasks/test_code_check.py`, `test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feature_stays_of_use`,
 `test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet`, `test_far_padding_in_most_of_the_last_steps_widens_no_scale`.

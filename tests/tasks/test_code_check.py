@@ -4,7 +4,10 @@ import pytest
 
 from skerry.errors import BadInput
 from skerry.fleet.config import load_fleet
-from skerry.tasks.model import describe_run
+from skerry.rehearsal.pooled import Pool
+from skerry.tasks.conversion import scalers_of
+from skerry.tasks.loading import fleets_site, fleets_task
+from skerry.tasks.model import describe_run, fleets_model
 from tests.fleets import write_fleet
 
 TASK = """
@@ -75,3 +78,12 @@ def test_the_remedy_settles_it_for_a_site_that_reads_files(tmp_path):
         described(tmp_path, more=reading.format(options) + model)
     remedy = str(refusal.value).partition("Pass ")[2].partition(" to read_rows")[0]
     assert described(tmp_path, more=reading.format(f"{options}, {remedy}") + model)[0].size
+
+
+def test_one_sites_dead_sensor_does_not_blind_the_baseline(tmp_path):
+    described(tmp_path, share=0.6, sites=1)
+    task = fleets_task(fleet := load_fleet(tmp_path / "fleet.toml"))
+    model, sites = fleets_model(fleet, task), [task.site_data(fleets_site(fleet, index)) for index in range(4)]
+    Pool(sites, task.objective(model, sites[0])).measure_scales(model, 32)
+    [inputs] = (each for each in scalers_of(model) if not each.scaling.outputs)
+    assert inputs.moments.mass.all() and inputs.values[1].max() < 12

@@ -15,9 +15,10 @@ from torch.utils.data import ConcatDataset
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
 from skerry.data.skipping import Guarded, GuardedStream
 from skerry.learning.statistics.scales import LEAST_BATCHES
-from skerry.tasks.conversion import measure_scales, screened
+from skerry.tasks.conversion import measure_scales, scalers_of, screen_of, screened
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis
+from skerry.tasks.scaling.far_codes import pull_in, unusual_far_codes
 
 WARM_UP_STEPS = 30
 CLIP = 1.0
@@ -58,6 +59,9 @@ class Pool:
         drawn = islice(shuffled(self.places, batch_size, [0]), LEAST_BATCHES)
         batches = (for_model(batch, model) for each in drawn if (batch := self.take(*each)[0]) is not None)
         measure_scales(model, self.objective.loss, batches)
+        screen, scalers = screen_of(model), scalers_of(model)
+        if pull_in(screen, scalers, unusual_far_codes(screen, scalers)):
+            self.measure_scales(model, batch_size)
 
 
 def _label_counts(sites: Sequence[Data]) -> Tensor | None:

@@ -19,7 +19,7 @@ from skerry.formats.gossip import GossipPlan
 from skerry.learning.coding import decode
 from skerry.learning.statistics.panel import LEAST_JUDGES, REFUSED_READINGS, Panel, Profile, far_reason, packed, pooled
 from skerry.tasks.conversion import column_name, scalers_of, scales_inputs, screen_of
-from skerry.tasks.scaling.far_codes import far_codes
+from skerry.tasks.scaling.far_codes import far_codes, pull_in, unusual_far_codes
 from skerry.tasks.scaling.moments import Moments
 from skerry.tasks.scaling.screen import Columns, Flags
 from skerry.tensors.scales import Floats, is_identity
@@ -100,7 +100,8 @@ class FleetScales:
         has_doubled = self._batches.bit_count() == 1
         is_due = (has_doubled and self._batches >= LEAST_BATCHES) or progress - (self._began or 0) >= MEASURED_SHARE
         looks = not self.own.batches and (is_due or (has_doubled and self._batches >= CODE_BATCHES))
-        if not (looks and self._pull_in(self._blinding())) and self._is_measuring and is_due:
+        far = unusual_far_codes(self._screen, self._scalers) if looks else {}
+        if not self._pull_in(far) and self._is_measuring and is_due:
             self._sum_up(progress)
         self.before_step(progress)
 
@@ -214,20 +215,10 @@ class FleetScales:
         unshared = {place: each & ~panel.wild_everywhere(str(place), len(each)) for place, each in coded.items()}
         return unshared if any(each.any() for each in unshared.values()) else coded if is_far else {}
 
-    def _blinding(self) -> dict[int, Flags]:
-        """The columns whose codes no scales can make room for. One that most rows have is the usual value."""
-        return {far.place: far.columns & ~far.usual for far in far_codes(self._screen, self._scalers)}
-
     def _pull_in(self, coded: dict[int, Flags]) -> bool:
-        """The site measures anew without these columns' codes. Returns whether there are any."""
-        if not any(each.any() for each in coded.values()):
-            return False
-        for place, columns in coded.items():
-            self._screen.columns[place].doubt_codes(columns)
-        self.own = replace(self.own, batches=0, parts={})
-        for scaler in self._scalers:
-            scaler.forget()
-        return True
+        if must_measure := pull_in(self._screen, self._scalers, coded):
+            self.own = replace(self.own, batches=0, parts={})
+        return must_measure
 
     def _obey(self) -> None:
         far = self._panel.far_column(self.own)

@@ -38,3 +38,19 @@ def far_codes(screen: Screen, scalers: Iterable[Scaler]) -> Iterator[FarCode]:
                 yield FarCode(place, columns, each.mostly_wild, str(place), int(columns.argmax()))
             else:  # its features need not lie along its last axis
                 yield FarCode(place, columns, each.mostly_wild, scaler.scaling.name, int(inputs.argmax()))
+
+
+def unusual_far_codes(screen: Screen, scalers: Iterable[Scaler]) -> dict[int, Flags]:
+    """The columns to pull in, of each tensor. A code that most rows have is the usual value."""
+    return {far.place: far.columns & ~far.usual for far in far_codes(screen, scalers)}
+
+
+def pull_in(screen: Screen, scalers: Iterable[Scaler], coded: dict[int, Flags]) -> bool:
+    """Returns whether there are any such columns. If so, the scalers must measure anew, without their codes."""
+    if not any(each.any() for each in coded.values()):
+        return False
+    for place, columns in coded.items():
+        screen.columns[place].doubt_codes(columns)
+    for scaler in scalers:
+        scaler.forget()
+    return True
