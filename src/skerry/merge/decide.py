@@ -58,6 +58,7 @@ class Decide:
         self._waited_s = 0.0  # since the cell last had a quorum
         self._unheard_s: dict[int, float] = {}  # with a quorum, since a call to each failed
         self._deadline_s = self._own_fault_deadline_s = self._slow_deadline_s = float("inf")
+        self._asked_at = math.inf  # the first time since it last had a quorum
         self._is_learning = False
         self._ticked = Signal()
 
@@ -84,6 +85,7 @@ class Decide:
             if not context.reaches_quorum():
                 self._waited_s = 0
                 await until(context.reaches_quorum, context.peers.changed)
+            self._asked_at = math.inf
             if not self._waited_s:  # a site's silence counts only if we have been asking
                 context.peers.probe_again()
             stored = sum(isinstance(self._voter.decided(site), Record) for site in context.members)
@@ -239,7 +241,12 @@ class Decide:
         is_late = context.health.pace(context.me) is Pace.LATE
         is_due = self._slow_deadline_s == self._own_fault_deadline_s or self._waited_s >= self._slow_deadline_s
         is_slow = is_due and (is_late or context.peers.is_own_link_slow())
-        return is_slow or self._is_stuck() or not context.reaches_quorum()
+        return is_slow or self._is_stuck() or self._stays_without_quorum()
+
+    def _stays_without_quorum(self) -> bool:
+        """The first question after an outage finds a site that has not heard from the other members yet."""
+        self._asked_at = math.inf if self._context.reaches_quorum() else min(self._asked_at, now())
+        return now() >= self._asked_at + self._context.patience_s
 
 
 def _can_be_saved(opinions: list[Opinion]) -> bool:
