@@ -3,6 +3,7 @@
 import shutil
 
 from skerry.tensors.files import read_manifest
+from skerry.verify.wording import NO_GAIN
 from tests.ops.projects import SITES, skerry, skerry_json
 from tests.ops.test_whole_job import check_all_sites, schedule
 from tests.trainer.sites import free_ports, wait_until
@@ -55,7 +56,8 @@ def test_a_site_retires_one_joins_one_stays_away_and_the_task_grows(project, cap
         "budget",
     }
     assert {check["name"] for check in checks if check["status"] == "passed"} == {"file", "average", "correction"}
-    assert list(verdict["unseen"]) == ["away"] and not verdict["notes"]
+    assert list(verdict["unseen"]) == ["away"] and not manifest.cut_short
+    assert verdict["notes"] == ([] if manifest.corrections else [f"The final model is the average: {NO_GAIN}."])
     fleet = skerry_json("status", project.observer)
     assert not fleet["problems"] and not any(project.events(name, "drift_warning") for name in running)
 
