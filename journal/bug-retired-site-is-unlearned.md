@@ -7,5 +7,5 @@ On their own withheld rows it gained 0.3 points.
 
 **Cause.** The seal guards the sites of the plan. A retired one is not among them.
 
-**Decision.** This stays, and the docs now say it. The final model is for the fleet's data, and a centralized baseline on that would lack those classes too.
+**Left open,** with `test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent` expected to fail. The final model is for the fleet's data, and a centralized baseline on that would lack those classes too.
 Guarding retired sites would cost a small fleet its gain in the run after each retirement. A site that is left on the roster is guarded.

@@ -194,6 +194,14 @@ def test_a_code_that_passes_is_named_only_if_it_blinds_its_feature():
         assert ["nearly blind" in note for note in sites[0].mixer.scales.notes()] == [True] * count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scales make room for the code")
+def test_a_code_in_most_rows_leaves_the_readings_beside_it_of_use():
+    sites = fleet(*[wind(999, 0.8)] * 4)
+    play(sites, range(30))
+    x, y = wind(999, 0)()
+    assert nn.functional.mse_loss(sites[0].model.eval()(x), y) < 0.25 * y.var()
+
+
 NEAR = pytest.mark.xfail(strict=True, reason="its weights have learned on scales with room for the code")
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 import torch
 from msgspec.structs import replace
 
@@ -60,3 +61,13 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     assert weights() == {0: 9, 2: 7}
     path.write_bytes(b"damaged")
     assert asyncio.run(learner.parent_weights()) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal guards only the sites of the plan")
+def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(tmp_path, monkeypatch):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    plan, path = bundle.plan, tmp_path / "parent.safetensors"
+    manifest = replace(average_manifest(plan, [], "", {}), contributors=(Contributor("retired", 8, 1, "", ()),))
+    write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
+    monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
+    assert list(asyncio.run(FolderLearner(bundle, None, unheard).parent_weights()).values()) == [8]
