@@ -25,6 +25,8 @@ The runs that scored 87, 78 and 59 made only about 840 of their 1,024 steps.
 In a run, a site pulls it in after 16 batches, as ea43cdd did, unless most rows have it; the steps of sequences count together, and that padding now gives 99.8. Either way `status` and the summary of `local` name the column, but not the code.
 The baseline pulls it in too. Those notes also name a nearer code that widens the spread over 48 times. That takes most rows, as with 999 for "never", so it still trains.
 
+An independent test then found a rated 2,000 W and a timeout of 30,000 ms refused, with advice that would drop a whole class. So only the usual error codes are refused.
+
 **Tests.** `tests/tasks/test_code_check.py`, `test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feature_stays_of_use`,
 `test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet`, `test_far_padding_in_most_of_the_last_steps_widens_no_scale`.
 

@@ -87,3 +87,8 @@ def test_one_sites_dead_sensor_does_not_blind_the_baseline(tmp_path):
     Pool(sites, task.objective(model, sites[0])).measure_scales(model, 32)
     [inputs] = (each for each in scalers_of(model) if not each.scaling.outputs)
     assert inputs.moments.mass.all() and inputs.values[1].max() < 12
+
+
+@pytest.mark.parametrize("reading", [20_000, 30_000])
+def test_a_far_reading_that_is_no_usual_error_code_may_be_a_cap_or_a_timeout(tmp_path, reading):
+    assert described(tmp_path, code=reading)[0].size

@@ -18,7 +18,7 @@ from skerry.tasks.conversion import column_name, measure_scales, scalers_of, sca
 from skerry.tasks.loading import Task, fleets_site
 from skerry.tasks.objective import Loss
 from skerry.tasks.scaling.far_codes import FarCode, far_codes
-from skerry.tasks.scaling.screen import Screen
+from skerry.tasks.scaling.screen import ERROR_CODES, Screen
 from skerry.tasks.undo import random_state_kept
 
 BATCHES, BATCH_ROWS = 32, 32
@@ -56,6 +56,8 @@ def code_problem(task: Task, model: nn.Module, data: Data, site: str) -> str | N
             if far.usual[first] and not columns.reach_far[first]:
                 continue  # such as 999 for "never", which is the feature's usual value
             code = next(code for code, has_it in columns.codes.items() if has_it[first])
+            if abs(code) not in ERROR_CODES:
+                continue  # it may be a real reading, such as a rated cap or a timeout
             if not any(_learns_from(trial, loss, batch, far, code) for batch in _batches(data, trial)):
                 continue
             return (
