@@ -175,6 +175,12 @@ That reader wrote none of the product, and none of these changes.
 The fourth auditor's own changes had another reader. `00ab9f9` and `1e4d97e` were found at least as strict: the longer lead changes only the time
 before the run begins, and each result now shows that training took place.
 
+### A run at 7509afa
+
+Seed 7301, with nine scenarios at a time on 14 cores of a busy machine. Of the 34 scenarios of aligning, turns and the seal, seven failed: `align-latecomer`, `align-trainers`, `turn-cut-off`,
+`turn-rivals`, `handover-lost`, `cell-lost` and `seal-weight-away`. The first three kept their average because of the guard for absent sites. The next three had no seal after 240 s.
+`turn-rivals` had passed near its limit on seed 6311 at ea43cdd, and was not run there on this seed. No scenario was changed or run again, and no fix has been tried but [this one](bug-a-lost-cell-costs-the-gain.md).
+
 ## Findings
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a

@@ -26,6 +26,8 @@ In a run, a site pulls it in after 16 batches, as ea43cdd did, unless most rows 
 The baseline pulls it in too. Those notes also name a nearer code that widens the spread over 48 times. That takes most rows, as with 999 for "never", so it still trains.
 
 An independent test then found a rated 2,000 W and a timeout of 30,000 ms refused, with advice that would drop a whole class. So only the usual error codes are refused.
+In a run the 2,000 W were then pulled in, and R² fell far below 0, as it does at ea43cdd on some seeds. Letting only error codes pass did not help. A value is now left alone if its column has
+two other wild values and no error code, as on the way to a cap. Two seeds then scored 99.9 and 99.8 (`test_a_rated_cap_with_readings_on_the_way_to_it_is_not_pulled_in`). With nothing on the way, a cap is still pulled in.
 
 **Tests.** `tests/tasks/test_code_check.py`, `test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feature_stays_of_use`,
 `test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet`, `test_far_padding_in_most_of_the_last_steps_widens_no_scale`.
@@ -33,6 +35,7 @@ An independent test then found a rated 2,000 W and a timeout of 30,000 ms refuse
 **Cost.** Planning a new run reads the first site's rows, if they are there. A task with such a code no longer plans until it is masked in the model or listed as a gap, even if its own loop masks it.
 
 **Still open.** A far code that was pulled in is misread by the final model, and the manifest does not say so (`test_a_pulled_in_far_code_trains_as_the_final_model_will_meet_it`).
+The check misses a code if the model reads only a window's last steps, and the notes then name steps as features (`test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read`). Looking at the gradients of all steps did not mend it.
 A site whose dead sensor has a nearer code is excluded if it first meets a peer in the run's last quarter
 (`test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes`). Letting it measure anew that late was tried.
 It contributed, but its weights raised the other sites' error from 0.006 of the variance to between 0.1 and 0.4, so that was not kept. ea43cdd had 0.1 to 0.4 there too.

@@ -341,3 +341,15 @@ def test_a_settled_fleet_spends_few_bytes_on_its_scales():
     sites = fleet(*[readings] * 4)
     play(sites, range(30))
     assert sum(len(sites[0].mixer.scales.offer()) for _ in range(8)) < 40
+
+
+def test_a_rated_cap_with_readings_on_the_way_to_it_is_not_pulled_in():
+    def heater():
+        draws, x = torch.rand(64), 5 + 1.5 * torch.randn(64, 2)
+        x[:, 1] = torch.where(draws < 0.02, 2000 * torch.rand(64), torch.where(draws < 0.37, 2000, x[:, 1]))
+        return x, x[:, :1]
+
+    [site] = fleet(heater)
+    for round in range(5):
+        train(site, round)
+    assert (screened(site.model, heater())[0].numpy() == 2000).any()

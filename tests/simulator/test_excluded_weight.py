@@ -92,3 +92,16 @@ def test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped(monkeyp
         trouble.crash(0)
         contributors(fleet)
     assert ("site-0" in weights_in(fleet.finals[0].manifest)) == bool(met)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts by its share of the planned training")
+def test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place(monkeypatch):
+    async def peers_met(self):
+        return dict.fromkeys(range(5), 500 * 0.05**2)
+
+    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    with aligning(5, linger_s=600) as (fleet, trouble):
+        fleet.loss = lambda passes: 0.7
+        trouble.crash(0)
+        contributors(fleet)
+    assert fleet.finals[0].manifest.cut_short == UNCOVERED

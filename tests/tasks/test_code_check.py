@@ -92,3 +92,25 @@ def test_one_sites_dead_sensor_does_not_blind_the_baseline(tmp_path):
 @pytest.mark.parametrize("reading", [20_000, 30_000])
 def test_a_far_reading_that_is_no_usual_error_code_may_be_a_cap_or_a_timeout(tmp_path, reading):
     assert described(tmp_path, code=reading)[0].size
+
+
+WINDOWS = """
+class Last(nn.Conv1d):
+    def forward(self, x):
+        return super().forward(x)[..., -1]
+
+def build_model():
+    return nn.Sequential(Last(2, 8, 3), nn.ReLU(), nn.Linear(8, 1))
+
+def site_data(site):
+    random = torch.Generator().manual_seed(site.index)
+    x = 8 + 3 * torch.randn(1000, 2, 16, generator=random)
+    is_coded = (torch.rand(x.shape, generator=random) < 0.2) & torch.tensor([[True], [False]])
+    return x.masked_fill(is_coded, -9999), x[..., -1].sum(1, keepdim=True)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check takes the code for a masked one")
+def test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read(tmp_path):
+    with pytest.raises(BadInput, match="feature 0 is -9999"):
+        described(tmp_path, more=WINDOWS)

@@ -63,11 +63,21 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     assert asyncio.run(learner.parent_weights()) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal guards only the sites of the plan")
-def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(tmp_path, monkeypatch):
-    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
-    plan, path = bundle.plan, tmp_path / "parent.safetensors"
-    manifest = replace(average_manifest(plan, [], "", {}), contributors=(Contributor("retired", 8, 1, "", ()),))
+def guarded_in_the_next_run(folder, monkeypatch, contributor, **sealed):
+    bundle = still_fleet(folder, steps_due=1)[0].bundle
+    plan, path = bundle.plan, folder / "parent.safetensors"
+    listed = (Contributor(contributor or plan.sites[0].name, 8, 1, "", ()),)
+    manifest = replace(average_manifest(plan, [], "", {}), contributors=listed, **sealed)
     write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
     monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
-    assert list(asyncio.run(FolderLearner(bundle, None, unheard).parent_weights()).values()) == [8]
+    return asyncio.run(FolderLearner(bundle, None, unheard).parent_weights())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal guards only the sites of the plan")
+def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(tmp_path, monkeypatch):
+    assert list(guarded_in_the_next_run(tmp_path, monkeypatch, "retired").values()) == [8]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a salvage's manifest does not name that site")
+def test_the_next_run_guards_a_site_that_a_salvage_went_without(tmp_path, monkeypatch):
+    assert 1 in guarded_in_the_next_run(tmp_path, monkeypatch, None, cut_short=UNCOVERED)

@@ -41,8 +41,9 @@ def far_codes(screen: Screen, scalers: Iterable[Scaler]) -> Iterator[FarCode]:
 
 
 def unusual_far_codes(screen: Screen, scalers: Iterable[Scaler]) -> dict[int, Flags]:
-    """The columns to pull in, of each tensor. A code that most rows have is the usual value."""
-    return {far.place: far.columns & ~far.usual for far in far_codes(screen, scalers)}
+    """The columns to pull in, of each tensor. A code that most rows have is the usual value, and a cap is real."""
+    found = far_codes(screen, scalers)
+    return {far.place: far.columns & ~far.usual & ~screen.columns[far.place].are_graded for far in found}
 
 
 def pull_in(screen: Screen, scalers: Iterable[Scaler], coded: dict[int, Flags]) -> bool:

@@ -186,6 +186,13 @@ class Columns:
         return np.asarray(2 * self.wild(self._sample).sum(0) > len(self._sample))
 
     @property
+    def are_graded(self) -> Flags:
+        """Whether the wild readings have several values and no error code, as on a machine's way to its rated cap."""
+        wild = np.sort(np.where(self.wild(self._sample), self._sample, np.nan), 0)
+        has_several = (np.diff(wild, axis=0) > 0).sum(0) > 1
+        return np.asarray(has_several & ~np.isin(np.abs(wild), ERROR_CODES).any(0))
+
+    @property
     def doubted(self) -> Flags:
         return np.asarray(self._wild_rows < 0)
 
