@@ -8,4 +8,6 @@
 
 **Open, and no fix was tried.** The share could be taken of the latest round in which any judge met a peer. It must be the fleet's latest, or a judge that stopped early would overrate whom it met.
 
+The same test showed that for a salvage, since 19dcbde: a site that stopped at a fifth of the training gave a gone one full weight, and a gain of 2 points was dropped. That has no test.
+
 **Test.** `test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place` is expected to fail.
