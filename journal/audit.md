@@ -179,8 +179,8 @@ before the run begins, and each result now shows that training took place.
 
 Seed 7301, with nine scenarios at a time on 14 cores of a busy machine. Of the 34 scenarios of aligning, turns and the seal, seven failed: `align-latecomer`, `align-trainers`, `turn-cut-off`,
 `turn-rivals`, `handover-lost`, `cell-lost` and `seal-weight-away`. The first three kept their average because of the guard for absent sites. The next three had no seal after 240 s.
-`turn-rivals` had passed near its limit on seed 6311 at ea43cdd, and was not run there on this seed. Three of the others failed, and are not traced. The twin of `killed-in-training` sealed a loss of 1.6 points. `intruders` got greetings of 40 bytes against a limit of 39.
-`damaged-disks` had no seal after 240 s, and waited for one site's vote. It also matched the full disk's contribution to no checkpoint, but that disk is copied only when the scenario ends well.
+`turn-rivals` had passed near its limit on seed 6311 at ea43cdd, and was not run there on this seed. Four of the others failed, and are not traced. The twin of `killed-in-training` sealed a loss of 1.6 points. `intruders` got greetings of 40 bytes against a limit of 39.
+`death-after-saved` and `damaged-disks` had no seal after 240 s. The latter also matched the full disk's contribution to no checkpoint, but that disk is copied only when the scenario ends well.
 No scenario was changed or run again, and no fix has been tried but [this one](bug-a-lost-cell-costs-the-gain.md).
 
 ## Findings
