@@ -11,5 +11,10 @@ A trial is repeated up to three times, since one step in five of Lookahead also 
 
 **Test.** `test_a_clamp_around_another_optimizers_step_is_applied_and_nothing_else_changes`.
 
-**Cost.** A wrapper takes three to nine idle steps at each trial. A clamp is still unseen in an optimizer that pulls the weights in every third step or more often:
-`test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step`. So is one in an optimizer that needs a closure, but a task's is never given one, and cannot train.
+**Cost.** A wrapper takes three to nine idle steps at each trial. A clamp is unseen in an optimizer that needs a closure, but a task's is never given one, and cannot train.
+
+**Short periods.** With a pull in every second or third step, no three steps in a row were free of it, and the clamp was lost. Further trials now compare steps that are two and three apart
+(`test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step`, for periods of 2 to 8 in every phase). They run only if the first three fail, so such an optimizer takes up to 33 idle steps.
+Putting the optimizer's state back before each step would need fewer, but then a rare return to stored weights would repeat exactly, and pass for a constraint.
+
+**Still open.** A pull in every step, such as a decay that ignores the rate, leaves no step that shows the clamp alone: `test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_step`.

@@ -116,9 +116,29 @@ def test_an_optimizer_without_a_clamp_moves_nothing(kind):
     assert not project(optimizer) and weight.tolist() == [-1] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial of three steps is free of the pull")
-def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step():
-    optimizer = LookingAhead([weight := torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))], 0.1)
-    optimizer.period = 2
-    project(optimizer)
+@pytest.mark.parametrize("period", range(2, 9))
+def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step(period):
+    for count in range(period):
+        optimizer = LookingAhead([weight := torch.nn.Parameter(torch.ones(3))], 0.1)
+        optimizer.period, optimizer.count = period, count
+        weight.data.copy_(torch.tensor([-2.0, 2, 3]))
+        assert project(optimizer) and weight.tolist() == [0, 2, 3]
+        assert (optimizer.count, optimizer.slow[0].tolist()) == (count, [0, 0, 0])
+
+
+def decaying(weight):
+    optimizer = torch.optim.SGD([weight])
+    optimizer.register_step_post_hook(lambda *_: weight.data.mul_(0.9))
+    return optimizer
+
+
+def test_a_pull_in_every_step_is_no_constraint():
+    assert not project(decaying(weight := torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))))
+    assert weight.tolist() == [-1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step is free of the pull")
+def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_step():
+    weight = torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))
+    project(patched(decaying(weight), weight))
     assert weight.min() >= 0

@@ -16,7 +16,9 @@ from skerry.data.nested import leaves
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.optimizers import wrapped_by
 
-TRIES = 3  # of three steps each, since one step in a few may do more, as Lookahead's does
+# A trial compares three steps, so many apart. One step in a few may do more, as Lookahead's does, and for any period
+# above 1 some trial misses those.
+STRIDES = (1, 1, 1, 2, 2, 3, 3)
 
 
 def project(optimizer: Optimizer) -> bool:
@@ -33,9 +35,9 @@ def project(optimizer: Optimizer) -> bool:
     with suppress(Exception), ExitStack() as undo:  # it may need a closure
         for each in nest:
             undo.enter_context(_state_kept(each))
-        for _ in range(TRIES):
+        for stride in STRIDES:
             first = _idle_step(optimizer, weights, before)
-            again, twice = _idle_step(optimizer, weights, before), _idle_step(optimizer, weights, first)
+            again, twice = (_last_idle_step(optimizer, weights, start, stride) for start in (before, first))
             holds = [*map(_is_projection, before, first, again, twice)]
             kept = [new if is_held else old for old, new, is_held in zip(kept, first, holds, strict=True)]
             if all(holds):
@@ -140,6 +142,12 @@ def _idle_step(optimizer: Optimizer, weights: list[Tensor], start: list[Tensor])
         weight.grad = torch.zeros_like(weight)
     optimizer.step()
     return _copies(weights)
+
+
+def _last_idle_step(optimizer: Optimizer, weights: list[Tensor], start: list[Tensor], steps: int) -> list[Tensor]:
+    for _ in range(steps - 1):
+        _idle_step(optimizer, weights, start)
+    return _idle_step(optimizer, weights, start)
 
 
 @contextmanager
