@@ -22,6 +22,7 @@ from skerry.errors import BadInput, RunFailed
 from skerry.tasks.undo import seed_random_state
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.tree import flatten, unflatten
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
@@ -381,14 +382,33 @@ class Noised(TensorDataset):
         return features + 0.01 * torch.randn_like(features), label
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such batches could hold all the stated rows")
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such batches could hold all the stated rows")
+
+
 @pytest.mark.parametrize(
     "data",
-    [lambda: DataLoader(Noised(*task.rows(0, 3)), 3), lambda: lambda _: itertools.repeat(task.rows(0, 3))],
-    ids=["noised", "from a function"],
+    [
+        pytest.param(lambda: DataLoader(Noised(*task.rows(0, 3)), 3), id="noised", marks=UNSEEN),
+        pytest.param(lambda: lambda _: itertools.repeat(task.rows(0, 3)), id="from a function"),
+        pytest.param(lambda: lambda _: itertools.cycle(DataLoader(Own(*task.rows(0, 3)), 2)), id="in a cycle"),
+    ],
 )
 def test_a_loop_of_three_rows_is_refused_whatever_its_batches_are_like(lone, data):
     test_a_loop_must_show_the_rows_that_it_states_before_it_contributes(lone, data, is_refused=True)
+
+
+@pytest.mark.parametrize(
+    "order",
+    [range(48), random.Random(0).choices(range(2), k=300), [0] * 30 + [1] * 30, [0, 1] * 30 + [2]],
+    ids=["just enough", "two kinds", "sorted", "in turns at first"],
+)
+def test_a_functions_rows_count_though_they_are_alike(order):
+    size = LoopSize(48)
+    size.take_loader(lambda _: ())
+    for kind in order:
+        size.offer((torch.full((1, 4), kind), torch.zeros(1)), begins_epoch=False)
+        size.count()
+    assert size.rows is None
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Whether a user's loop has shown rows enough to hide each of them."""
 
-from collections.abc import Sized
+from collections.abc import Iterable, Sized
+from itertools import cycle, islice
 from typing import Any, TypeGuard
 
 import torch
@@ -16,14 +17,17 @@ class LoopSize:
     """Counts the most rows that the batches can have held. A loop whose batches do not show that is believed.
 
     There are enough once so many have trained in one epoch, or so many different ones in any epochs, or so many of a
-    table's are left after one for each batch that failed.
+    table's are left after one for each batch that failed. A function's batches have no epochs, so they do not count
+    while they only go through the earlier ones again, in order.
     """
 
     def __init__(self, least_rows: int) -> None:
         self._least_rows, self._offered = least_rows, 0
         self._items: int | None = None
         self._left = 0  # items that this epoch has not shown to be bad; none if it began before a restart
-        self._contents, self._trained = set[int](), set[int]()  # of the offered rows, and of all since the start
+        self._contents, self._trained = tuple[int, ...](), set[int]()  # of the offered rows, and of all since the start
+        self._round: list[tuple[int, ...]] | None = None  # a function's batches, up to where they began to repeat
+        self._repeated = 0  # batches since then
         self.rows: int | None = 0  # of this epoch so far; None once there have been enough
         self.problem = (
             f"its loop has trained on fewer than {least_rows} rows in an epoch, so peers could read one from what it "
@@ -33,6 +37,7 @@ class LoopSize:
     def take_loader(self, loader: object) -> None:
         data = loader.dataset if is_plain(loader) and loader.collate_fn is default_collate else None
         self._items = len(data) if _has_fixed_items(data) else None
+        self._round, self._repeated = None if isinstance(loader, Iterable) else [], 0
 
     def offer(self, batch: Any, *, begins_epoch: bool) -> None:
         if self.rows is None:
@@ -42,19 +47,29 @@ class LoopSize:
         parts = list(leaves(batch))
         is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
         if is_flat and self._items is not None:
-            self._offered, self._contents = rows_in(batch), set()
+            self._offered, self._contents = rows_in(batch), ()
         elif _shows_rows(parts) and rows_in(batch) < self._least_rows:
-            self._offered, self._contents = rows_in(batch), set(map(_content, zip(*parts, strict=True)))
+            self._offered, self._contents = rows_in(batch), tuple(map(_content, zip(*parts, strict=True)))
         else:
-            self._offered, self._contents = self._least_rows, set()
+            self._offered, self._contents = self._least_rows, ()
         self._left -= 1
 
     def count(self) -> None:
         """The batch that was offered last has trained."""
         if self.rows is not None:
-            self._left, self.rows = self._left + 1, self.rows + self._offered
-            self._trained |= self._contents
+            self._left, self.rows = self._left + 1, self.rows + self._further_rows()
+            self._trained.update(self._contents)
             self.rows = None if max(self.rows, len(self._trained)) >= self._least_rows else self.rows
+
+    def _further_rows(self) -> int:
+        if (known := self._round) is None or not self._contents:
+            return self._offered
+        if known and known[self._repeated % len(known)] == self._contents:
+            self._repeated += 1
+            return 0
+        further = [*islice(cycle(known), min(self._repeated, self._least_rows)), self._contents]
+        self._round, self._repeated = known + further, 0
+        return sum(map(len, further))
 
 
 def _has_fixed_items(data: object) -> TypeGuard[Sized]:
