@@ -10,5 +10,11 @@
 
 **Test.** `test_a_stream_that_always_fails_past_its_first_rows_is_counted`.
 
-**Cost.** Such a site reads its data once more at each start. A stream of quantities still fails once, and keeps its stated weight if over half of it can be read (`test_a_stream_of_quantities_weighs_only_its_readable_rows`).
-Reading every stream in full at every start would mend that, and delay each restart of a sound site by a pass over its data.
+**Cost.** Such a site reads its data once more at each start.
+
+**Streams of quantities** have no labels to count, so one that failed after 12,000 of 20,000 rows weighed 20,000. A site's first trainer now reads such a stream through.
+If two passes lose as many rows, the rest is its weight, and it leaves `state/recount`. A failure that passes, or moves as in shuffled files, changes nothing.
+The test is `test_a_stream_of_quantities_weighs_only_its_readable_rows`. It costs a sound site one pass at its first start, and none at a restart.
+
+**Still open.** A pass gets 0.2% of the training time, or 8 s if that is more, and ends after a tenth of that if its pace will not do. Without a limit, a live stream or one that states 10^9 rows would never start to train.
+A slower stream, or one that goes bad later, keeps its stated weight while over half of it can be read (the test's case `too slow`).

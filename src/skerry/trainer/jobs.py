@@ -11,7 +11,7 @@ import torch
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
-from skerry.data.usable import RowsGone, usable_rows
+from skerry.data.usable import RowsGone, streamed_rows, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -75,6 +75,8 @@ def train(bundle: Bundle, device: str) -> None:
         counts = label_counts(data) if objective.kind == "classes" else None
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
             rows = usable_rows(data)
+        elif counts is None and rows == row_count(data):
+            rows = _streamed_rows(bundle, data)
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
@@ -114,15 +116,30 @@ def _usable_rows(bundle: Bundle, data: Data) -> int:
     return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists())
 
 
+def _streamed_rows(bundle: Bundle, data: Data) -> int:
+    """Only a site's first trainer reads a sound stream through, so that restarts stay quick."""
+    if StateFolder(bundle.state_dir).joined.exists():
+        return row_count(data)
+    with random_state_kept():
+        rows = streamed_rows(data, trial_s(bundle.plan))
+    if rows < row_count(data):
+        _recount_from_now(bundle)
+    return rows
+
+
 @contextmanager
 def _recounting(bundle: Bundle) -> Iterator[None]:
     """Or the next trainer could miss the same rows, and fail in the same way."""
     try:
         yield
     except RowsGone:
-        with suppress(OSError):
-            StateFolder(bundle.state_dir).recount.touch()
+        _recount_from_now(bundle)
         raise
+
+
+def _recount_from_now(bundle: Bundle) -> None:
+    with suppress(OSError):
+        StateFolder(bundle.state_dir).recount.touch()
 
 
 @contextmanager
