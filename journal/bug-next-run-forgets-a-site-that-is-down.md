@@ -13,6 +13,6 @@ A first try left all of those out, and the case still failed. A second counted t
 **Cost.** A small fleet that starts from a parent and lacks one of its sites keeps the average unless the gain is large, and says so.
 
 **What remains.** Training without the site had already lost 12 points against the parent, which no seal can mend or see.
-A manifest does not say who had gossiped. So a site that was lost from the parent's run counts for nothing if that run kept its average for another reason, or did not align. Recording the seal's weights in the manifest would settle it, and was not tried.
+A manifest did not say who had gossiped, until [the seal recorded its weights](bug-run-after-a-salvage-forgets-the-gone-site.md).
 
-**Tests.** `test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent` and `test_the_daemon_reads_the_weights_of_the_parent_by_name`. One case of `test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped` is expected to fail.
+**Tests.** `test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent` and `test_the_daemon_reads_the_weights_of_the_parent_by_name`.

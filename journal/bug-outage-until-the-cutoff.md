@@ -6,8 +6,13 @@
 
 **Cause.** An excluded site counts by the square of the share of the *planned* training for which it gossiped. That is corrected after `finish` and in a salvage, but not here.
 
-**Open, and no fix was tried.** The share could be taken of the latest round in which any judge met a peer. It must be the fleet's latest, or a judge that stopped early would overrate whom it met.
+The same test showed the opposite in a salvage, since 19dcbde: a site that stopped at a fifth of the training gave a gone one full weight, and a gain of 2 points was dropped. Each site had divided by its own clock.
 
-The same test showed that for a salvage, since 19dcbde: a site that stopped at a fifth of the training gave a gone one full weight, and a gain of 2 points was dropped. That has no test.
+**Fix.** The clock is no longer used. Gossip already keeps a model's *age*, the share of the training that has gone into it. A checkpoint notes each peer's rows and the age at their last exchange, and its own age.
+Judges pool those, and an excluded site counts by its age over the fleet's, squared, and never with more than its rows. The fleet's age is the median by weight.
+The largest age would fail if one site trained on alone, and the mean would count a site that left early for more than it should.
+This also covers an outage that ends before the cutoff. On real nodes the first case now keeps its average of 80.0, and says why.
 
-**Test.** `test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place` is expected to fail.
+**Cost.** An assessment has about 20 bytes for each absent site, where it had 6. Checkpoints of 0.6.0 and earlier have no ages, so gossip from before an upgrade counts by the clock.
+
+**Tests.** `test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place`, `test_a_site_that_left_early_costs_no_gain_although_a_judge_stopped_with_it` and `tests/trainer/test_peers_met.py`.

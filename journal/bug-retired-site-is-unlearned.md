@@ -7,5 +7,11 @@ On their own withheld rows it gained 0.3 points.
 
 **Cause.** The seal guards the sites of the plan. A retired one is not among them.
 
-**Left open,** with `test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent` expected to fail. The final model is for the fleet's data, and a centralized baseline on that would lack those classes too.
-Guarding retired sites would cost a small fleet its gain in the run after each retirement. A site that is left on the roster is guarded.
+**Fix.** If the model has a class or flag that no site in the average has rows of, the retired sites count with their share of the parent. They are not listed in the new manifest, so that holds for one run.
+Guarding every retired site would cost a small fleet its gain after each retirement, though the final model is for the fleet that remains. If half of the parent's weight has left, the parent is taken for another fleet's, or no small fleet could tune a large one's model.
+
+**Cost.** An output that no site ever had rows for looks the same. A small fleet with one keeps its average in the run after a retirement, unless the gain is large, and says why.
+
+**What remains.** What a retired site knew other than a class of its own is not guarded, nor is anything from the second run on.
+
+**Test.** `test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent`.

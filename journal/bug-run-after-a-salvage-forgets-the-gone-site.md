@@ -6,6 +6,11 @@
 
 **Cause.** The next run takes its weights from the parent's manifest, and a salvage's names that site neither as a contributor nor as excluded.
 
-**Open, and no fix was tried.** A manifest that listed each absent site with the weight that its seal gave it would also cover a parent that kept its average for another reason.
+**Fix.** The seal's decision lists each site outside the average with the weight that it gave it, and the final manifest has that as `absent`. It is part of the decision, so all sites write the same bytes, and a seal that 0.6.0 decided gives the file that it did.
+The next run reads it, in place of guessing from the reason for which the average was kept. A site that never ran has no weight there. A share of the parent is handed on for as long as the average is kept.
 
-**Test.** `test_the_next_run_guards_a_site_that_a_salvage_went_without` is expected to fail.
+**Cost.** A small fleet that lost a site late in one run, and still lacks it in the next, keeps its average in that one too unless the gain is large. Retiring the site ends that. `verify` of 0.6.0 refuses a manifest with the new key.
+
+**What remains.** A parent without a seal has no list: one of a run that did not align, or an `average.safetensors`. Nor has one that 0.6.0 sealed.
+
+**Tests.** `test_the_next_run_guards_a_site_that_a_salvage_went_without`, `test_a_share_of_the_parent_is_handed_on_until_a_gain_has_outweighed_it` and `test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped`.

@@ -19,7 +19,7 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.withheld import Paired, Scored, Withheld
-from skerry.merge.learner import NothingToContribute, Trained
+from skerry.merge.learner import Gossiped, Inherited, NothingToContribute, Trained
 from skerry.planning.gossip import MESSAGES
 from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
@@ -194,11 +194,11 @@ class StandInLearner:
     def _trained(self, steps: int) -> Trained:
         return Trained(weights_after(self._layout, self._site, steps), weight_of(self._site), steps, 250.0)
 
-    async def peers_met(self) -> dict[int, float]:
-        return {}
+    async def gossiped(self, share: float) -> Gossiped:
+        return Gossiped()
 
-    async def parent_weights(self) -> dict[int, int]:
-        return {}
+    async def inherited(self) -> Inherited:
+        return Inherited()
 
     async def initial(self) -> State:
         return weights_after(self._layout, self._site, 0)

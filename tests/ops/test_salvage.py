@@ -257,8 +257,9 @@ def test_the_weights_of_peers_follow_them_into_a_salvage_and_a_spare_gets_none(p
     edit(project.folder / "sites.csv", "hill", "dale")
     salvage(project, "--without", "hill", "--without", "east")
     with (west := project.bundle("west")).occupy():
-        met = asyncio.run(FolderLearner(west, None, unheard).peers_met())
-    names = [*(site.name for site in west.plan.sites), "hill", "east"]
+        gossiped = asyncio.run(FolderLearner(west, None, unheard).gossiped(1.0))
+    met = {peer: each.weight(gossiped.age) for peer, each in gossiped.met.items()}
+    names = dict(enumerate(site.name for site in west.plan.sites)) | gossiped.names
     assert {names[peer]: weight for peer, weight in met.items()} == {"hill": 10, "north": 11, "east": 12, "south": 13}
 
 
@@ -268,12 +269,12 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
     with project.bundle("west").occupy():
         pass
     salvage(project, "--without", "east")
-    parent = SimpleNamespace(excluded=(), corrections=(), cut_short=None)
+    parent = SimpleNamespace(excluded=(), corrections=(), cut_short=None, absent=None)
     parent.contributors = [SimpleNamespace(site=name, weight=len(name)) for name in ("east", "north", "retired")]
     monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: parent)
     with (west := project.bundle("west")).occupy():
         monkeypatch.setattr(type(west), "find_parent", lambda _: Path("parent"))
-        weights = asyncio.run(FolderLearner(west, None, unheard).parent_weights())
+        weights = asyncio.run(FolderLearner(west, None, unheard).inherited()).weights
     names = [*(site.name for site in west.plan.sites), "east"]
     assert {names[site]: weight for site, weight in weights.items()} == {"east": 4, "north": 5}
 

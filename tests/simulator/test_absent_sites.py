@@ -1,5 +1,6 @@
 """What the seal makes of sites that are in the average, and then stay away."""
 
+import copy
 import dataclasses
 
 import pytest
@@ -8,8 +9,11 @@ from msgspec.structs import replace
 
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner
+from skerry.daemon.learner import weights_in
 from skerry.formats.tally import Tally
-from skerry.merge.seal.proposer import UNCOVERED
+from skerry.formats.traces import Meeting
+from skerry.merge.learner import Gossiped, Inherited
+from skerry.merge.seal.proposer import RETIRED, UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning, run_to_pass, run_to_turn
@@ -62,31 +66,54 @@ def test_a_gain_of_three_points_does_not_make_up_for_a_class_that_only_an_absent
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
 
 
-SHARES_A_PLACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="class 64 is counted with class 0")
-
-
-@pytest.mark.parametrize("lone", [63, pytest.param(64, marks=SHARES_A_PLACE)])
-def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, lone):
-    give_a_class_to(monkeypatch, 7, lone)
+@pytest.mark.parametrize(("owner", "ships"), [(7, False), (8, True)])
+@pytest.mark.parametrize("lone", [63, 64, 500])
+def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, lone, owner, ships):
+    give_a_class_to(monkeypatch, owner, lone)
     with aligning(SITES, cell_size=SITES) as (fleet, trouble):
         run_to_pass(fleet, 2, site=5)
         trouble.crash(7)
         contributors(fleet)
-    assert not fleet.finals[0].manifest.corrections
+    assert bool(fleet.finals[0].manifest.corrections) == ships
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a contribution's record tells a site's classes")
-def test_the_class_of_an_excluded_site_is_guarded(monkeypatch):
-    async def peers_met(self):
-        return {7: self._trained(1).weight}
+@pytest.mark.parametrize(("owner", "age", "ships"), [(7, 1, False), (8, 1, True), (7, 0.2, True)])
+def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships):
+    async def gossiped(self, share):
+        absent = copy.copy(self)
+        absent._site = 7
+        return Gossiped({7: Meeting(absent._trained(1).weight, age, absent._trained(1).classes)}, 1)
 
-    give_a_class_to(monkeypatch, 7)
-    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    give_a_class_to(monkeypatch, owner)
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
     with aligning(SITES, cell_size=SITES) as (fleet, trouble):
         run_to(fleet, "cutoff")
         trouble.crash(7)
         contributors(fleet)
-    assert not fleet.finals[0].manifest.corrections
+    assert bool(fleet.finals[0].manifest.corrections) == ships
+
+
+@pytest.mark.parametrize(
+    ("owner", "retired", "ships"),
+    [
+        pytest.param(None, 100, False, id="no site has the class"),
+        pytest.param(3, 100, True, id="another site has it"),
+        pytest.param(None, 5, True, id="the retired site was small"),
+        pytest.param(None, 5000, True, id="the parent is another fleet's"),
+    ],
+)
+def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(monkeypatch, owner, retired, ships):
+    async def inherited(self):
+        return Inherited(dict.fromkeys(range(5), 100), retired)
+
+    give_a_class_to(monkeypatch, owner)
+    monkeypatch.setattr(StandInLearner, "inherited", inherited)
+    with aligning(5) as (fleet, trouble):
+        trouble.crash(4)()  # the simulator accepts no reason for keeping the average in a run without any fault
+        contributors(fleet)
+    manifest = fleet.finals[0].manifest
+    assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else RETIRED)
+    assert len(weights_in(manifest)) == 5, "it costs no later run its gain"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain does not cover what the dark cell could lose")

@@ -5,10 +5,15 @@ import pytest
 from simulator.orders import give_order
 from simulator.stand_ins import StandInLearner
 from skerry.daemon.learner import weights_in
-from skerry.merge.learner import NothingToContribute
+from skerry.formats.traces import Meeting
+from skerry.merge.learner import Gossiped, Inherited, NothingToContribute
 from skerry.merge.seal.proposer import UNCOVERED
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning
+
+
+def met_at(age, rows):
+    return {site: Meeting(each, age) for site, each in rows.items()}
 
 
 @pytest.mark.parametrize(
@@ -22,15 +27,15 @@ from tests.simulator.turns import aligning
     ],
 )
 def test_the_gain_must_cover_an_excluded_site_that_has_shaped_the_average(monkeypatch, sites, met, is_away, ships):
-    async def peers_met(self):
-        return met if self._site == 3 else {}
+    async def gossiped(self, share):
+        return Gossiped(met_at(1, met) if self._site == 3 else {}, 1)
 
     async def freeze(self, freeze=StandInLearner.freeze):
         if self._site == 0:
             raise NothingToContribute("its disk failed")
         return await freeze(self)
 
-    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
     monkeypatch.setattr(StandInLearner, "freeze", freeze)
     with aligning(sites, cell_size=sites) as (fleet, trouble):
         fleet.loss = lambda passes: 0.7
@@ -46,10 +51,10 @@ def test_the_gain_must_cover_an_excluded_site_that_has_shaped_the_average(monkey
 
 @pytest.mark.parametrize(("met_share", "ships"), [(0.19, False), (0.01, True)])
 def test_after_an_early_finish_an_excluded_site_counts_by_the_training_that_took_place(monkeypatch, met_share, ships):
-    async def peers_met(self):
-        return {0: 500 * met_share**2}
+    async def gossiped(self, share):
+        return Gossiped(met_at(met_share, {0: 500}), share)
 
-    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
     with aligning(5, linger_s=600) as (fleet, trouble):
         fleet.loss = lambda passes: 0.7
         trouble.crash(0)
@@ -64,10 +69,10 @@ def test_after_an_early_finish_an_excluded_site_counts_by_the_training_that_took
     [({0: 9, 1: 9, 2: 9}, False), ({0: 900, 1: 10**6}, True), ({1: 9}, True), ({1: 9, 5: 9}, False)],
 )
 def test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent(monkeypatch, before, ships):
-    async def parent_weights(self):
-        return before
+    async def inherited(self):
+        return Inherited(before)
 
-    monkeypatch.setattr(StandInLearner, "parent_weights", parent_weights)
+    monkeypatch.setattr(StandInLearner, "inherited", inherited)
     with aligning(5, linger_s=600) as (fleet, trouble):
         fleet.loss = lambda passes: 0.7
         trouble.crash(0)
@@ -76,17 +81,12 @@ def test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest does not say who had gossiped")
-
-
-@pytest.mark.parametrize(
-    ("met", "loss"), [({}, 0.7), ({}, 1.1), ({0: 500}, 0.7), pytest.param({0: 500}, 1.1, marks=NO_TRACE)]
-)
+@pytest.mark.parametrize(("met", "loss"), [({}, 0.7), ({}, 1.1), ({0: 500}, 0.7), ({0: 500}, 1.1)])
 def test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped(monkeypatch, met, loss):
-    async def peers_met(self):
-        return met
+    async def gossiped(self, share):
+        return Gossiped(met_at(1, met), 1)
 
-    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
     with aligning(5, linger_s=600) as (fleet, trouble):
         fleet.loss = lambda passes: loss
         trouble.crash(0)
@@ -94,14 +94,55 @@ def test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped(monkeyp
     assert ("site-0" in weights_in(fleet.finals[0].manifest)) == bool(met)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts by its share of the planned training")
-def test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place(monkeypatch):
-    async def peers_met(self):
-        return dict.fromkeys(range(5), 500 * 0.05**2)
+def sealed_without_site_0(monkeypatch, gossiped=lambda site: Gossiped(), inherited=None, loss=0.7):
+    async def gossip(self, share):
+        return gossiped(self._site)
 
-    monkeypatch.setattr(StandInLearner, "peers_met", peers_met)
+    async def inherit(self):
+        return inherited or Inherited()
+
+    monkeypatch.setattr(StandInLearner, "gossiped", gossip)
+    monkeypatch.setattr(StandInLearner, "inherited", inherit)
     with aligning(5, linger_s=600) as (fleet, trouble):
-        fleet.loss = lambda passes: 0.7
+        fleet.loss = lambda passes: loss
         trouble.crash(0)
         contributors(fleet)
-    assert fleet.finals[0].manifest.cut_short == UNCOVERED
+    return fleet.finals[0].manifest
+
+
+@pytest.mark.parametrize(
+    ("met", "ages", "weight"),
+    [
+        pytest.param(0.05, [0.05] * 4, 500, id="all stopped"),
+        pytest.param(0.05, [0.1] * 4, 125, id="the others were back for the end"),
+        pytest.param(0.05, [0.05, 0.05, 0.05, 0.55], 500, id="one went on alone"),
+        pytest.param(1, [0.05, 0.05, 0.05, 1], 500, id="it went on with one"),
+    ],
+)
+def test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place(
+    monkeypatch, met, ages, weight
+):
+    def gossiped(site):
+        age = ages[(site or 1) - 1]
+        return Gossiped(met_at(min(met, age), dict.fromkeys(range(5), 500)), age)
+
+    manifest = sealed_without_site_0(monkeypatch, gossiped, loss=0.9)
+    assert (manifest.cut_short, manifest.absent) == (UNCOVERED, {"site-0": weight})
+
+
+def test_a_site_that_left_early_costs_no_gain_although_a_judge_stopped_with_it(monkeypatch):
+    manifest = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(0.2, {5: 500}), 0.2 if site == 1 else 1))
+    assert manifest.corrections
+
+
+@pytest.mark.parametrize("loss", [0.7, 1.1])
+def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, loss):
+    gossiped = Gossiped(met_at(1, {5: 500}), 1, {5: "north", 6: "never ran"})
+    weights = weights_in(sealed_without_site_0(monkeypatch, lambda site: gossiped, loss=loss))
+    assert weights["north"] == 500 and not weights.keys() & {"never ran", "site-0"}
+
+
+@pytest.mark.parametrize(("before", "is_handed_on"), [({0: 9, 1: 9}, True), ({0: 1, 1: 50}, False)])
+def test_a_share_of_the_parent_is_handed_on_until_a_gain_has_outweighed_it(monkeypatch, before, is_handed_on):
+    manifest = sealed_without_site_0(monkeypatch, inherited=Inherited(before))
+    assert ("site-0" in weights_in(manifest), not manifest.corrections) == (is_handed_on, is_handed_on)

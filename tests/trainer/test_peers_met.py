@@ -2,18 +2,21 @@
 
 import asyncio
 
-import pytest
 import torch
 from msgspec.structs import replace
 
-from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
+from skerry.formats.class_shares import forgettable
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
+from skerry.formats.traces import Meeting
 from skerry.merge.decide import UNREACHABLE
+from skerry.merge.learner import Inherited
 from skerry.merge.seal.proposer import UNCOVERED
 from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
+from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from tests.learning.fleet import exchange, plan_for
@@ -31,21 +34,51 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
         optimizer = torch.optim.SGD(model.parameters())
         return Trainee(plan, model, optimizer, rows, {}, lambda: initial_weights(bundle), site)
 
-    ours, late = trainee(0, 100), next(n for n in range(98, 0, -1) if partner(plan, n, 0) != partner(plan, 9, 0))
-    for number in (9, late):
-        exchange(ours.mixer, trainee(partner(plan, number, 0), 10_000).mixer, number)
+    def train(each, first, last):
+        each.mixer.resume(first / 100, 0)
+        for step in range(first, last):
+            each.mixer.after_step((step + 1) / 100)
+
+    ours, late = trainee(0, 100), next(n for n in range(98, 0, -1) if partner(plan, n, 0) != partner(plan, 4, 0))
+    met = {}
+    for first, number in ((0, 4), (late - 2, late)):  # with an outage in between
+        peer = trainee(partner(plan, number, 0), 10_000)
+        peer.classes.see((torch.ones(1), torch.tensor([number % 7])))
+        train(ours, first, number)
+        train(peer, 0, 4)
+        exchange(ours.mixer, peer.mixer, number)
+        met[partner(plan, number, 0)] = Meeting(10_000, ours.mixer.age, peer.classes.shares)
     restarted = trainee(0, 100)
-    restarted.resume(early := ours.capture(0.9))
-    assert early.label.progress == 0.9, "by which a salvage weighs them"
+    restarted.resume(ours.capture(0.9))
     Checkpoints.of(bundle).write(restarted.capture(1.0, at_cutoff=True))
-    met = asyncio.run(FolderLearner(bundle, None, unheard).peers_met())
-    assert met == {partner(plan, 9, 0): 100, partner(plan, late, 0): (late + 1) ** 2}
+    gossiped = asyncio.run(FolderLearner(bundle, None, unheard).gossiped(1.0))
+    assert gossiped.met == met
+    assert [round(each.age, 2) for each in met.values()] == [0.04, 0.05] and round(gossiped.age, 2) == 0.05
+
+
+def test_the_notes_of_an_earlier_release_count_as_they_did(tmp_path):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    bundle.state_dir.mkdir(exist_ok=True)
+    label = Label(steps=1, weight=100, typical_weight=100, behind=False, met={1: 500 * 0.1**2})
+    Checkpoints.of(bundle).write(Checkpoint(label, dict(initial_weights(bundle)), {}))
+    for share, weight in ((1.0, 5), (0.2, 125)):
+        gossiped = asyncio.run(FolderLearner(bundle, None, unheard).gossiped(share))
+        assert gossiped.met[1].weight(gossiped.age) == weight
+
+
+def test_a_class_that_training_has_worn_away_is_at_no_risk_even_where_all_classes_count_the_same():
+    own, usual = ClassCounter(), ClassCounter()
+    own.see((torch.ones(1), torch.tensor([1])))
+    usual.see((torch.ones(1), torch.tensor([0])))
+    sites = {0: (10, own.shares), 1: (1000, usual.shares)}
+    assert forgettable(sites, {0}, evenly=True) == 0.5
+    assert forgettable(sites, {0}, evenly=True, worn={0: (990, own.shares)}) == 0.005
 
 
 def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):
     bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
     learner, plan, path = FolderLearner(bundle, None, unheard), bundle.plan, tmp_path / "parent.safetensors"
-    assert asyncio.run(learner.parent_weights()) == {}
+    assert asyncio.run(learner.inherited()) == Inherited()
     listed = [(plan.sites[2].name, 7), ("retired", 8), (plan.sites[0].name, 9)]
     contributors = tuple(Contributor(name, weight, 1, "", ()) for name, weight in listed)
     excluded = Excluded(plan.sites[1].name, UNREACHABLE), Excluded(plan.sites[3].name, "it has too few rows")
@@ -54,30 +87,14 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
 
     def weights(**sealed):
         write_state(path, plan.layout, initial_weights(bundle), replace(manifest, **sealed).sealed())
-        return asyncio.run(learner.parent_weights())
+        return asyncio.run(learner.inherited()).weights
 
     shaped = Correction("", 1, 1, None, None, (plan.sites[1].name,))
     assert weights(cut_short=UNCOVERED) == weights(corrections=(shaped,)) == {0: 9, 1: 8, 2: 7}
-    assert weights() == {0: 9, 2: 7}
+    assert 3 in weights(corrections=(replace(shaped, shaped_by=(plan.sites[3].name,)),))
+    assert weights() == weights(cut_short=UNCOVERED, absent={}) == {0: 9, 2: 7}
+    assert asyncio.run(learner.inherited()).retired == 8
+    assert weights(absent={plan.sites[1].name: 3, "left out": 2}) == {0: 9, 1: 3, 2: 7}
+    assert asyncio.run(learner.inherited()).retired == 8 + 2
     path.write_bytes(b"damaged")
-    assert asyncio.run(learner.parent_weights()) == {}
-
-
-def guarded_in_the_next_run(folder, monkeypatch, contributor, **sealed):
-    bundle = still_fleet(folder, steps_due=1)[0].bundle
-    plan, path = bundle.plan, folder / "parent.safetensors"
-    listed = (Contributor(contributor or plan.sites[0].name, 8, 1, "", ()),)
-    manifest = replace(average_manifest(plan, [], "", {}), contributors=listed, **sealed)
-    write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
-    monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
-    return asyncio.run(FolderLearner(bundle, None, unheard).parent_weights())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal guards only the sites of the plan")
-def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(tmp_path, monkeypatch):
-    assert list(guarded_in_the_next_run(tmp_path, monkeypatch, "retired").values()) == [8]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a salvage's manifest does not name that site")
-def test_the_next_run_guards_a_site_that_a_salvage_went_without(tmp_path, monkeypatch):
-    assert 1 in guarded_in_the_next_run(tmp_path, monkeypatch, None, cut_short=UNCOVERED)
+    assert asyncio.run(learner.inherited()) == Inherited()

@@ -31,6 +31,7 @@ from skerry.fleet.state_owner import read_owners
 from skerry.formats.documents import Versioned
 from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import Correction
+from skerry.formats.traces import Meeting
 from skerry.storage.files import make_folder, remove, unused_name
 from skerry.tensors.files import write_tensors
 from skerry.tensors.state import State
@@ -52,7 +53,11 @@ class Label(Struct, frozen=True, kw_only=True):
     behind: bool  # the site had not yet caught up with its peers' model
     correction: Correction | None = None  # which the weights include
     refused: str | None = None  # why the weights must not be shared: the site's readings are far from the fleet's
-    met: dict[int, float] = {}  # by peer: the weight that gossip would give it here, by the planned cutoff
+    peers: dict[int, Meeting] = {}
+    age: float | None = None  # the share of the planned training that has gone into the weights
+    met: dict[
+        int, float
+    ] = {}  # up to 0.6.0, in place of both: each peer's `Meeting.weight()`, with the clock for an age
     progress: float = 1.0  # the share of the planned training time that had passed
     classes: bytes = b""  # their shares of the rows that have trained
     version: int = CHECKPOINT_VERSION

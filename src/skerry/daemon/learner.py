@@ -15,9 +15,10 @@ from skerry.formats.events import Emit
 from skerry.formats.manifest import STILL_TO_ALIGN, Manifest
 from skerry.formats.migration import read_plan
 from skerry.formats.status import Waiting
+from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
-from skerry.merge.learner import NothingToContribute, Trained
+from skerry.merge.learner import Gossiped, Inherited, NothingToContribute, Trained
 from skerry.merge.seal.proposer import UNCOVERED
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
@@ -75,22 +76,26 @@ class FolderLearner:
                 return self._trained(last)
         return None
 
-    async def peers_met(self) -> dict[int, float]:
+    async def gossiped(self, share: float) -> Gossiped:
+        stuck, sites = self._bundle.settings.stuck, len(self._bundle.plan.sites)
+        names = dict(enumerate(await asyncio.to_thread(self._left_out), sites))
         with suppress(OSError):
             if last := await asyncio.to_thread(self._read_last, gives_up=True):
-                stuck, sites = self._bundle.settings.stuck, len(self._bundle.plan.sites)
-                met, share = last.label.met, last.label.progress or 1  # a stuck run may have trained for less
-                return {stuck.index_now(peer, sites): met[peer] / share**2 for peer in met} if stuck else met
-        return {}
+                label, share = last.label, min(share, last.label.progress or 1)
+                met = {peer: Meeting(round(each / share**2), share) for peer, each in label.met.items()} | label.peers
+                met = {stuck.index_now(peer, sites): each for peer, each in met.items()} if stuck else met
+                return Gossiped(met, share if label.age is None else label.age, names)
+        return Gossiped(names=names)
 
-    async def parent_weights(self) -> dict[int, int]:
+    async def inherited(self) -> Inherited:
         listed: dict[str, int] = {}
         with suppress(OSError, BadInput):
             path = await asyncio.to_thread(self._bundle.find_parent)
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
                 listed = weights_in(manifest)
         names = [site.name for site in self._bundle.plan.sites] + await asyncio.to_thread(self._left_out)
-        return {index: listed[name] for index, name in enumerate(names) if name in listed}
+        weights = {index: listed[name] for index, name in enumerate(names) if name in listed}
+        return Inherited(weights, sum(listed.values()) - sum(weights.values()))
 
     def _left_out(self) -> list[str]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""
@@ -166,12 +171,16 @@ class FolderLearner:
 
 
 def weights_in(manifest: Manifest) -> dict[str, int]:
-    """An unreachable site may never have run. It counts as a typical one if the seal shows that it has left a trace."""
+    """Of the sites that have shaped a model. One that only shaped its correction counts as a typical site.
+
+    Before `absent` was recorded, a seal that kept its average for absent sites did not say for which.
+    """
     listed = {entry.site: entry.weight for entry in manifest.contributors}
-    gone = {entry.site for entry in manifest.excluded if entry.reason == UNREACHABLE}
-    if manifest.cut_short != UNCOVERED:
-        gone &= {site for each in manifest.corrections for site in each.shaped_by}
-    return listed | dict.fromkeys(gone, median_low(listed.values()))
+    gone = {site for each in manifest.corrections for site in each.shaped_by} - listed.keys()
+    if manifest.absent is None and manifest.cut_short == UNCOVERED:
+        gone |= {entry.site for entry in manifest.excluded if entry.reason == UNREACHABLE}
+    absent, typical = manifest.absent or {}, median_low(listed.values())
+    return listed | absent | {site: max(typical, absent.get(site, 0)) for site in gone}
 
 
 def _why_untrained(trainer: TrainerStatus) -> str:

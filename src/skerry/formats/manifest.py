@@ -62,6 +62,7 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     is_falling: bool = False
     withheld: WithheldScores | None = None
     judged_weight: int = 0
+    absent: tuple[tuple[int | str, int], ...] | None = None  # as in the manifest; the plan's sites go by their indexes
 
     @property
     def site(self) -> int:
@@ -102,6 +103,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     is_falling: bool = False  # more passes would have given a better model
     withheld: WithheldScores | None = None  # by which the seal chose
     judged_weight: int = 0  # of the contributors whose rows those are
+    absent: dict[str, int] | None = None  # sites outside the average, and the weights with which they shaped this model
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -180,6 +182,7 @@ def final_manifest(
         losses = (seal.withheld.average_loss, seal.withheld.final_loss) if seal.withheld else (None, None)
         names = tuple(plan.sites[site].name for site in chosen.shapers)
         corrections.append(Correction(chosen.digest.hex(), seal.passes, chosen.passes, *losses, names))
+    absent = {site if isinstance(site, str) else plan.sites[site].name: weight for site, weight in seal.absent or ()}
     return replace(
         average,
         stage="final",
@@ -190,4 +193,5 @@ def final_manifest(
         is_falling=seal.is_falling,
         withheld=seal.withheld,
         judged_weight=seal.judged_weight,
+        absent=None if seal.absent is None else absent,
     ).sealed()

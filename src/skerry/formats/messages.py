@@ -9,6 +9,7 @@ from skerry.formats.align import Candidate, Outcome
 from skerry.formats.align_messages import AlignRequest
 from skerry.formats.manifest import Decision, Record, Seal
 from skerry.formats.plan import OBSERVER
+from skerry.formats.traces import Traces
 from skerry.formats.withheld import Withheld
 
 Count = Annotated[int, Meta(ge=0)]
@@ -264,7 +265,7 @@ class Assessment(Message, frozen=True):
     declined: int = 0  # the weight of those that hold the correction and cannot score it
     outside: tuple[int, ...] = ()  # the sites that have scored it, and were not in its last passes
     stand_ins: int = 0  # the weight of those that had only training rows to score it on
-    lost: dict[int, int] = {}  # by excluded site: the weight with which it has shaped the average through gossip
+    traces: Traces | None = None  # of the sites that are not in the average
 
 
 class Relay(Message, frozen=True, tag=14):

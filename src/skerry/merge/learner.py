@@ -1,10 +1,11 @@
 """What the merge needs of the rest of a site: a model to contribute, and a place for the result."""
 
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
 from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.tensors.state import State
 
@@ -24,6 +25,21 @@ class Trained:
     typical_weight: float  # of the peers met in gossip, or the site's own; only steers the rounding
     correction: Correction | None = None  # which `state` includes, if a trainer of format 2 wrote it
     classes: bytes = b""  # their shares of its rows
+
+
+@dataclass(frozen=True)
+class Gossiped:
+    """The sites that a salvage goes without come after the plan's."""
+
+    met: dict[int, Meeting] = field(default_factory=dict)
+    age: float | None = None  # of the site's own model
+    names: dict[int, str] = field(default_factory=dict)  # of the sites that a salvage goes without
+
+
+@dataclass(frozen=True)
+class Inherited:
+    weights: dict[int, int] = field(default_factory=dict)  # by site, as in `Gossiped`
+    retired: int = 0  # the weight of all that have left the roster
 
 
 class NothingToContribute(Exception):
@@ -49,13 +65,10 @@ class Learner(Protocol):
     async def checkpoint(self, steps: int) -> Trained | None:
         """What the site froze after so many steps, if it still has that."""
 
-    async def peers_met(self) -> dict[int, float]:
-        """The weight with which each has shaped the site's model through gossip, as far as its disk says.
+    async def gossiped(self, share: float) -> Gossiped:
+        """As far as the site's disk says. At most this `share` of the planned training can have taken place."""
 
-        That is its rows, times the square of the share of the planned training after which it was last met.
-        """
-
-    async def parent_weights(self) -> dict[int, int]:
+    async def inherited(self) -> Inherited:
         """Of the sites that have shaped the model that the run started from, if this site has that file."""
 
     async def initial(self) -> State:

@@ -8,14 +8,14 @@ from torch import Tensor
 
 from skerry.data.batches import IGNORED
 from skerry.data.nested import leaves
-from skerry.formats.class_shares import MOST_CLASSES, encode_shares
+from skerry.formats.class_shares import MOST_CLASSES, PLACES, encode_shares
 
 
 class ClassCounter:
     """It takes a batch's last tensor for the labels. The seal looks at the counts only if they are such."""
 
     def __init__(self) -> None:
-        self._counts, self._labels = np.zeros(MOST_CLASSES), 0
+        self._counts, self._labels = np.zeros(PLACES), 0
         self._are_quantities = False
 
     @property
@@ -39,7 +39,9 @@ class ClassCounter:
         else:
             found = labels[labels != IGNORED].clip(0, 1 << 24).astype(np.int64)
             count = len(found)
-        self._counts += np.bincount(found % MOST_CLASSES, minlength=MOST_CLASSES)
+        counts = np.bincount(found % MOST_CLASSES, minlength=len(self._counts)).astype(np.float64)
+        counts[: len(self._counts)] += self._counts
+        self._counts = counts
         self._labels += count
 
     def state_dict(self) -> dict[str, Any]:

@@ -15,11 +15,12 @@ from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.plan import Plan
-from skerry.learning.gossip.mixer import Mixer
+from skerry.formats.traces import Meeting
+from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.panel import Profile
 from skerry.planning.compute import site_updates
-from skerry.planning.gossip import partner, round_progress
+from skerry.planning.gossip import partner
 from skerry.tasks.conversion import column_name, scalers_of, screen_of
 from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
@@ -79,7 +80,8 @@ class Trainee:
         self.habits: Stateful | None = None  # what has been seen of the user's loop
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
-        self._met: dict[int, float] = {}
+        self._peers: dict[int, Meeting] = {}
+        self._met: dict[int, float] = {}  # as an earlier release noted them
         self._first_extra = flatten({})  # what a rollback returns to before there is a checkpoint
         self._reset()
 
@@ -139,6 +141,8 @@ class Trainee:
             typical_weight=typical_weight,
             behind=not mixer.may_contribute_at(clock_progress),
             progress=clock_progress,
+            age=mixer.age,
+            peers=dict(self._peers),
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         rest = {
@@ -243,14 +247,15 @@ class Trainee:
         )
         self.mixer.scales.vote(self._profile)
         self.mixer.on_mix = self._meet
+        if plan.align:
+            self.mixer.classes = lambda: self.classes.shares
 
-    def _meet(self, number: int, peer_rows: float) -> None:
-        """A peer that is last met early has given little, and later steps wear that away."""
+    def _meet(self, number: int, greeting: Greeting) -> None:
         if (peer := partner(self._plan, number, self._profile.site)) is not None:
-            self._met[peer] = round(peer_rows * round_progress(self._plan.gossip, number) ** 2, 6)
+            self._peers[peer] = Meeting(round(greeting.rows), self.mixer.age, greeting.classes)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
-        self._met = checkpoint.label.met | self._met
+        self._peers, self._met = checkpoint.label.peers | self._peers, checkpoint.label.met | self._met
         load_state(self.model, checkpoint.weights)
         self.steps, self.mixer.scales.refusal = checkpoint.label.steps, checkpoint.label.refused
         if not checkpoint.rest:

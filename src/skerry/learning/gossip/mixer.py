@@ -35,7 +35,7 @@ from skerry.learning.statistics.scales import FleetScales
 from skerry.learning.statistics.shared import SharedStatistic
 from skerry.planning.gossip import CATCH_UP_PARTS
 
-__all__ = ["BadTurn", "Mixer", "Turns"]
+__all__ = ["BadTurn", "Greeting", "Mixer", "Turns"]
 
 SILENT_ROUNDS = 8  # after this many without an exchange, momentum fades
 LONGEST_MOVE = 4.0  # in lengths of the site's own weights; a peer further away than that is broken
@@ -53,6 +53,7 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     body: bytes = b""
     scales: bytes = b""
     site: int = 0  # only in the answer to a site that asks for a part
+    classes: bytes = b""  # the site's own, for a seal from which it may be missing
 
 
 class Tally(Struct):
@@ -105,7 +106,12 @@ class Mixer:
         self._catch_up = CatchUp(self._model_parts, gossip.rounds, is_quorum)
         self._outer_step = OuterStep(self._blocks, gossip.rounds, settings)
         self._tally, self._progress = Tally(float(rows)), 0.0
-        self.on_mix: Callable[[int, float], None] = lambda round, peer_rows: None
+        self.on_mix: Callable[[int, Greeting], None] = lambda round, peer: None
+        self.classes: Callable[[], bytes] = bytes
+
+    @property
+    def age(self) -> float:
+        return self._catch_up.age
 
     @property
     def behind(self) -> bool:
@@ -253,18 +259,18 @@ class Mixer:
         for difference in differences:
             self._outer_step.move(difference, pull)
         self._catch_up.age = max(self._catch_up.age, peer.age / AGE_TICKS)
-        self.on_mix(round, peer.rows)
+        self.on_mix(round, peer)
         tally = self._tally
         tally.exchanges, tally.last_round = tally.exchanges + 1, round
         tally.mean_rows += (peer.rows - tally.mean_rows) / (tally.exchanges + 1)
 
     def _greeting(self, round: int | None = None, part: int | None = None) -> Greeting:
-        """Only the greeting of a round carries the shared statistics."""
-        statistics = []
+        """Only the greeting of a round carries the shared statistics, and the site's classes."""
+        statistics, classes = [], b"" if round is None else self.classes()
         if round is not None:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
-        return Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics)
+        return Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, classes=classes)
 
     @property
     def _age(self) -> float:

@@ -8,9 +8,10 @@ from skerry.cell.context import Context
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.chunks import chunks_series
 from skerry.formats.messages import Assess, Assessment, Survey
+from skerry.formats.traces import Trace, Traces
 from skerry.formats.withheld import Withheld
 from skerry.merge.chunks import Chunks
-from skerry.merge.learner import Learner
+from skerry.merge.learner import Gossiped, Learner
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, change, now, until
 
@@ -26,7 +27,7 @@ class Assessor:
         self._trainer = asyncio.Lock()  # it answers one question at a time
         self.weight: int | None = None  # this site's in the average, once it has that
         self._weights: list[int] = []
-        self._lost: dict[int, int] = {}
+        self._traces: Traces | None = None
         self.outcome: Outcome | None = None
         self.has_ended = False  # aligning has: here, or at a quorum
         self.changed = Signal()
@@ -96,7 +97,7 @@ class Assessor:
             stand_ins=weight * (has_sums and not has_scored),
             outside=(self._context.me,)
             * bool(weight and has_scored and candidate and self._context.me not in candidate.finishers),
-            lost=self._lost,
+            traces=None if self._traces == Traces() else self._traces,
         )
 
     def _is_through(self, candidate: Candidate | None) -> bool:
@@ -104,15 +105,26 @@ class Assessor:
         is_ready = self.weight is not None and self.holds(candidate)
         return candidate in self._scores or (is_ready and self._learner.is_trainer_lost)
 
-    async def _weigh_excluded(self) -> dict[int, int]:
-        """By what each has put into the average: through gossip, or through the model that the run started from."""
-        met, before, weights = await self._learner.peers_met(), await self._learner.parent_weights(), self._weights
-        plan = self._context.plan  # `finish` may have moved its cutoff, but a salvage's says nothing of training
-        share = max(self._clock.cutoff_s, 1) / plan.cutoff_s if plan.gossip.rounds else 1
-        stayed = [site for site in before if site < len(weights) and weights[site]]
-        growth = sum(weights[site] for site in stayed) / sum(before[site] for site in stayed) if stayed else 1
-        excluded = (site for site in sorted(met | before) if site >= len(weights) or not weights[site])
-        return {site: round(max(met.get(site, 0) / share**2, growth * before.get(site, 0))) for site in excluded}
+    async def _find_traces(self) -> Traces:
+        """What other sites have put into the average: through gossip, or through the model that the run began with."""
+        plan, weights, parent = self._context.plan, self._weights, await self._learner.inherited()
+        stayed = {site: each for site, each in parent.weights.items() if site < len(weights) and weights[site]}
+        growth = sum(weights[site] for site in stayed) / sum(stayed.values()) if stayed else 1
+        gossiped = Gossiped()
+        if not plan.gossip.rounds:  # it may be a salvage, which leaves sites out and whose cutoff says nothing
+            gossiped = await self._learner.gossiped(1.0)
+        elif 0 in weights:
+            gossiped = await self._learner.gossiped(max(self._clock.cutoff_s, 1) / plan.cutoff_s)
+        sites = {
+            site: Trace(
+                round(growth * parent.weights.get(site, 0)), gossiped.met.get(site), gossiped.names.get(site, "")
+            )
+            for site in sorted({*gossiped.met, *gossiped.names, *parent.weights})
+            if site >= len(weights) or not weights[site]
+        }
+        ages = {float(f"{gossiped.age:.2g}"): self.weight} if gossiped.age and self.weight else {}  # few, once pooled
+        is_same_fleet = parent.retired < sum(parent.weights.values())
+        return Traces(sites, ages, round(growth * parent.retired) * is_same_fleet)
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)
@@ -120,9 +132,7 @@ class Assessor:
         self.changed.fire()
         async with self._trainer:
             if candidate not in self._scores:
-                may_salvage = not self._context.plan.gossip.rounds  # and so have left sites out of the plan
-                if candidate and (0 in self._weights or may_salvage) and not self._lost:
-                    self._lost = await self._weigh_excluded()
+                self._traces = self._traces or await self._find_traces()
                 adjusts = bool(candidate and candidate.adjusts)
                 self._scores[candidate] = await self._learner.score(chunks, adjusts=adjusts)
                 self.changed.fire()

@@ -14,6 +14,7 @@ from skerry.cell.poll import Poll
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align import Outcome
 from skerry.formats.messages import Accept, Assess, Assessment, Learn, Prepare, Relay, Relayed, Slot, Survey
+from skerry.formats.traces import Traces
 from skerry.formats.withheld import pool
 from skerry.waiting import Background, Signal, now, race, until
 
@@ -78,7 +79,7 @@ def added(parts: Collection[Assessment]) -> Assessment:
         declined=sum(part.declined for part in parts),
         outside=tuple(sorted(site for part in parts for site in part.outside)),
         stand_ins=sum(part.stand_ins for part in parts),
-        lost=dict(sorted(pair for part in parts for pair in part.lost.items())),  # the largest for each site
+        traces=sum(traces, Traces()) if (traces := [part.traces for part in parts if part.traces]) else None,
         withheld=pool(part.withheld for part in parts),
         outcome=max(outcomes, key=rank, default=None),
     )

@@ -5,7 +5,8 @@ Judging waits for what is merely late. It counts that time only while a quorum a
 If sites with half of the weight stay away or cannot score, nothing shows that a correction suits their rows, and none
 is sealed. A site that cannot score says so, and is not waited for. Passes unlearn what only an absent site
 knows, and the others cannot see that. So where a site neither finished the passes nor scores, the gain must cover it.
-That goes for an excluded site too, as far as gossip has put what it knows into the average.
+That goes for an excluded site too, as far as gossip has put what it knows into the average, and for a retired
+one if the fleet now lacks a class.
 """
 
 import asyncio
@@ -19,9 +20,10 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
-from skerry.formats.class_shares import SiteClasses, forgettable
+from skerry.formats.class_shares import SiteClasses, forgettable, lacks_a_class
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
+from skerry.formats.traces import Traces
 from skerry.formats.withheld import LONE_SITES, Withheld
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest
 from skerry.waiting import now
@@ -36,6 +38,7 @@ OUT_OF_REACH = "too few sites could get the bytes of its last model"
 FORGOTTEN = "no site remembered how it had ended"
 UNSCORED = "sites with half of the weight or more did not score its last model"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
+RETIRED = "no site has some class, which a retired one may have taught its parent, and the gain does not cover that"
 
 
 class Decided(Exception):
@@ -115,7 +118,8 @@ class Proposer:
                 elif _withheld(found).improves and self._covers(candidate, found):
                     winners[candidate] = found
                 else:
-                    trouble = trouble or (UNCOVERED if _withheld(found).improves else None)
+                    if _withheld(found).improves:
+                        trouble = trouble or (RETIRED if self._covers(candidate, found, retired=False) else UNCOVERED)
                     lost = replace(found, withheld=_withheld(found).without_candidate())
             if winners:
                 best = max(winners, key=lambda candidate: _withheld(winners[candidate]).gain)
@@ -127,7 +131,15 @@ class Proposer:
         names = [site.name for site in plan.sites]
         scores = _withheld(found).scores(plan.training.metric, names, plan.training.least_rows)
         cut_short = trouble or outcome.cut_short or self._missed(candidate)
-        return Seal(candidate, cut_short, _passes(outcome), outcome.is_falling, scores, found.weight)
+        absent = self._absent(found.traces or Traces(), is_corrected=candidate is not None)
+        return Seal(candidate, cut_short, _passes(outcome), outcome.is_falling, scores, found.weight, absent)
+
+    def _absent(self, traces: Traces, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
+        """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""
+        weights, sites = traces.weights(inherited=not is_corrected), len(self._weights)
+        named = ((site if site < sites else traces.sites[site].name, weight) for site, weight in weights.items())
+        absent = tuple((site, weight) for site, weight in named if weight and site != "")
+        return absent if absent or 0 in self._weights else None
 
     async def _judge(self, candidate: Candidate | None) -> Assessment | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""
@@ -190,16 +202,23 @@ class Proposer:
                 raise NoQuorum
         return answers
 
-    def _covers(self, candidate: Candidate, found: Assessment) -> bool:
-        weights = [weight or found.lost.get(site, 0) for site, weight in enumerate(self._weights)]
-        weights += [weight for site, weight in found.lost.items() if site >= len(self._weights)]  # gone from a salvage
+    def _covers(self, candidate: Candidate, found: Assessment, *, retired: bool = True) -> bool:
+        sums, traces = _withheld(found), found.traces or Traces()
+        tally, lost = sums.average.tally if sums.average else None, traces.weights()
+        weights = [weight or lost.get(site, 0) for site, weight in enumerate(self._weights)]
+        weights += [weight for site, weight in lost.items() if site >= len(self._weights)]  # gone from a salvage
+        weights += [orphaned := traces.retired if retired and lacks_a_class(self._classes, tally) else 0]
         unseen = (total := sum(weights)) - sum(weights[site] for site in (*candidate.finishers, *found.outside))
         regions = [site.region for site in self._context.plan.sites]
         sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
         dark = (site for site, region in enumerate(regions) if region not in seen and sizes[region] > LONE_SITES)
-        apart = min(unseen, sum(weights[site] for site in dark))
-        sums, away = _withheld(found), self._classes.keys() - {*candidate.finishers, *found.outside}
-        at_risk = forgettable(self._classes, away, evenly=sums.is_balanced(self._context.plan.training.metric))
+        apart = min(unseen, orphaned + sum(weights[site] for site in dark))
+        met = {site: each.met for site, each in traces.sites.items() if each.met}
+        classes = {site: (lost[site], each.classes) for site, each in met.items()} | dict(self._classes)
+        away = classes.keys() - {*candidate.finishers, *found.outside}
+        worn = {site: (max(0, each.rows - lost[site]), each.classes) for site, each in met.items() if site in away}
+        evenly = sums.is_balanced(self._context.plan.training.metric)
+        at_risk = forgettable(classes, away, evenly=evenly, judged=tally, worn=worn)
         return sums.covers(unseen / total, apart / total, at_risk)
 
     def _missed(self, candidate: Candidate | None) -> str | None:
