@@ -36,7 +36,7 @@ two other wild values and no error code, as on the way to a cap. Two seeds then 
 
 **Still open.** A far code that was pulled in is misread by the final model, and the manifest does not say so (`test_a_pulled_in_far_code_trains_as_the_final_model_will_meet_it`).
 An independent test found 999 in 45% of the rows to cost 4 to 10 points on the other rows, and 34 with shares of 42% to 58%, with no note. ea43cdd had 99.4 there, and misread the coded rows.
-The check misses a code if the model reads only a window's last steps, and the notes then name steps as features (`test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read`). Looking at the gradients of all steps did not mend it.
+Models that read only a window's last steps [came later](bug-convolutions-code-passed-plan.md).
 A site whose dead sensor has a nearer code is excluded if it first meets a peer in the run's last quarter
 (`test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes`). Letting it measure anew that late was tried.
 It contributed, but its weights raised the other sites' error from 0.006 of the variance to between 0.1 and 0.4, so that was not kept. ea43cdd had 0.1 to 0.4 there too.

@@ -23,9 +23,9 @@ def readings(mean=1000, spread=10):
     return x, 2 * x[:, :1]
 
 
-def fleet(*sources, **votes):
+def fleet(*sources, first=lambda: [nn.Linear(2, 16)], **votes):
     torch.manual_seed(0)
-    model = nn.Sequential(nn.Linear(2, 16), nn.ReLU(), nn.Linear(16, 1))
+    model = nn.Sequential(*first(), nn.ReLU(), nn.Linear(16, 1))
     convert(model, traced(layout_of(model), model))
     sites = [Site(model, plan_for(model, ROUNDS)) for _ in sources]
     for index, (site, source) in enumerate(zip(sites, sources, strict=True)):
@@ -176,6 +176,18 @@ def test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feat
         assert scales(site)[1, 1] < 12 and nn.functional.mse_loss(site.model.eval()(x), y) < 0.25 * y.var()
         [note] = site.mixer.scales.notes()
         assert note.startswith("feature 1 has a far code") and "misread" in note and "9999" not in note
+
+
+def test_a_convolutions_far_code_is_named_by_its_channel():
+    def source():
+        x = 8 + 3 * torch.randn(64, 2, 6)
+        return x.masked_fill((torch.rand(x.shape) < 0.2) & torch.tensor([[False], [True]]), -9999), x[:, 1, -1:]
+
+    sites = fleet(*[source] * 4, first=lambda: [nn.Conv1d(2, 16, 3), nn.AdaptiveAvgPool1d(1), nn.Flatten()])
+    play(sites, range(12))
+    for site in sites:
+        [note] = site.mixer.scales.notes()
+        assert note.startswith("feature 1 has a far code") and scales(site)[1, 1] < 12
 
 
 @pytest.mark.xfail(strict=True, reason="no scales suit both the code and the readings")

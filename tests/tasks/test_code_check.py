@@ -99,18 +99,48 @@ class Last(nn.Conv1d):
     def forward(self, x):
         return super().forward(x)[..., -1]
 
+class Net(nn.Sequential):
+    def forward(self, x):
+        return self[2](self[1](self[0]({mask})[..., -1]))
+
 def build_model():
-    return nn.Sequential(Last(2, 8, 3), nn.ReLU(), nn.Linear(8, 1))
+    return {first}, nn.ReLU(), nn.Linear(8, 1))
 
 def site_data(site):
     random = torch.Generator().manual_seed(site.index)
     x = 8 + 3 * torch.randn(1000, 2, 16, generator=random)
-    is_coded = (torch.rand(x.shape, generator=random) < 0.2) & torch.tensor([[True], [False]])
+    is_coded = (torch.rand(x.shape, generator=random) < 0.2) & torch.tensor({coded})[:, None]
     return x.masked_fill(is_coded, -9999), x[..., -1].sum(1, keepdim=True)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check takes the code for a masked one")
-def test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read(tmp_path):
-    with pytest.raises(BadInput, match="feature 0 is -9999"):
-        described(tmp_path, more=WINDOWS)
+def windows(first="Net(nn.Conv1d(2, 8, 3)", mask="x", coded=(True, False)):
+    return WINDOWS.format(first=first, mask=mask, coded=coded)
+
+
+FIRST_MASKED = "x.masked_fill((x == -9999) & torch.tensor([[True], [False]]), 0)"
+
+
+@pytest.mark.parametrize(
+    ("case", "feature"), [({}, 0), ({"coded": (False, True)}, 1), ({"coded": (True, True), "mask": FIRST_MASKED}, 1)]
+)
+def test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read(tmp_path, case, feature):
+    with pytest.raises(BadInput, match=f"feature {feature} is -9999"):
+        described(tmp_path, more=windows(**case))
+
+
+def test_a_convolution_that_masks_its_code_is_accepted(tmp_path):
+    assert described(tmp_path, more=windows(mask=FIRST_MASKED))[0].size
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a standardised layer shows what it meets")
+def test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own(tmp_path):
+    with pytest.raises(BadInput, match="is -9999"):
+        described(tmp_path, more=windows("nn.Sequential(Last(2, 8, 3)"))
+
+
+def test_a_tasks_loss_that_masks_as_an_own_loop_does_settles_it(tmp_path):
+    with pytest.raises(BadInput, match="If your own loop masks it"):
+        described(tmp_path)
+    loss = "def loss(model, batch): return nn.functional.mse_loss(model(batch[0].clamp(min=0)), batch[1])"
+    assert described(tmp_path, more=loss)[0].size

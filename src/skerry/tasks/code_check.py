@@ -6,6 +6,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -18,7 +19,7 @@ from skerry.tasks.conversion import column_name, measure_scales, scalers_of, sca
 from skerry.tasks.loading import Task, fleets_site
 from skerry.tasks.objective import Loss
 from skerry.tasks.scaling.far_codes import FarCode, far_codes
-from skerry.tasks.scaling.screen import ERROR_CODES, Screen
+from skerry.tasks.scaling.screen import ERROR_CODES, Flags, Screen
 from skerry.tasks.undo import random_state_kept
 
 BATCHES, BATCH_ROWS = 32, 32
@@ -52,33 +53,35 @@ def code_problem(task: Task, model: nn.Module, data: Data, site: str) -> str | N
         (screen := screen_of(trial)).has_own_loss = task.loss is not None
         measure_scales(trial, loss := task.objective(model, data).loss, _batches(data, trial))
         for far in far_codes(screen, scalers_of(trial)):
-            columns, first = screen.columns[far.place], far.columns.argmax()
-            if far.usual[first] and not columns.reach_far[first]:
-                continue  # such as 999 for "never", which is the feature's usual value
-            code = next(code for code, has_it in columns.codes.items() if has_it[first])
-            if abs(code) not in ERROR_CODES:
-                continue  # it may be a real reading, such as a rated cap or a timeout
-            if not any(_learns_from(trial, loss, batch, far, code) for batch in _batches(data, trial)):
-                continue
-            return (
-                f"{task.name}: {column_name(trial, far.part, far.column)} is {code:.7g} in many rows of {site}. That "
-                f"is so far from its other readings that no model could learn from both. "
-                f'Pass missing_values=[{code:.7g}], missing="drop" to read_rows, or mask it in the model: '
-                f"x = torch.where(x == {code:.7g}, 0, x)."
-            )
+            for code, has_it in (columns := screen.columns[far.place]).codes.items():
+                suspects = far.columns & has_it & (columns.reach_far | ~far.usual)  # not 999 for "never"
+                if abs(code) not in ERROR_CODES or not suspects.any():
+                    continue  # it may be a real reading, such as a rated cap or a timeout
+                suspects &= np.any([_learns_from(trial, loss, each, far, code) for each in _batches(data, trial)], 0)
+                if suspects.any():
+                    column = int(suspects.argmax()) if far.part == str(far.place) else far.column
+                    return _refusal(task, column_name(trial, far.part, column), code, site)
     return None
+
+
+def _refusal(task: Task, feature: str, code: float, site: str) -> str:
+    return (
+        f"{task.name}: {feature} is {code:.7g} in many rows of {site}. That is so far from its other readings that no "
+        f'model could learn from both. Pass missing_values=[{code:.7g}], missing="drop" to read_rows, or mask it in '
+        f"the model: x = torch.where(x == {code:.7g}, 0, x). If your own loop masks it, move that mask into the model."
+    )
 
 
 def _batches(data: Data, model: nn.Module) -> Iterator[Any]:
     return (for_model(batch, model) for batch in islice(shuffled(data, BATCH_ROWS, [0]), BATCHES))
 
 
-def _learns_from(model: nn.Module, loss: Loss, batch: Any, far: FarCode, code: float) -> bool:
-    """A mask may also follow the first layer, as one in the loss does."""
+def _learns_from(model: nn.Module, loss: Loss, batch: Any, far: FarCode, code: float) -> Flags:
+    """In which columns. A mask may also follow the first layer, and a model may read only a window's last steps."""
     given = list(leaves(batch))
     readings = [leaf for leaf in given if isinstance(leaf, Tensor)][far.place]
     watched = readings.clone().requires_grad_()
     batch = with_leaves(batch, (watched.clone() if leaf is readings else leaf for leaf in given))
     [gradient] = torch.autograd.grad(loss(model, batch), watched)
     teaches = (readings == code) & (gradient != 0)
-    return bool(teaches.reshape(-1, len(far.columns))[:, int(far.columns.argmax())].any())
+    return np.asarray(teaches.reshape(-1, len(far.columns)).any(0).cpu())

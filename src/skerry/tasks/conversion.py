@@ -81,16 +81,19 @@ def column_name(model: nn.Module, part: str, column: int) -> str:
     """`part` is the name of a scaling, or the place of a tensor in a batch."""
     for scaling in (scaler.scaling for scaler in scalers_of(model) if scaler.scaling.name == part):
         return f"{'target' if scaling.outputs else 'input'} {column} of the layer {scaling.modules[0] or 'itself'}"
-    return screen_of(model).name(int(part), column, [read.columns for read in agreement.reads.values()])
+    sizes = {scaler.scaling.size for scaler in scalers_of(model) if not scaler.scaling.outputs}
+    return screen_of(model).name(int(part), column, [read.columns for read in agreement.reads.values()], sizes)
 
 
-def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adopt: bool = True) -> None:
+def measure_scales(
+    model: nn.Module, loss: Loss, batches: Iterable[Any], *, adopt: bool = True, are_screened: bool = False
+) -> None:
     """Outside any fleet. No weight moves."""
     for scaler in scalers_of(model):
         scaler.measuring, scaler.follows_own = True, adopt
     screen_of(model).has_room = scales_inputs(model)
     for batch in batches:
-        torch.autograd.backward(loss(model, screened(model, batch)))
+        torch.autograd.backward(loss(model, batch if are_screened else screened(model, batch)))
     screen_of(model).has_room = False
     for scaler in scalers_of(model):
         scaler.measuring = False

@@ -11,6 +11,7 @@ import math
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -35,6 +36,7 @@ BATCHES, BATCH_ROWS, MOST_BYTES = 128, 32, 64 << 20
 SAME_GRADIENT = 0.15  # of its length; the two ways of measuring differ by chance
 TRIAL_STEPS = (256, 1024)
 AS_GOOD, TOO_BAD = 0.01, 0.05  # in R², or in shares of the first loss
+LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
 
@@ -119,13 +121,17 @@ class _Trials:
                 scaler.measuring = False
                 if way == "by hand" or not scaler.scaling.given:
                     scaler.values.copy_(torch.tensor([[0.0], [1.0]]))
-        measure_scales(self.models["scaled"], objective.loss, raw[:BATCH_ROWS])
+        measure_scales(self.models["scaled"], objective.loss, raw[:BATCH_ROWS], are_screened=True)
         self._first_loss = self._loss("by hand", self.models["by hand"])
 
     def best_way(self, most_s: float) -> tuple[str, float, float]:
         """Which of "scaled" and "raw" to take, or "" for neither. Also gives the merit by hand, and the best other."""
         if self._is_equivalent():
             return "scaled", 0.0, 0.0
+        if rest := self._batches["scaled"][BATCH_ROWS:]:  # which the scales by hand have measured too
+            measure_scales(self.models["scaled"], self._objective.loss, rest, are_screened=True)
+            if self._is_equivalent():
+                return "scaled", 0.0, 0.0
         for steps in TRIAL_STEPS:
             (by_hand, taken), merits = self._merit("by hand", steps, most_s), dict[str, float]()
             for way in ("scaled", "raw"):
@@ -161,25 +167,40 @@ class _Trials:
         if not self._has_r2 or not parts[0] or not parts[0][1].is_floating_point():
             merit = 1 - self._loss(way, model) / self._first_loss
         else:
-            merit = _r2(model.eval(), judging)
+            merit = _r2(model.eval(), judging, self._taught)
         return (min(1.0, merit) if merit > 0 else 0.0), steps
+
+    @cached_property
+    def _taught(self) -> list[Tensor]:
+        """Of each judging batch, the targets that the loss reads. Its mask finds no code in standardised rows."""
+        model, found = copy.deepcopy(self.models["scaled"]), []
+        for batch in self._batches["scaled"][: self._judging]:
+            *others, targets = nested.leaves(batch)
+            shift, slopes = nn.Parameter(torch.zeros(targets.shape).to(targets.device, targets.dtype)), None
+            with suppress(Exception), random_state_kept():
+                loss = self._objective.loss(model, nested.with_leaves(batch, iter([*others, targets + shift])))
+                slopes = torch.autograd.grad(loss, shift)[0]
+            found.append(torch.ones_like(shift, dtype=torch.bool) if slopes is None else slopes != 0)
+        return found if any(each.any() for each in found) else [~each for each in found]
 
     def _loss(self, way: str, model: nn.Module) -> float:
         losses = (self._objective.loss(model, batch).item() for batch in self._batches[way][: self._judging])
         return sum(losses) or 1e-30
 
 
-def _r2(model: nn.Module, batches: Sequence[Any]) -> float:
+def _r2(model: nn.Module, batches: Sequence[Any], taught: Sequence[Tensor]) -> float:
     """Each target is judged by the output that fits it best, since only the loss knows which is meant for it."""
     outputs, targets = [], []
-    for inputs, wanted in filter(None, map(split, batches)):
+    for (inputs, wanted), counts in zip(filter(None, map(split, batches)), taught, strict=True):
         given = [each.detach() for each in floats_in(model(*inputs)) if each.shape[:1] == wanted.shape[:1]]
         outputs.append(torch.cat([each.reshape(len(each), -1) for each in given], 1))
-        targets.append(wanted.reshape(len(wanted), -1))
+        targets.append(wanted.masked_fill(~counts, math.nan).reshape(len(wanted), -1))
     alike = [place for place, each in enumerate(targets) if each.shape[1] == targets[0].shape[1]]
-    found, true = (torch.cat([each[place] for place in alike]).double().nan_to_num() for each in (outputs, targets))
-    true = true[:, :: true.shape[1] // 256 | 1]
-    errors, spreads = torch.cdist(true.T, found.T).amin(1).square() / len(true), true.var(0)
+    found, true = (torch.cat([each[place] for place in alike]).double() for each in (outputs, targets))
+    true, found = true[:, :: true.shape[1] // 256 | 1], found.nan_to_num(0, LARGEST, -LARGEST)
+    known, true = true.isfinite().double(), true.nan_to_num(0, 0, 0)
+    squares = true.square().sum(0)[:, None] - 2 * true.T @ found + known.T @ found.square()
+    errors, spreads = squares.amin(1), (known * (true - true.sum(0) / known.sum(0))).square().sum(0)
     return float((1 - errors / spreads)[spreads > 0].clamp_min(0).mean())
 
 

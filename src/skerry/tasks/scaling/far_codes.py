@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.tasks.scaling.scaler import Scaler
-from skerry.tasks.scaling.screen import Flags, Screen
+from skerry.tasks.scaling.screen import Columns, Flags, Screen, features_axis
 
 
 class FarCode(NamedTuple):
@@ -26,18 +26,23 @@ def far_codes(screen: Screen, scalers: Iterable[Scaler]) -> Iterator[FarCode]:
         if scaler.real is None or not scaler.real.had_wild.any() or not (inputs := scaler.real.blinded).any():
             continue
         far = {place: each.coded & each.blinded for place, each in screen.columns.items() if each.codes}
-        fitting = (place for place in far if screen.columns[place].shape[-1:] == inputs.shape)
-        same = {place: far[place] & np.resize(inputs, len(far[place])) for place in fitting}
+        fitting = (place for place in far if len(inputs) in screen.columns[place].shape)
+        same = {place: far[place] & _of_each_step(inputs, screen.columns[place]) for place in fitting}
         for place, columns in (same if any(map(np.any, same.values())) else far).items():
             if not columns.any():
                 continue
             if columns is same.get(place):
-                usual = np.resize(scaler.real.mostly_wild, len(columns))
+                usual = _of_each_step(scaler.real.mostly_wild, screen.columns[place])
                 yield FarCode(place, columns, usual, str(place), int(columns.argmax()))
             elif len((each := screen.columns[place]).shape) <= 1:
                 yield FarCode(place, columns, each.mostly_wild, str(place), int(columns.argmax()))
-            else:  # its features need not lie along its last axis
+            else:  # nothing shows along which axis its features lie
                 yield FarCode(place, columns, each.mostly_wild, scaler.scaling.name, int(inputs.argmax()))
+
+
+def _of_each_step(features: Flags, columns: Columns) -> Flags:
+    axis = features_axis(columns.shape, features.shape) or 0
+    return np.resize(features.repeat(columns.shape[axis + 1 :].numel()), columns.size)
 
 
 def unusual_far_codes(screen: Screen, scalers: Iterable[Scaler]) -> dict[int, Flags]:

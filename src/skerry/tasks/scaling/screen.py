@@ -22,7 +22,7 @@ ever a factor holds the rows' weights, which rightly differ by any factor. It lo
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from functools import reduce
 from typing import Any
 
@@ -309,17 +309,24 @@ class Screen:
         self._marked_rows += 0 if wild is None else int(wild.reshape(rows, -1).any(1).sum())
         return self.has_own_loss and 2 * self._marked_rows > self._target_rows
 
-    def name(self, place: int, column: int, known: Iterable[Sequence[str]]) -> str:
-        """`known` are the names of the features of each table that was read."""
-        shape = self.columns[place].shape if place in self.columns else ()
+    def name(self, place: int, column: int, known: Iterable[Sequence[str]], read: Container[int] = ()) -> str:
+        """`known` are the names of the features of each table that was read. First layers `read` so many features."""
+        shape = self.columns[place].shape if place in self.columns else torch.Size()
         width = shape[-1] if shape else 1
         if self.has_own_loss and width == 1 and place in self.columns and self.columns[place].are_factors:
             return "a factor of the loss"
         is_last = place == -1 and len(self.columns) > 1 and self._has_targets
         if is_last or (place in self.columns and self.columns[place].are_unmasked_targets):
             return "the target" if width == 1 else f"target {column % width}"
+        if (axis := features_axis(shape, read)) is not None:
+            width, column = shape[axis], column // shape[axis + 1 :].numel()
         names = next((names for names in known if len(names) == width), None)
         return f"the feature {names[column % width]}" if names else f"feature {column % width}"
+
+
+def features_axis(shape: torch.Size, read: Container[int]) -> int | None:
+    """The last one that is as long as what a first layer reads. A convolution's steps come after it."""
+    return max((axis for axis, length in enumerate(shape) if length in read), default=None)
 
 
 def _range(sample: Readings) -> Floats:
