@@ -7,6 +7,7 @@ import time
 import pytest
 
 from skerry.daemon.calling import HUNG_UP
+from skerry.daemon.event_log import read_events
 from skerry.daemon.inspection import STATUS
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
@@ -58,9 +59,14 @@ def contents(*folders):
 
 
 def start_node(project, folder):
-    """In a copy of a bundle, as on another machine."""
+    """In a copy of a bundle, as on another machine. A node writes its status before it listens."""
+
+    def starts():
+        return {event["time"] for event in read_events(folder / "events.jsonl") if event["event"] == "started"}
+
+    before = starts()
     project.start("copy", "-m", "skerry", "node", folder=folder)
-    wait_until((folder / "status.json").exists, "the node's start")
+    wait_until(lambda: starts() - before and (folder / "status.json").exists(), "the node's start")
 
 
 def edit(path, old, new):
