@@ -155,3 +155,10 @@ def test_a_folder_without_a_readable_file_is_bad_input(tmp_path, name):
     (tmp_path / name).write_text(CLEAN)
     with pytest.raises(BadInput, match=f"{name}: cannot be read"):
         read_rows(tmp_path)
+
+
+def test_rows_without_a_label_can_be_loaded_one_by_one(tmp_path):
+    (tmp_path / "a.csv").write_text(CLEAN)
+    rows = read_rows(tmp_path, None, features=["draw", "heat"])
+    (batch,) = torch.utils.data.DataLoader(rows, 2)
+    assert [part.tolist() for part in batch] == everything(rows) == [[[1.5, 20], [-2, 30.25]]]

@@ -33,8 +33,8 @@ class Table(Dataset[tuple[Tensor, Tensor]]):
     def label_counts(self) -> Tensor | None: ...
 
     def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
-        features, labels = self.take(torch.tensor([range(len(self))[index]]))
-        return features[0], labels[0]
+        batch = self.take(torch.tensor([range(len(self))[index]]))
+        return cast(tuple[Tensor, Tensor], tuple(part[0] for part in batch))  # files may have no label
 
 
 class Rows(Table):
