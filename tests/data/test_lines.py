@@ -302,6 +302,21 @@ def test_a_title_with_names_in_it_is_no_list_of_columns(tmp_path, title):
     assert winds(read(tmp_path, f"{HEADER}{lines([0])}# {title}\n{lines([1])}")) == [0, 1]
 
 
+LOGGER = "# Wind Power Temp Logger v2\n7,20,1000\n"
+
+
+def test_a_title_that_could_be_a_list_is_passed_with_names_that_it_lacks(tmp_path):
+    with pytest.raises(BadInput, match="use names that it lacks"):
+        read(tmp_path, LOGGER, names=["wind", "temp", "power"])
+    rows = read_rows(tmp_path, "c3", features={"wind": "c1"}, names=["c1", "c2", "c3"], regression=True)
+    assert (winds(rows), rows[0][1].item()) == ([7], 1000)
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="it reads like a list of the columns with a remark after it")
+def test_a_title_that_begins_with_the_names_in_another_order_is_read(tmp_path):
+    assert winds(read(tmp_path, LOGGER, names=["wind", "temp", "power"])) == [7]
+
+
 @pytest.mark.parametrize("other", ["0.csv", "z.csv"])
 def test_a_file_of_averages_beside_the_readings_holds_no_rows(tmp_path, other):
     (tmp_path / other).write_text(HEADER + "".join(f"2026-03-0{day} average,99,99\n" for day in range(1, 8)))

@@ -204,7 +204,7 @@ def test_names_that_differ_in_more_than_their_spelling_are_other_turbines(tmp_pa
 
 
 def test_equal_readings_that_are_kept_are_counted(tmp_path):
-    write(tmp_path / "a.csv", log(range(100)) + log(range(50, 100)) + log([99], [99]), "")
+    write(tmp_path / "a.csv", farm(3, lambda time, turbine: 10 * time + (turbine if time else turbine // 2)), "")
     notes = read_rows(tmp_path, None, features=["n"], time="time").notes
     assert "equal readings of one time, taken for readings of their own: 1" in notes
 
@@ -226,8 +226,31 @@ def test_unnamed_turbines_that_stand_still_while_their_files_overlap_both_count(
     assert all_or_refused(tmp_path, first + second)
 
 
+@pytest.mark.parametrize("options", [{}, {"group": "turbine"}])
+@pytest.mark.parametrize("revised", [[99], [51], range(70, 75), range(83, 88)])
+@pytest.mark.parametrize("again", [1, 2])
+def test_a_reading_that_a_file_holds_twice_beside_its_revision_counts_once(tmp_path, again, revised, options):
+    readings, revisions = log(range(100), stop=range(73, 85)), log(revised, revised)
+    write(tmp_path / "a.csv", readings + readings[50:] * again + revisions, "turbine" if options else "")
+    assert values(tmp_path, **options) == sorted(n for *_, n in readings + revisions)
+
+
+def test_turbines_that_rarely_report_and_stand_still_are_no_copies_beside_a_revision(tmp_path):
+    readings = log(range(100)) + [(time, turbine, 0) for time in range(10, 15) for turbine in (1, 2)]
+    write(tmp_path / "a.csv", readings + log(range(50, 100)), "")
+    assert values(tmp_path) == sorted(n for *_, n in readings)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like three turbines, two of them alike")
-def test_a_reading_that_a_file_holds_twice_beside_its_revision_counts_once(tmp_path):
-    readings, revision = [(time, 0, time) for time in range(100)], [(99, 0, -1)]
-    write(tmp_path / "a.csv", readings + readings[50:] + revision, "")
-    assert all_or_refused(tmp_path, readings + revision)
+def test_a_copy_beside_its_revision_counts_once_though_the_reading_before_it_has_none(tmp_path):
+    readings = log(range(100)) + log([99], [99])
+    write(tmp_path / "a.csv", readings + log([99]), "")
+    assert all_or_refused(tmp_path, readings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they read like one turbine that is spelt in two ways")
+def test_no_window_spans_turbines_whose_names_differ_only_by_a_zero(tmp_path):
+    readings = [(time, name, n) for time in range(30) for n, name in enumerate(["A1", "A01"])]
+    write(tmp_path / "a.csv", readings, "turbine")
+    rows = read_rows(tmp_path, None, features=["n"], group="turbine", window=2)
+    assert not rows.take(torch.arange(len(rows)))[0].diff(dim=1).any()

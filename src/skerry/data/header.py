@@ -61,7 +61,8 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
         elif options.names and is_comment and lists_another_order(head[line - 1], names, header.delimiter):
             raise BadInput(
                 f"{shown}, line {line}: a comment lists the columns in another order than names=[...]. "
-                "Put the columns in that order, or delete the comment if it is no such list."
+                "Put the columns in that order. If it is no such list, delete it, or use names that it lacks, as in "
+                'names=["c1", ...] and features={"wind": "c1", ...}.'
             )
     words = [cells for _, cells in under if not cells[0].startswith("#")]
     if options.names and names is header.names and words and not any(_confirms(each, names, options) for each in words):

@@ -1,7 +1,8 @@
 """Finds the readings that are there twice, and refuses files that do not show whether equal readings are copies.
 
 Turbines in a stop read alike, and so do events of one date. So equal readings of one time are taken for copies only if
-another file holds as many, or if their file holds all readings of that time as many times over. That too can be chance.
+another file holds as many, if their file holds all readings of that time as many times over, or if they stand beside a
+revision just after such a time. That too can be chance.
 `Repeats.check` looks for its signs in the source as a whole: other readings of one time differ, and more often than
 revised readings or a clock that is put back explain. Copies that change in step speak against chance.
 Where the signs are there, and a file is plainly a farm's, its equal readings are all kept.
@@ -68,11 +69,36 @@ class _Farms:
         )
 
 
+class _Stretches:
+    """Follows the stretches of time in which a file repeats one series, from each part into the next."""
+
+    def __init__(self) -> None:
+        self._open = np.zeros((3, 0), np.int64)  # the last part's slots that are in one
+
+    def next_part(self, last_time: int) -> None:
+        """Each part numbers its times from 1."""
+        self._open[2] -= last_time
+        self._open = self._open[:, self._open[2] == 0]
+
+    def follow(self, slots: Numbers, begins: NDArray[np.bool_], goes_on: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Which slots are in a stretch. Each is a column of its file, turbine and time."""
+        carried = self._open.shape[1]
+        slots, begins = np.concatenate([self._open, slots], 1), np.append(np.ones(carried, bool), begins)
+        order = np.lexsort(slots[::-1])
+        is_next = np.append(False, (np.diff(slots[:, order]).T == (0, 0, 1)).all(1))
+        is_linked = is_next & np.append(np.zeros(carried, bool), goes_on)[order]
+        is_within = np.empty(len(order), bool)
+        is_within[order] = begins[order][np.maximum.accumulate(np.where(is_linked, 0, np.arange(len(order))))]
+        self._open = slots[:, is_within]
+        return is_within[carried:]
+
+
 class Repeats:
     """Follows sorted readings. A slot is one time of one file, and of one turbine where the file names it."""
 
     def __init__(self, options: Options, notes: Notes, thins_files: bool) -> None:
         self._options, self._notes, self._thins_files, self._farms = options, notes, thins_files, _Farms()
+        self._stretches = _Stretches()
         self._slots = self._lone_slots = self._mixed_slots = 0  # all, those of one reading, and of differing ones
         self._times = self._agreeing_times = self._disagreeing_times = 0  # the last two are in several files
         self._copies = self._common_copies = 0  # the latter equal a reading of another time too
@@ -91,6 +117,7 @@ class Repeats:
             waiting = records[last:]
             if last:
                 yield self._thin(records[:last])
+                self._stretches.next_part(int(_opens_time(records[:last]).sum()))
         if waiting is not None and len(waiting):
             yield self._thin(waiting)
 
@@ -156,7 +183,6 @@ class Repeats:
         if not self._thins_files:
             times_over[:] = 1
         wanted, distinct = counts // times_over[slots[firsts]], np.bincount(slots[firsts])
-        self._notes.add(ALIKE, 0 if self._options.window else int((wanted - 1).sum()))
         self._slots += len(distinct)
         self._lone_slots += int((np.bincount(slots) == 1).sum())
         self._mixed_slots += int((distinct > 1).sum())
@@ -165,8 +191,12 @@ class Repeats:
         are_all_alike = is_thinned & (distinct[slots] == 1)
         self._shows_chance |= bool((wanted > 1).any() or are_all_alike.any())
         self._steps_within += _steps(times[are_all_alike], values[are_all_alike])
-        slot_files = files[np.unique(slots, return_index=True)[1]]
-        self._farms.add(slot_files, np.bincount(slots), times_over > 1)
+        places = np.stack([files, turbines, times])[:, np.unique(slots, return_index=True)[1]]
+        may_be_revised = (times_over == 1) & (np.bincount(slots) > distinct)
+        is_repeated = self._stretches.follow(places, (times_over > 1) & (distinct == 1), may_be_revised)
+        wanted[is_repeated[slots[firsts]]] = 1
+        self._notes.add(ALIKE, 0 if self._options.window else int((wanted - 1).sum()))
+        self._farms.add(places[0], np.bincount(slots), times_over > 1)
         self._farms.add_alike(times[is_thinned], values[is_thinned], contents)
         if self._thinned_file is None and is_thinned.any():
             self._thinned_file = int(files[is_thinned][0])
