@@ -10,7 +10,7 @@
 - Schedulers are stretched only in a run without `steps`.
 - A site stops answering `status` at three quarters of its allowance, and not at all of it.
 - The plan pays 17 MB a month for Nebula's keepalives, and not 14.
-- The README's picture was of a merge without aligning.
+- The README's picture was of a merge without aligning. It is now of `skerry demo` on one core, so its times are long.
 
 **Cause.** Figures were copied from the code, which then changed.
 
