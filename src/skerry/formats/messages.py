@@ -257,7 +257,7 @@ class Assessment(Message, frozen=True):
     """One site's, or the sum of many."""
 
     ready: int = 0  # sites that have ended aligning, or that hold the correction
-    pending: int = 0  # sites that have more to add
+    pending: int = 0  # sites that have more to add, unless their disks refuse the correction
     outcome: Outcome | None = None
     chunks: int = 0  # of the correction, that are held
     weight: int = 0  # in the average, of the sites that have scored
@@ -268,10 +268,17 @@ class Assessment(Message, frozen=True):
     traces: Traces | None = None  # of the sites that are not in the average
 
 
+class Detour(Message, frozen=True, tag=41):
+    """Have a relay of another cell answer this, since the proposer may not reach that cell."""
+
+    cell: Count
+    request: Assess
+
+
 class Relay(Message, frozen=True, tag=14):
     """Put this request of the seal to your cell. Answered within `hold_s`."""
 
-    request: Survey | Assess | Prepare | Accept | Learn
+    request: Survey | Assess | Prepare | Accept | Learn | Detour
     hold_s: Seconds
 
 

@@ -1,6 +1,7 @@
 """A site's own part in the seal: it says how aligning ended, gets a candidate's bytes, and has them scored."""
 
 import asyncio
+from collections.abc import Callable
 
 from skerry.budget.meter import Purpose
 from skerry.cell.clock import RunClock
@@ -19,9 +20,17 @@ LOOK_EVERY_S = 5.0
 
 
 class Assessor:
-    def __init__(self, context: Context, clock: RunClock, store: PieceStore, chunks: Chunks, learner: Learner) -> None:
+    def __init__(
+        self,
+        context: Context,
+        clock: RunClock,
+        store: PieceStore,
+        chunks: Chunks,
+        learner: Learner,
+        disk_failure: Callable[[], str | None],
+    ) -> None:
         self._context, self._store, self._chunks, self._learner = context, store, chunks, learner
-        self._clock = clock
+        self._clock, self._disk_failure = clock, disk_failure
         self._work: dict[Candidate | None, asyncio.Task[object]] = {}
         self._scores: dict[Candidate | None, Withheld | None] = {}
         self._trainer = asyncio.Lock()  # it answers one question at a time
@@ -87,9 +96,10 @@ class Assessor:
         withheld, is_through, weight = self._scores.get(candidate), self._is_through(candidate), self.weight or 0
         has_sums = bool(withheld and withheld.final)  # or it had no rows to judge by
         has_scored = bool(withheld and has_sums and not withheld.stands_in)
+        has_no_room = self._disk_failure() and not self.holds(candidate)  # so it is awaited like a site that is down
         return Assessment(
             ready=int(self.holds(candidate)),
-            pending=int(not is_through),
+            pending=int(not (is_through or has_no_room)),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
             weight=weight * has_scored,
             withheld=withheld,

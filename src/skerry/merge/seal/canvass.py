@@ -2,6 +2,7 @@
 
 The first choice of relay is the proposer's counterpart, so without faults the seal opens no connection. A relay has no
 say of its own. It counts its cell's votes by the rules of `cell.tally`, and adds up its members' assessments.
+The scores of a cell that has not answered are also sought through a third cell, since only some links may be broken.
 """
 
 from collections import Counter, defaultdict
@@ -13,7 +14,7 @@ from skerry.cell.context import Context
 from skerry.cell.poll import Poll
 from skerry.fleet.cells import majority, rotated
 from skerry.formats.align import Outcome
-from skerry.formats.messages import Accept, Assess, Assessment, Learn, Prepare, Relay, Relayed, Slot, Survey
+from skerry.formats.messages import Accept, Assess, Assessment, Detour, Learn, Prepare, Relay, Relayed, Slot, Survey
 from skerry.formats.traces import Traces
 from skerry.formats.withheld import pool
 from skerry.waiting import Background, Signal, now, race, until
@@ -25,23 +26,34 @@ class NoQuorum(Exception):
     """The attempt is over. Another may do better."""
 
 
-async def canvass(context: Context, request: Relay, *, spare_s: float = 0, shift: int = 0) -> dict[int, Relayed]:
+async def canvass(
+    context: Context, request: Relay, *, spare_s: float = 0, shift: int = 0, unheard: Collection[int] = ()
+) -> dict[int, Relayed]:
     """The answers of a majority of cells, and of those that follow within `spare_s`. Any refusal comes at once.
 
     A cell without a majority has no say, but its members' scores are as true as any. A `shift` picks other relays.
     """
-    cells, peers, seat = context.topology.cells, context.peers, context.topology.seat_of(context.me)
+    cells, own = context.topology.cells, context.topology.cell_of(context.me)
     answers: dict[int, Relayed] = {}
-    asking, changed, tasks = set(range(len(cells))), Signal(), Background(context.tasks)
+    asking = {
+        (cell, cell): request for cell in range(len(cells))
+    }  # by the cell that answers, and the one that is asked
+    changed, tasks = Signal(), Background(context.tasks)
+    if isinstance(request.request, Assess):
+        for cell in unheard:
+            thirds = [each for each in range(len(cells)) if each not in (cell, own)]
+            if thirds := [each for each in thirds if each not in unheard] or thirds:
+                asking[cell, rotated(thirds, cell + shift)[0]] = Relay(Detour(cell, request.request), request.hold_s)
 
-    async def ask(cell: int) -> None:
-        for relay in islice(filter(peers.is_up, rotated(cells[cell], seat + shift)), RELAYS_TRIED):
-            if answer := await peers.try_ask(relay, request, Relayed, Purpose.SEAL, hold_s=request.hold_s):
-                if answer.has_majority or answer.refused or isinstance(request.request, Assess):
-                    answers[cell] = answer
-                break
-        asking.remove(cell)
+    async def ask(cell: int, through: int) -> None:
+        answer = await _ask_cell(context, through, asking[cell, through], shift)
+        if answer.has_majority or answer.refused or (isinstance(request.request, Assess) and answer != Relayed()):
+            answers[cell] = answer
+        del asking[cell, through]
         changed.fire()
+
+    def is_over() -> bool:
+        return all(cell in answers for cell, _ in asking)
 
     def is_refused() -> bool:
         return any(answer.refused for answer in answers.values())
@@ -50,15 +62,24 @@ async def canvass(context: Context, request: Relay, *, spare_s: float = 0, shift
         return sum(answer.has_majority for answer in answers.values()) >= majority(len(cells))
 
     try:
-        for cell in sorted(asking):
-            tasks.spawn(ask(cell))
-        await until(lambda: is_refused() or has_quorum() or not asking, changed)
-        await until(lambda: is_refused() or not asking, changed, timeout_s=spare_s)
+        for cell, through in sorted(asking):
+            tasks.spawn(ask(cell, through))
+        await until(lambda: is_refused() or has_quorum() or is_over(), changed)
+        await until(lambda: is_refused() or is_over(), changed, timeout_s=spare_s)
     finally:
         tasks.stop()
     if not (is_refused() or has_quorum()):
         raise NoQuorum
     return answers
+
+
+async def _ask_cell(context: Context, cell: int, request: Relay, shift: int = 0) -> Relayed:
+    """Empty if no relay answers."""
+    peers, relays = context.peers, rotated(context.topology.cells[cell], context.topology.seat_of(context.me) + shift)
+    for relay in islice(filter(peers.is_up, relays), RELAYS_TRIED):
+        if answer := await peers.try_ask(relay, request, Relayed, Purpose.SEAL, hold_s=request.hold_s):
+            return answer
+    return Relayed()
 
 
 def added(parts: Collection[Assessment]) -> Assessment:
@@ -102,6 +123,21 @@ class Relayer:
             case Learn():
                 self._context.peers.tell(self._context.members, request, Purpose.SEAL)
                 return Relayed(True)
+            case Detour():
+                return await self._pass_on(request, relay.hold_s)
+
+    async def _pass_on(self, detour: Detour, hold_s: float) -> Relayed:
+        """The far relay gets longer than its members, and not as long as this site."""
+        answer = Relayed()
+
+        async def ask() -> None:
+            nonlocal answer
+            relay = Relay(detour.request, (detour.request.hold_s + hold_s) / 2)
+            answer = await _ask_cell(self._context, detour.cell, relay)
+
+        if detour.cell < len(self._context.topology.cells):
+            await race(ask(), until(bool, timeout_s=hold_s))
+        return answer
 
     async def _poll(self, request: Prepare | Accept, hold_s: float) -> Relayed:
         poll = Poll(self._context, request, Purpose.SEAL)
@@ -125,8 +161,11 @@ class Relayer:
             self._asking.remove((topic, member))
             self._answered.fire()
 
+        def is_awaited(member: int) -> bool:
+            return member not in known or bool(known[member].pending) or not known[member].ready
+
         def present() -> list[Assessment]:
-            return [known[member] for member in known if peers.is_up(member) or not known[member].pending]
+            return [known[member] for member in known if peers.is_up(member) or not is_awaited(member)]
 
         def is_done() -> bool:
             if topic is Survey and sum(each.ready for each in present()) >= self._quorum:
@@ -134,13 +173,13 @@ class Relayer:
             return not any((topic, member) in self._asking for member in filter(peers.is_up, context.members))
 
         for member in filter(peers.is_up, context.members):
-            may_add = member not in known or known[member].pending or known[member].declined
+            may_add = is_awaited(member) or known[member].declined
             if may_add and (topic, member) not in self._asking:
                 self._asking.add((topic, member))
                 context.tasks.spawn(ask(member))
         await until(is_done, self._answered, peers.changed, timeout_s=deadline - now())
         if topic is not Survey or sum(each.ready for each in present()) < self._quorum:
-            self.awaited = [member for member in context.members if member not in known or known[member].pending]
+            self.awaited = list(filter(is_awaited, context.members))
         return Relayed(len(present()) >= self._quorum, assessment=added(present()))
 
 

@@ -13,6 +13,7 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -63,6 +64,7 @@ class Proposer:
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
+        self._unheard: set[int] = set()  # cells that have once left a request for scores unanswered
         self.awaited: str | None = None
         self.whole_cells: set[int] = set()  # whose members have all given their last answer
 
@@ -147,7 +149,7 @@ class Proposer:
         hold_s, stalled_s, before, shift = context.patience_s / 2, 0.0, Assessment(), 0
         while True:
             began = now()
-            by_cell = await self._assess(Assess(candidate, hold_s), hold_s + context.patience_s / 2, shift)
+            by_cell = await self._ask_for_scores(Assess(candidate, hold_s), shift)
             found, is_held = _counted(added(by_cell.values())), self._is_quorum(by_cell)
             has_moved = found.chunks > before.chunks or found.weight > before.weight
             if is_held and candidate and not self._is_most(self._total_weight - found.declined):
@@ -159,7 +161,7 @@ class Proposer:
                 if not found.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
                 last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
-            if is_in_doubt and not (has_moved or found.pending):  # a relay's own links may be why scores are missing
+            if is_held and not (has_moved or found.pending):  # a relay's own links may be why scores are missing
                 shift = (shift + 1) % RELAYS_TRIED
             may_come = found.pending > 0 or not self._is_most(found.weight + found.declined)
             limit_s = self._limit_s(is_patient=is_held and may_come and not self._is_hurried(found.pending))
@@ -174,6 +176,14 @@ class Proposer:
             await asyncio.sleep(began + hold_s - now())
             stalled_s += hold_s
             hold_s = min(HOLD_GROWTH * hold_s, max(context.patience_s, limit_s / 8))
+
+    async def _ask_for_scores(self, request: Assess, shift: int) -> dict[int, Assessment]:
+        """Other relays may reach fewer sites than the usual ones, and that does not mean that the quorum is gone."""
+        spare_s = request.hold_s + self._context.patience_s / 2
+        with suppress(NoQuorum):
+            if shift and self._is_quorum(by_cell := await self._assess(request, spare_s, shift)):
+                return by_cell
+        return await self._assess(request, spare_s)
 
     def _limit_s(self, *, is_patient: bool) -> float:
         limit_s = ABSENT_GRACES * self._context.grace_s + self._context.slowness * self._schedule.seal_s
@@ -190,10 +200,11 @@ class Proposer:
         by_cell, cells = {cell: answer.assessment for cell, answer in answers.items()}, self._context.topology.cells
         if isinstance(request, Assess):
             self.whole_cells = {n for n, each in by_cell.items() if each.ready == len(cells[n]) and not each.pending}
+            self._unheard.update(cell for cell in range(len(cells)) if cell not in by_cell)
         return by_cell
 
     async def _ask(self, request: Relay, spare_s: float = 0, shift: int = 0) -> dict[int, Relayed]:
-        answers = await canvass(self._context, request, spare_s=spare_s, shift=shift)
+        answers = await canvass(self._context, request, spare_s=spare_s, shift=shift, unheard=self._unheard)
         for answer in answers.values():
             if isinstance(answer.slot.decided, Seal):
                 raise Decided(answer.slot.decided)
