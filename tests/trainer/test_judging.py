@@ -191,6 +191,19 @@ def test_a_fleet_of_700_rows_does_not_throw_away_a_gain_of_14_points(judge):
     assert all(ships() for _ in range(20))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="74 rows can favour the worse of two models by chance")
+def test_a_fleet_of_622_rows_does_not_ship_a_loss_of_two_points(judge):
+    """Each model is misled by other features. On fresh rows the average scores 74.4, and the candidate 72.4."""
+
+    def ships():
+        features = (torch.randn(rows, 12) for rows in (100, 137, 174, 211))
+        average, worse = (torch.kron(torch.tensor([each]), 2 * torch.eye(4)) for each in ([1, 0.5, 0], [1, 0.3, 0.46]))
+        sites = [Rows(each, each[:, :4].argmax(1)) for each in features]
+        return pool(judge(sites, linear(average.tolist()), linear(worse.tolist()))).improves
+
+    assert not any(ships() for _ in range(100))
+
+
 def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
     def found(copies):
         parts = [], copies * [0, 1, 2, 3], []
