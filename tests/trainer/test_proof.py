@@ -199,6 +199,20 @@ def test_finding_the_targets_does_not_show_in_a_models_probe():
     assert "loss training" in probe.results and difference(model, at_a_site, probe) is None
 
 
+RATED = torch.tensor([25.0, 1700, 50])
+IN_UNITS = {
+    "shares of a rating": lambda out, y: F.mse_loss(out / RATED, y / RATED),
+    "by hand": lambda out, y: (1 / RATED * out - y / RATED).abs().mean(),
+    "a mask": lambda out, y: F.mse_loss(out * (y < MEAN + 2 * SPREAD), y * (y < MEAN + 2 * SPREAD)),
+}
+
+
+@pytest.mark.parametrize("name", IN_UNITS)
+def test_a_loss_that_divides_or_masks_its_outputs_and_targets_alike_needs_no_remedy(name):
+    *parts, unscaled = checked(build_model=mlp, loss=lambda model, batch: IN_UNITS[name](model(batch[0]), batch[1]))
+    assert not unscaled and final_r2(*parts) > 0.9
+
+
 def in_logarithms(model, batch):
     return F.mse_loss(model(batch[0]), batch[1].log1p())
 

@@ -98,6 +98,8 @@ def is_better_unscaled(
     if objective.kind in ("quantities", None) and -1 in screen.columns:
         arguments.append(_argument("targets", "target_axis", screen.columns[-1]))
     remedy = f"End build_model with: return skerry.Standardized(model, {', '.join(arguments)})"
+    if objective.own_loss and len(arguments) > 1:
+        remedy += ". The task's loss then gets standardised targets, so it must hold no constant in their units"
     raise BadInput(f"{task.name}: the readings are in raw units, {problem}. {remedy}")
 
 
