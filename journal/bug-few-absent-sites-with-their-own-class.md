@@ -18,9 +18,9 @@ Counting the absent in full whenever no judge has some class was worked out and 
 The names of stored sums leave the new field out, so they stay as they were.
 
 **Excluded sites, and many classes.** At first nothing was known of the classes of an excluded site, and more than 64 classes shared their places, which hid a lone one.
-Now each greeting in gossip carries the shares, and peers keep them for the seal. They count as far as the site's own weight does.
+Now each greeting in gossip carries the shares, and peers keep them for the seal.
 A site with classes beyond 64 also lists up to 16 that each have 1/32 of its rows or more. The other sites' rows of those are known from their lists and from the rows that they judge by.
 Exact shares of 1,000 classes would have cost each of 600 sites 300 kB. This costs a greeting 8 bytes with six classes and at most 86, out of gossip's own bytes, and a record at most 49 more.
 The tests are `test_the_class_of_an_excluded_site_is_guarded` and `test_the_class_of_an_absent_site_is_guarded_among_many_classes`.
 
-**What stays.** A gain that outweighs the class still ships without it. Nothing is known of the classes of a site that is down for the whole run, or of one that an earlier release trained.
+**What stays.** A gain that outweighs the class still ships without it. Nothing is known of the classes of a site that is down for the whole run, or of one that an earlier release trained. `test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded` is expected to fail.

@@ -15,3 +15,6 @@
 
 The seal needs the sums of sites with over half of the weight. A site judges by 4% to 12% of its rows, and by at most 32 in a fleet of 256 or more. If it sent none below 48, such fleets and those of small sites could ship no correction.
 Withholding 48 would take half of the rows of a site of 96, and all of one of 48. Filling up with training rows would let a model that knows them by heart pass the seal.
+
+**The try that failed.** Sites sent no sums of fewer than 48 rows. Four sites of 100 or 300 rows then had no rows to judge by, and dropped a clear gain that they now seal. With 500 rows each they still sealed it.
+In fleets of 200 and 600, a site of 20,000 rows judges by 41 and 32, so none would have scored. Withholding more there was not tried: a run under way would then judge by rows that had trained.

@@ -8,7 +8,7 @@ import torch
 from msgspec.structs import replace
 
 from simulator.plans import REGIONS
-from simulator.stand_ins import StandInLearner
+from simulator.stand_ins import StandInLearner, weight_of
 from skerry.daemon.learner import weights_in
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
@@ -77,7 +77,7 @@ def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, 
     assert bool(fleet.finals[0].manifest.corrections) == ships
 
 
-@pytest.mark.parametrize(("owner", "age", "ships"), [(7, 1, False), (8, 1, True), (7, 0.2, True)])
+@pytest.mark.parametrize(("owner", "age", "ships"), [(7, 1, False), (8, 1, True), (7, 0.1, False), (8, 0.1, True)])
 def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships):
     async def gossiped(self, share):
         absent = copy.copy(self)
@@ -90,7 +90,22 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
         run_to(fleet, "cutoff")
         trouble.crash(7)
         contributors(fleet)
-    assert bool(fleet.finals[0].manifest.corrections) == ships
+    manifest = fleet.finals[0].manifest
+    assert bool(manifest.corrections) == ships
+    assert manifest.absent == {"site-7": round(weight_of(7) * (1 if owner == 7 else age**2))}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not tell a site's classes")
+def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):
+    async def inherited(self):
+        return Inherited({site: weight_of(site) for site in range(SITES)})
+
+    give_a_class_to(monkeypatch, 7)
+    monkeypatch.setattr(StandInLearner, "inherited", inherited)
+    with aligning(SITES, cell_size=SITES, linger_s=600) as (fleet, trouble):
+        trouble.crash(7)
+        contributors(fleet)
+    assert not fleet.finals[0].manifest.corrections
 
 
 @pytest.mark.parametrize(

@@ -94,7 +94,7 @@ def test_the_next_run_counts_an_unreachable_site_only_if_it_had_gossiped(monkeyp
     assert ("site-0" in weights_in(fleet.finals[0].manifest)) == bool(met)
 
 
-def sealed_without_site_0(monkeypatch, gossiped=lambda site: Gossiped(), inherited=None, loss=0.7):
+def sealed_without_site_0(monkeypatch, gossiped=lambda site: Gossiped(), inherited=None, loss=0.7, **setting):
     async def gossip(self, share):
         return gossiped(self._site)
 
@@ -103,7 +103,7 @@ def sealed_without_site_0(monkeypatch, gossiped=lambda site: Gossiped(), inherit
 
     monkeypatch.setattr(StandInLearner, "gossiped", gossip)
     monkeypatch.setattr(StandInLearner, "inherited", inherit)
-    with aligning(5, linger_s=600) as (fleet, trouble):
+    with aligning(5, linger_s=600, **setting) as (fleet, trouble):
         fleet.loss = lambda passes: loss
         trouble.crash(0)
         contributors(fleet)
@@ -140,6 +140,12 @@ def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, los
     gossiped = Gossiped(met_at(1, {5: 500}), 1, {5: "north", 6: "never ran"})
     weights = weights_in(sealed_without_site_0(monkeypatch, lambda site: gossiped, loss=loss))
     assert weights["north"] == 500 and not weights.keys() & {"never ran", "site-0"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a seal, sites agree on no such weights")
+def test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align(monkeypatch):
+    manifest = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
+    assert "site-0" in weights_in(manifest)
 
 
 @pytest.mark.parametrize(("before", "is_handed_on"), [({0: 9, 1: 9}, True), ({0: 1, 1: 50}, False)])

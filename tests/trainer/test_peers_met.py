@@ -2,14 +2,16 @@
 
 import asyncio
 
+import pytest
 import torch
 from msgspec.structs import replace
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
-from skerry.formats.class_shares import forgettable
+from skerry.formats.class_shares import own_shares
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
+from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
 from skerry.merge.decide import UNREACHABLE
 from skerry.merge.learner import Inherited
@@ -66,13 +68,26 @@ def test_the_notes_of_an_earlier_release_count_as_they_did(tmp_path):
         assert gossiped.met[1].weight(gossiped.age) == weight
 
 
-def test_a_class_that_training_has_worn_away_is_at_no_risk_even_where_all_classes_count_the_same():
-    own, usual = ClassCounter(), ClassCounter()
-    own.see((torch.ones(1), torch.tensor([1])))
-    usual.see((torch.ones(1), torch.tensor([0])))
-    sites = {0: (10, own.shares), 1: (1000, usual.shares)}
-    assert forgettable(sites, {0}, evenly=True) == 0.5
-    assert forgettable(sites, {0}, evenly=True, worn={0: (990, own.shares)}) == 0.005
+@pytest.mark.parametrize(
+    ("labels", "rows", "share"),
+    [
+        pytest.param([0, 1, 2, 3], 1000, 0, id="the usual classes"),
+        pytest.param([0, 1, 2, 3], 100_000, 0, id="most of all rows"),
+        pytest.param([0] * 13 + [1, 2, 3], 1000, 0, id="a skewed mix"),
+        pytest.param([0, 1, 4, 4], 1000, 0.5, id="a class that the others lack"),
+        pytest.param([0, 1, 2, 5], 1000, 0.25, id="one that they hardly have"),
+        pytest.param([0, 1, 2, 67], 1000, 0.25, id="one that shares its place"),
+    ],
+)
+def test_a_class_is_a_sites_own_if_the_others_all_but_lack_it(labels, rows, share):
+    def shares(labels):
+        (counter := ClassCounter()).see((torch.ones(len(labels)), torch.tensor(labels)))
+        return counter.shares
+
+    sites = dict.fromkeys(range(1, 5), (1000, shares([0, 1, 2, 3] * 100 + [5]))) | {0: (rows, shares(labels))}
+    counts = [9, 9, 9, 9] + [0] * max(2, max(labels) - 3)
+    assert own_shares(sites, [0], Tally("classes", [counts, counts])) == {0: share}
+    assert own_shares(sites, [0], Tally("quantities", [counts] * 5)) == {0: 0}
 
 
 def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):

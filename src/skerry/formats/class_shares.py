@@ -6,7 +6,8 @@ places. A site that has such classes fills all places, adds a zero, and lists it
 
 import math
 import struct
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Collection, Container, Iterator, Mapping
+from functools import partial
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from skerry.formats.tally import Floats, Tally
 PLACES = 64
 MOST_CLASSES = 1 << 16  # any more share their numbers
 MAIN_SHARE, MOST_MAIN = 1 / 32, 16
+ALONE = 9.0  # sites that have so many times the others' rows of a class are alone in teaching it
 _ALL = 15
 _MAIN = struct.Struct("<HB")
 
@@ -30,30 +32,26 @@ def encode_shares(shares: Floats) -> bytes:
     return places + b"\0" + b"".join(_MAIN.pack(each, _level(shares[each])) for each in main)
 
 
-def forgettable(
-    sites: SiteClasses,
-    away: Container[int],
-    *,
-    evenly: bool,
-    judged: Tally | None = None,
-    worn: SiteClasses | None = None,
-) -> float:
+def forgettable(sites: SiteClasses, away: Container[int], *, evenly: bool, judged: Tally | None = None) -> float:
     """The share of the fleet's rows that passes may unlearn while these sites are away.
 
-    Their rows of a class are at risk as far as they hold all of that class. With `evenly`, all classes count the same,
-    but for the part that training has `worn` away already. Where classes share their places, the others' rows of each
-    are known from those that they have `judged` by.
+    Their rows of a class are at risk as far as they hold all of that class. With `evenly`, all classes count the same.
     """
-    labels = _labels(judged)
-    rows, apart = np.zeros((3, PLACES)), np.zeros((3, max(PLACES, len(labels))))
-    groups = [(int(site in away), each) for site, each in sites.items()] + [(2, each) for each in (worn or {}).values()]
-    for group, (weight, encoded) in groups:
-        rows[group] += weight * _places(encoded)
-        for each, share in _main(encoded).items() if len(labels) > PLACES else ():
-            apart[group, each % len(labels)] += weight * share
-    if apart.any():
-        apart[0] = np.maximum(apart[0], rows[0].sum() * labels / (labels.sum() or 1))
-    return max(_at_risk(rows, evenly=evenly), _at_risk(apart, evenly=evenly))
+    risks = [0.0]
+    for _, there, gone in _views(sites, away, judged):
+        if (used := (total := there + gone) > 0).any():
+            risks.append(float(np.average((gone[used] / total[used]) ** 2, weights=None if evenly else total[used])))
+    return max(risks)
+
+
+def own_shares(sites: SiteClasses, away: Collection[int], judged: Tally | None) -> dict[int, float]:
+    """For each site that is away, the share of its rows that have classes which the others all but lack."""
+    shares = dict.fromkeys(away, 0.0)
+    for decode, there, gone in _views(sites, away, judged) if _labels(judged).size else ():
+        if there.any():
+            is_own = gone > ALONE * max(1.0, gone.sum() / there.sum()) * there
+            shares = {site: max(shares[site], min(1.0, decode(sites[site][1])[is_own].sum())) for site in away}
+    return shares
 
 
 def lacks_a_class(sites: SiteClasses, judged: Tally | None) -> bool:
@@ -62,15 +60,22 @@ def lacks_a_class(sites: SiteClasses, judged: Tally | None) -> bool:
     return any(not held[each % PLACES] for each in np.flatnonzero(_labels(judged) == 0))
 
 
-def _at_risk(rows: Floats, *, evenly: bool) -> float:
-    """`rows` has those of each class: at the sites that are there, at those that are away, and worn away."""
-    if not (used := rows[:2].any(0)).any():
-        return 0.0
-    there, away, worn = rows[:, used]
-    risks = (away / (there + away)) ** 2
-    return float(
-        np.mean(risks * away / np.maximum(away + worn, 1e-30)) if evenly else np.average(risks, 0, there + away)
-    )
+def _views(
+    sites: SiteClasses, away: Container[int], judged: Tally | None
+) -> Iterator[tuple[Callable[[bytes], Floats], Floats, Floats]]:
+    """Ways to read the shares, each with the rows of every class at the sites that are there, and at those away.
+
+    Where classes share their places, the former are also known from the rows that they have `judged` by.
+    """
+
+    def rows(decode: Callable[[bytes], Floats], *, is_away: bool) -> Floats:
+        chosen = (each for site, each in sites.items() if (site in away) == is_away)
+        return sum((weight * decode(encoded) for weight, encoded in chosen), decode(b""))
+
+    yield _places, (there := rows(_places, is_away=False)), rows(_places, is_away=True)
+    if len(labels := _labels(judged)) > PLACES:
+        main, seen = partial(_main, len(labels)), there.sum() * labels / (labels.sum() or 1)
+        yield main, np.maximum(rows(main, is_away=False), seen), rows(main, is_away=True)
 
 
 def _labels(tally: Tally | None) -> Floats:
@@ -86,8 +91,10 @@ def _places(encoded: bytes) -> Floats:
     return np.where(levels > 0, 2.0 ** (levels - _ALL), 0)
 
 
-def _main(encoded: bytes) -> dict[int, float]:
+def _main(width: int, encoded: bytes) -> Floats:
     if len(encoded) <= PLACES // 2:
-        return dict(enumerate(_places(encoded)))
-    listed = encoded[PLACES // 2 + 1 :]
-    return {each: 2.0 ** (level - _ALL) for each, level in _MAIN.iter_unpack(listed)}
+        return np.pad(_places(encoded), (0, width - PLACES))
+    shares = np.zeros(width)
+    for each, level in _MAIN.iter_unpack(encoded[PLACES // 2 + 1 :]):
+        shares[each % width] += 2.0 ** (level - _ALL)
+    return shares

@@ -2,6 +2,9 @@
 
 from msgspec import Struct
 
+from skerry.formats.class_shares import SiteClasses, own_shares
+from skerry.formats.tally import Tally
+
 
 class Meeting(Struct, frozen=True, array_like=True):
     """A site's last exchange of gossip with a peer."""
@@ -47,10 +50,30 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
                 return age
         return 1.0
 
-    def weights(self, *, inherited: bool = True) -> dict[int, int]:
-        """With which the sites have shaped the average."""
-        age = self.age
+    def weights(self, present: SiteClasses, judged: Tally | None, *, inherited: bool = True) -> dict[int, int]:
+        """With which the sites have shaped the average.
+
+        The others' steps leave alone a class that they lack, so a site's rows of such a class are never worn away.
+        """
+        age, own = self.age, self._own_shares(present, judged)
         return {
-            site: max(round(each.met.weight(age)) if each.met else 0, each.inherited * inherited)
+            site: max(
+                round(max(each.met.weight(age), own[site] * each.met.rows)) if each.met else 0,
+                each.inherited * inherited,
+            )
             for site, each in sorted(self.sites.items())
         }
+
+    def classes(self, present: SiteClasses, judged: Tally | None) -> SiteClasses:
+        """Of these sites and the `present` ones. One with a class of its own has all of its rows."""
+        weights, own = self.weights(present, judged), self._own_shares(present, judged)
+        return {site: (rows if own[site] else weights[site], each) for site, (rows, each) in self._met.items()} | dict(
+            present
+        )
+
+    @property
+    def _met(self) -> SiteClasses:
+        return {site: (each.met.rows, each.met.classes) for site, each in self.sites.items() if each.met}
+
+    def _own_shares(self, present: SiteClasses, judged: Tally | None) -> dict[int, float]:
+        return own_shares({**self._met, **present}, self._met.keys(), judged)

@@ -24,6 +24,7 @@ from skerry.formats.align import Candidate, Outcome
 from skerry.formats.class_shares import SiteClasses, forgettable, lacks_a_class
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
+from skerry.formats.tally import Tally
 from skerry.formats.traces import Traces
 from skerry.formats.withheld import LONE_SITES, Withheld
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest
@@ -133,12 +134,13 @@ class Proposer:
         names = [site.name for site in plan.sites]
         scores = _withheld(found).scores(plan.training.metric, names, plan.training.least_rows)
         cut_short = trouble or outcome.cut_short or self._missed(candidate)
-        absent = self._absent(found.traces or Traces(), is_corrected=candidate is not None)
+        absent = self._absent(found, is_corrected=candidate is not None)
         return Seal(candidate, cut_short, _passes(outcome), outcome.is_falling, scores, found.weight, absent)
 
-    def _absent(self, traces: Traces, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
+    def _absent(self, found: Assessment, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
         """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""
-        weights, sites = traces.weights(inherited=not is_corrected), len(self._weights)
+        traces, sites = found.traces or Traces(), len(self._weights)
+        weights = traces.weights(self._classes, _tally(found), inherited=not is_corrected)
         named = ((site if site < sites else traces.sites[site].name, weight) for site, weight in weights.items())
         absent = tuple((site, weight) for site, weight in named if weight and site != "")
         return absent if absent or 0 in self._weights else None
@@ -214,8 +216,8 @@ class Proposer:
         return answers
 
     def _covers(self, candidate: Candidate, found: Assessment, *, retired: bool = True) -> bool:
-        sums, traces = _withheld(found), found.traces or Traces()
-        tally, lost = sums.average.tally if sums.average else None, traces.weights()
+        sums, traces, tally = _withheld(found), found.traces or Traces(), _tally(found)
+        lost, classes = traces.weights(self._classes, tally), traces.classes(self._classes, tally)
         weights = [weight or lost.get(site, 0) for site, weight in enumerate(self._weights)]
         weights += [weight for site, weight in lost.items() if site >= len(self._weights)]  # gone from a salvage
         weights += [orphaned := traces.retired if retired and lacks_a_class(self._classes, tally) else 0]
@@ -224,12 +226,9 @@ class Proposer:
         sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
         dark = (site for site, region in enumerate(regions) if region not in seen and sizes[region] > LONE_SITES)
         apart = min(unseen, orphaned + sum(weights[site] for site in dark))
-        met = {site: each.met for site, each in traces.sites.items() if each.met}
-        classes = {site: (lost[site], each.classes) for site, each in met.items()} | dict(self._classes)
         away = classes.keys() - {*candidate.finishers, *found.outside}
-        worn = {site: (max(0, each.rows - lost[site]), each.classes) for site, each in met.items() if site in away}
         evenly = sums.is_balanced(self._context.plan.training.metric)
-        at_risk = forgettable(classes, away, evenly=evenly, judged=tally, worn=worn)
+        at_risk = forgettable(classes, away, evenly=evenly, judged=tally)
         return sums.covers(unseen / total, apart / total, at_risk)
 
     def _missed(self, candidate: Candidate | None) -> str | None:
@@ -257,6 +256,10 @@ def _counted(found: Assessment) -> Assessment:
     if _withheld(found).stands_in:
         return replace(found, weight=found.weight + found.stand_ins)
     return replace(found, declined=found.declined + found.stand_ins)
+
+
+def _tally(found: Assessment) -> Tally | None:
+    return average.tally if (average := _withheld(found).average) else None
 
 
 def _withheld(found: Assessment) -> Withheld:

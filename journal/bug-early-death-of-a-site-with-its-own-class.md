@@ -1,0 +1,17 @@
+# A site with classes of its own died early, and the seal shipped a loss
+
+**Found by** an independent test of the core, on real nodes.
+
+**How it showed.** One site of five alone had two of six classes, and died at a quarter of the training. The average scored 81.0 and the final model 60.1, with a reported gain.
+
+**Cause.** An excluded site counted with the square of its share of the training, since later steps were taken to wear its part away. They do not wear away a class that the others lack, because the loss is adjusted for each site's classes.
+
+**Fix.** Gossip now [carries a site's classes](bug-few-absent-sites-with-their-own-class.md). Its rows of a class count in full, however early it left, if it has over nine times the others' rows of that class. For a site that outweighs them all, that ratio grows with its weight.
+The manifest hands the same weight on. The case now keeps its average of 80.8, and says why.
+Counting every early leaver in full was not built: a site with ordinary classes would then cost a small fleet its gain. That case still seals, at 85.9 over 84.9.
+
+**Cost.** A small fleet keeps its average, unless the gain is large, even if such a site left too early to have taught its class.
+
+**What remains.** Knowledge that is no class or flag still counts by the square.
+
+**Tests.** `test_the_class_of_an_excluded_site_is_guarded` and `test_a_class_is_a_sites_own_if_the_others_all_but_lack_it`.
