@@ -66,6 +66,7 @@ class Proposer:
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
         self._unheard: set[int] = set()  # cells that have once left a request for scores unanswered
+        self._idle_s = 0.0  # spent on sites that are away, over all candidates and with the calls' timeouts
         self.awaited: str | None = None
         self.whole_cells: set[int] = set()  # whose members have all given their last answer
 
@@ -109,6 +110,7 @@ class Proposer:
         lasts = {each.candidates[0]: each for each in reversed(outcomes) if each.candidates}
         rivals = sorted(lasts, key=lambda candidate: -candidate.passes)[:RIVALS]
         outcome = outcomes[0] if outcomes else Outcome(cut_short=FORGOTTEN)
+        self._idle_s = 0.0
         trouble: str | None = None
         lost: Assessment | None = None
         for candidates in (rivals, *([earlier] for earlier in outcome.candidates[1:])):
@@ -163,13 +165,15 @@ class Proposer:
                 if not found.pending or now() >= last_at or (last_at < math.inf and not has_moved):
                     return found
                 last_at = min(last_at, now() + max(now() - first_at, 2 * self._schedule.handover_s))  # for stragglers
-            if is_held and not (has_moved or found.pending):  # a relay's own links may be why scores are missing
-                shift = (shift + 1) % RELAYS_TRIED
+            if is_idle := is_held and not (has_moved or found.pending):
+                shift = (shift + 1) % RELAYS_TRIED  # a relay's own links may be why scores are missing
+                self._idle_s += max(hold_s, now() - began)
             may_come = found.pending > 0 or not self._is_most(found.weight + found.declined)
-            limit_s = self._limit_s(is_patient=is_held and may_come and not self._is_hurried(found.pending))
+            is_hurried = self._is_hurried(found.pending)
+            limit_s = self._limit_s(is_patient=is_held and may_come and not is_hurried)
             if has_moved:
                 stalled_s, before = 0.0, found
-            elif stalled_s >= limit_s:
+            elif stalled_s >= limit_s or (is_hurried and is_idle and self._idle_s >= limit_s):
                 return found if is_held else None
             else:  # relays remember answers, so only this shows that a quorum is still there
                 await self._survey(hold_s)
