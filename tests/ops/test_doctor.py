@@ -3,6 +3,8 @@ import errno
 import os
 import shutil
 import socket
+import subprocess
+import sys
 import time
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
@@ -179,3 +181,15 @@ def test_doctor_leaves_the_port_to_a_node_that_is_starting(project):
     project.provision()
     with kept_for_node(project.site("north"), pytest.fail):
         assert "not checked  this site's node is starting" in skerry("doctor", project.site("north"), "--wait", "0 s")
+
+
+def test_the_starter_project_is_provisioned_without_a_warning(project):
+    command = [sys.executable, "-m", "skerry", "provision", project.fleet, "--out", project.out]
+    assert subprocess.run(command, capture_output=True, text=True, check=True).stderr == ""
+
+
+def test_an_overdue_run_is_not_given_up_for_a_wrong_clock(project, monkeypatch):
+    project.provision()
+    overdue_s = time.time() + 30 * 86400
+    monkeypatch.setattr(time, "time", lambda: overdue_s)
+    assert "An overdue run goes on" in failures(project.site("north"))["clock"]

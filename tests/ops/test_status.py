@@ -27,7 +27,7 @@ def test_a_killed_node_is_not_shown_as_running(project):
     write_snapshot(project.bundle("north").status_path, snapshot("north", waiting=(STALLED,), elapsed_s=150.0))
     output = skerry("status", project.site("north"))
     assert "not running" in output and "OVERDUE by 60 s" in output
-    assert "for the contribution of [red]west; cannot reach [red]west, south" in output
+    assert "for the contribution of [red]west; held up by [red]west, south" in output
     assert project.status("north")["running"] is False
 
 
@@ -42,7 +42,7 @@ def test_the_observer_sums_up_the_fleet(project, monkeypatch):
     lines = [" ".join(line.split()) for line in skerry("status", project.observer).splitlines()]
     assert {
         "Run first-run: 3 of 4 sites answered",
-        "Waiting for the contribution of [red]west; cannot reach [red]west, south (at north, east)",
+        "Waiting for the contribution of [red]west; held up by [red]west, south (at north, east)",
         "Excluded south: it was silent",
         "Problem east: drifting apart",
         "Problem north: its clock is -7200 s off its cell's",

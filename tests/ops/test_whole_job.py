@@ -132,7 +132,7 @@ def test_a_stuck_merge_names_the_missing_sites_and_is_salvaged(project):
         project.stop(name)
 
     wait_until(lambda: project.status("north")["overdue"] and project.status("north")["waiting"], "the deadline")
-    assert "cannot reach south, west" in skerry("status", project.site("north"))
+    assert "held up by south, west" in skerry("status", project.site("north"))
     fleet = skerry_json("status", project.observer)
     assert fleet["overdue"] and fleet["unreachable"].keys() == {"south", "west"}
     assert fleet["waiting"][0]["sites"] == ["south", "west"]

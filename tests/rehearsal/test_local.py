@@ -191,6 +191,7 @@ def test_a_model_that_learns_nothing_keeps_the_promises_and_fails_verify(tmp_pat
     done = skerry("verify", run.out)
     assert done.returncode == 1 and "no better than a constant" in " ".join(done.stdout.split())
     assert skerry("verify", run.out, "--promises").returncode == 0
+    assert "a model of no use" in skerry("report", run.out).stdout
 
 
 def test_what_a_loop_starts_in_a_session_of_its_own_does_not_outlive_the_rehearsal(tmp_path):

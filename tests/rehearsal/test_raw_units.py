@@ -115,3 +115,27 @@ def test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_trained(tmp_path
     assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
     assert not failed(run.out) and run.summary["withheld"]["final"] > 95
     assert "feature 2 has a far code" in (run.out / "sites/site-0/status.json").read_text()
+
+
+STUCK_SENSOR = """
+sound = site_data
+
+def site_data(site):
+    x, y = sound(site)
+    if site.index in {}:
+        x[:, 2] = 0
+    return x, y
+
+del heldout
+"""
+
+
+@pytest.mark.parametrize(("stuck", "excluded"), [([3], ["site-3"]), (range(9), [])])
+def test_a_sensor_that_reads_zero_since_last_month_stops_no_node(tmp_path, stuck, excluded):
+    (task := tmp_path / "task.py").write_text(TASK)
+    (second := tmp_path / "second").mkdir()
+    parent = next(Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256}).out.glob("sites/*/final.*"))
+    task.write_text(TASK + STUCK_SENSOR.format(stuck))
+    child = Rehearsal(second, run={"task": str(task)}, training={"steps": 256, "init_from": str(parent)})
+    manifest = read_manifest(child.out / "sites/site-3/final.safetensors")
+    assert [entry.site for entry in manifest.excluded] == excluded and not failed(child.out)

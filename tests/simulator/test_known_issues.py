@@ -70,6 +70,27 @@ def test_a_finished_site_whose_disk_is_rolled_back_does_not_spend_its_prepaid_by
         assert fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].budget_bytes
 
 
+ALONE = pytest.param(4, marks=known("bytes that no quorum has recorded could pass the cap after a lost disk"))
+
+
+@pytest.mark.parametrize("server", [0, ALONE])
+def test_a_site_that_finished_without_a_quorum_serves_a_latecomer(server):
+    with simulate(Setting(6, linger_s=10 * DAY_S, passes=None).plan(), seed=1) as fleet:
+        trouble = Trouble(fleet)
+        fleet.run_for(10)
+        start_late, start_later = trouble.crash(4), trouble.crash(5)
+        run_to(fleet, "prepaid", site=0)
+        fleet.run_for(60)
+        for site in range(1, 4):
+            trouble.crash(site)
+        start_late()
+        run_to(fleet, "finished", site=4)
+        trouble.crash(4 - server)
+        start_later()
+        fleet.run_for(DAY_S)
+        assert status(fleet, 5).model_digest
+
+
 @known("while no member of its cell hears it, only a site's own disk counts its calls", Broken)
 def test_a_site_that_keeps_restarting_while_cut_off_and_is_then_wiped_forgets_no_more_than_the_margin():
     with story(7, **SMALL) as (fleet, trouble):

@@ -19,7 +19,7 @@ from skerry.storage.files import write_atomically
 def command(folder: Path, out: Path | None, as_json: bool) -> None:
     """Write one self-contained HTML page about the folder that `local` or `fetch` wrote.
 
-    The page is written whatever the verdict. Exits with 1 if a promise is broken.
+    The page is written whatever the verdict. Exits with 1 if a promise is broken, or the model is of no use.
     """
     run = read_run(folder)
     path = out or folder / "report.html"
@@ -27,5 +27,6 @@ def command(folder: Path, out: Path | None, as_json: bool) -> None:
     if as_json:
         print_json({"report": path, "ok": run.verdict.ok})
     else:
-        click.echo(f"Wrote {path}{'' if run.verdict.ok else ', which shows a broken promise'}.")
+        flaw = "a model of no use" if run.verdict.promises_ok else "a broken promise"
+        click.echo(f"Wrote {path}{'' if run.verdict.ok else f', which shows {flaw}'}.")
     sys.exit(0 if run.verdict.ok else 1)

@@ -190,7 +190,7 @@ def _timeline(plan: Plan, elapsed_s: float, overdue: bool) -> str:
 
 
 def _describe(need: Need) -> str:
-    return f"for {need.what}" + (f"; cannot reach {list_names(need.sites, None)}" if need.sites else "")
+    return f"for {need.what}" + (f"; held up by {list_names(need.sites, None)}" if need.sites else "")
 
 
 def _words(state: str) -> str:

@@ -53,6 +53,7 @@ class Label(Struct, frozen=True, kw_only=True):
     behind: bool  # the site had not yet caught up with its peers' model
     correction: Correction | None = None  # which the weights include
     refused: str | None = None  # why the weights must not be shared: the site's readings are far from the fleet's
+    doubted: str | None = None  # why they must not be shared yet, which a meeting with a peer may still change
     peers: dict[int, Meeting] = {}
     age: float | None = None  # the share of the planned training that has gone into the weights
     met: dict[

@@ -68,6 +68,8 @@ class FolderLearner:
             raise NothingToContribute(label.refused)
         if label.behind:
             raise NothingToContribute("it started late or lost its disk, and had not caught up at the cutoff")
+        if label.doubted:
+            raise NothingToContribute(label.doubted)
         return self._trained(checkpoint)
 
     async def checkpoint(self, steps: int) -> Trained | None:

@@ -46,7 +46,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.site }} needs {{ $labels.peer }}, and cannot reach it."
+          summary: "{{ $labels.site }} is held up by {{ $labels.peer }}."
 
       - alert: SkerryExcluded
         expr: skerry_outcome{state="excluded"} == 1

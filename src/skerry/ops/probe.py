@@ -186,8 +186,8 @@ def _check_clock(bundle: Bundle, ahead_s: list[float]) -> Finding:
             "clock", "failed", f"it says {format_time(now_s)}, but the bundle was written at {written}; set it"
         )
     if now_s > bundle.plan.start_unix_s + bundle.plan.duration_s:
-        detail = f"it says {format_time(now_s)}, after the run's deadline; set it, or provision a new run"
-        return Finding("clock", "failed", detail)
+        remedy = "set it if that is wrong. An overdue run goes on once its nodes are started"
+        return Finding("clock", "failed", f"it says {format_time(now_s)}, after the run's deadline; {remedy}")
     return Finding("clock", "not checked", f"it says {format_time(now_s)}, and no peer answered to compare it with")
 
 

@@ -26,7 +26,7 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.statistics.scales import LEAST_BATCHES
+from skerry.learning.statistics.scales import LEAST_BATCHES, MEND_SHARE
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
@@ -223,6 +223,9 @@ class Run(Recording):
         elif not self._frozen:
             while self._elapsed_s() < 0:
                 self._inbox.listen(-self._elapsed_s())
+            if self._trainee.mixer.scales.refusal and self._clock_progress() < MEND_SHARE:  # its data may be mended
+                self._link.emit("started_over", from_steps=self.steps)
+                self._trainee.start_over()
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
 

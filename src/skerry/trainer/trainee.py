@@ -19,11 +19,13 @@ from skerry.formats.traces import Meeting
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.panel import Profile
+from skerry.learning.statistics.scales import UNJUDGED
 from skerry.planning.compute import site_updates
 from skerry.planning.gossip import partner
 from skerry.tasks.conversion import column_name, scalers_of, screen_of
 from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.scaling.screen import Screen
 from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
 from skerry.trainer.class_counter import ClassCounter
@@ -143,6 +145,7 @@ class Trainee:
             progress=clock_progress,
             age=mixer.age,
             peers=dict(self._peers),
+            doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
         rest = {
@@ -227,6 +230,11 @@ class Trainee:
                 _restore(item, extra[name])
         for optimizer, values in settings.items():
             _apply(values, optimizer)
+
+    def start_over(self) -> None:
+        """Forgets the weights, and all that it knows of its readings, as if its disk were empty."""
+        screen_of(self.model).load_state_dict(Screen().state_dict())
+        self.roll_back(None)
 
     def _reset(self) -> None:
         load_state(self.model, self._initial())

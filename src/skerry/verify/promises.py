@@ -214,8 +214,9 @@ def _resumption_problems(site: SiteRecord, wiped_unix_s: Sequence[float]) -> Ite
     """A checkpoint is logged once it is durable, so a site may resume from a newer one, but never from an older."""
     wipes: list[record.Event] = [{"event": "wiped", "time": time} for time in wiped_unix_s]
     durable_steps, owes_resumption = 0, False
-    for event in sorted([*site.named("started", "checkpoint", "resumed"), *wipes], key=lambda event: event["time"]):
-        if event["event"] == "wiped":
+    events = site.named("started", "checkpoint", "resumed", "started_over")
+    for event in sorted([*events, *wipes], key=lambda event: event["time"]):
+        if event["event"] in ("wiped", "started_over"):
             durable_steps = 0
         elif event["event"] == "started":
             owes_resumption = durable_steps > 0

@@ -80,6 +80,12 @@ class FleetScales:
     def has_raw_readings(self) -> bool:
         return not all(is_identity(moments.scales()) for moments in self._moments().values())
 
+    @property
+    def is_unjudged(self) -> bool:
+        """Whether it has trained on raw readings, and has yet to compare them with another site's."""
+        is_alone = self._panel.profiles == [self.own] if self.own.batches else self._batches > 0
+        return is_alone and self._gossip.rounds >= AMPLE_ROUNDS and self.has_raw_readings and not self.own.kept
+
     def notes(self) -> list[str]:
         """They reach the observer, so they quote no code."""
         found = self._screen.columns.items()
@@ -110,8 +116,7 @@ class FleetScales:
         if self._batches and not self.own.batches:
             self._sum_up(self._progress)
         self._measure(False)
-        is_alone = self._panel.profiles == [self.own] and self._gossip.rounds >= AMPLE_ROUNDS
-        if is_alone and self.has_raw_readings and not self.own.kept:
+        if self.is_unjudged:
             self.refusal = UNJUDGED
 
     def offer(self) -> bytes:

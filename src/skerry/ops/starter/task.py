@@ -15,7 +15,7 @@ def build_model() -> nn.Module:
 def site_data(site: SiteInfo) -> tuple[Tensor, Tensor]:
     """One site's training rows: (features, labels), or a torch Dataset.
 
-    `site.data` is the site's cell in the `data` column of sites.csv, such as a path for `skerry.read_rows`.
+    `site.data` is the site's cell in the `data` column of sites.csv, such as the path of its files.
     """
     class_mix = torch.ones(CLASSES)
     class_mix[site.index % CLASSES] = 10  # each site mostly sees one class

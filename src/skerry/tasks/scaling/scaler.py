@@ -72,6 +72,8 @@ class Scaler:
             given = np.array(self.scaling.given)
             is_wider = np.hypot(scales[0] - given[0], scales[1]) > STALE_WIDER * given[1]
             is_stale = (moments.spread > 0) & (is_wider | (STALE_NARROWER * scales[1] < given[1]))
+            is_stuck = (moments.mass > 0) & (moments.spread == 0)
+            is_stale |= is_stuck & (np.abs(moments.mean - given[0]) > STALE_WIDER * given[1])
             scales = np.where(is_stale, scales, given)
         if not self.scaling.fixed:
             self.values.copy_(torch.from_numpy(scales))

@@ -1,0 +1,11 @@
+# A sensor that had died since last month stopped its site's node
+
+**Found by** an independent test of the operator's tools, on 105ad6b. With `init_from`, a column that now read a constant 0 made the node exit with 2, with a remedy that was refused.
+
+**Cause.** A parent's scales were replaced only in columns that vary. So the first layer got -180 in every row, and the trial of standardising failed.
+
+**Fix.** A constant column that is far from the parent's is stale too, by the same measure. One such site is now excluded by name and gets the model. If all have it, the run goes on.
+
+**Cost.** None measured.
+
+**Test.** `test_a_sensor_that_reads_zero_since_last_month_stops_no_node`.

@@ -1,0 +1,84 @@
+"""A restart neither lets in readings that nobody has judged, nor keeps out those that have been mended."""
+
+import asyncio
+
+import pytest
+import torch
+
+from skerry.daemon.checkpoints import Checkpoints
+from skerry.merge.learner import NothingToContribute
+from skerry.tasks.conversion import screened
+from skerry.trainer.initial import build_model, initial_weights, site_task
+from skerry.trainer.trainee import Trainee
+from tests.daemon.test_own_disk import learner_of
+from tests.ops.projects import SITES, skerry, skerry_json
+from tests.rehearsal.test_raw_units import TASK
+from tests.trainer.sites import wait_until
+
+WATTS_UNTIL_MENDED = """
+def site_data(site):
+    import os
+    x, y = rows(site.index, 0)
+    x[:, 0] *= 1000 if site.name == "north" and not os.path.exists({marker!r}) else 1
+    return x, y
+"""
+
+
+@pytest.fixture
+def run(project):
+    """Of an hour, in which north logs watts."""
+    (project.folder / "task.py").write_text(TASK + WATTS_UNTIL_MENDED.format(marker=str(project.folder / "mended")))
+    project.set(start="in 1 s", duration="1 h")
+    project.add("training", "steps = 200_000")
+    project.add("training", 'checkpoint_every = "1 s"')
+    project.add("merge", 'grace = "1 min"')
+    project.provision()
+    return project
+
+
+def last_label(project, name):
+    checkpoint = Checkpoints.of(project.bundle(name)).last(weights_only=True, gives_up=True)
+    return checkpoint and checkpoint.label
+
+
+def excluded_at_the_finish(project):
+    skerry("finish", project.observer, "--quick")
+    manifest = skerry_json("fetch", project.observer, "--out", project.folder / "result", "--wait")["manifest"]
+    return {entry["site"]: entry["reason"] for entry in manifest["excluded"]}
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart(run, is_mended):
+    for name in SITES:
+        run.start(name)
+    wait_until(lambda: (label := last_label(run, "north")) and label.refused, "the refusal")
+    run.stop("north")
+    if is_mended:
+        (run.folder / "mended").touch()
+    run.start("north")
+    run.await_event("north", "started_over")
+
+    def is_judged():
+        label = last_label(run, "north")
+        is_new = run.events("north", "checkpoint")[-1]["time"] > run.events("north", "started_over")[0]["time"]
+        return is_new and label.steps and not label.doubted and (label.refused or not label.behind)
+
+    wait_until(is_judged, "a new verdict")
+    assert list(excluded_at_the_finish(run)) == ([] if is_mended else ["north"])
+
+
+@pytest.mark.parametrize("steps", [8, 40])
+def test_no_checkpoint_contributes_raw_readings_that_nobody_has_judged(run, steps):
+    """A trainer that is restarted while it is cut off writes none at the cutoff."""
+    bundle = run.bundle("north")
+    bundle.state_dir.mkdir()
+    model = build_model(bundle, site_task(bundle))
+    trainee = Trainee(bundle.plan, model, torch.optim.SGD(model.parameters()), 400, {}, lambda: initial_weights(bundle))
+    trainee.size.rows = None  # as for a task, whose rows have been counted
+    trainee.mixer.resume(0.0)
+    for trainee.steps in range(1, steps + 1):
+        model(screened(model, (1e6 + 1e5 * torch.randn(32, 3), torch.randn(32, 1)))[0])
+        trainee.mixer.after_step(trainee.steps / 1000)
+    Checkpoints.of(bundle).write(trainee.capture(steps / 1000))
+    with pytest.raises(NothingToContribute, match="never compared"):
+        asyncio.run(learner_of(bundle).freeze())
