@@ -7,5 +7,6 @@ with three quarters of its budget left.
 
 **Why it stays.** It could serve on the word of its own disk. If that disk were then lost, its cell would offer it the same bytes again, and each such loss would pass the cap by up to two
 downloads. Setting those aside at every site would take most of a budget of five models. No code was tried. Starting a site that finished on time, or most of the cell, serves the latecomer.
+For the same reason a site that finished on time serves only what it has prepaid: in the simulator that was one download, and not two.
 
 **Test.** `test_a_site_that_finished_without_a_quorum_serves_a_latecomer`, which is expected to fail. It passes with a server that finished on time.

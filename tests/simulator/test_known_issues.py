@@ -73,7 +73,7 @@ def test_a_finished_site_whose_disk_is_rolled_back_does_not_spend_its_prepaid_by
 ALONE = pytest.param(4, marks=known("bytes that no quorum has recorded could pass the cap after a lost disk"))
 
 
-@pytest.mark.parametrize("server", [0, ALONE])
+@pytest.mark.parametrize("server", [1, ALONE])
 def test_a_site_that_finished_without_a_quorum_serves_a_latecomer(server):
     with simulate(Setting(6, linger_s=10 * DAY_S, passes=None).plan(), seed=1) as fleet:
         trouble = Trouble(fleet)
@@ -85,7 +85,9 @@ def test_a_site_that_finished_without_a_quorum_serves_a_latecomer(server):
             trouble.crash(site)
         start_late()
         run_to(fleet, "finished", site=4)
-        trouble.crash(4 - server)
+        for site in (0, 4):
+            trouble.crash(site)
+        fleet.start(fleet.machines[server])
         start_later()
         fleet.run_for(DAY_S)
         assert status(fleet, 5).model_digest
