@@ -183,6 +183,32 @@ Seed 7301, with nine scenarios at a time on 14 cores of a busy machine. Of the 3
 `death-after-saved` and `damaged-disks` had no seal after 240 s. The latter also matched the full disk's contribution to no checkpoint, but that disk is copied only when the scenario ends well.
 No scenario was changed or run again, and no fix has been tried but [this one](bug-a-lost-cell-costs-the-gain.md).
 
+### Those eleven, traced
+
+All on seed 7301, three at a time on seven busy cores. No scenario's limits, timing or workload changed. Times are from the run's start.
+A *long* run is a scratch copy of the rig that waits 900 s, to see how a story ends. It counts as no pass.
+
+| Scenario | At 105ad6b | Cause | Afterwards |
+| --- | --- | --- | --- |
+| `damaged-disks` | No seal | [A full disk was awaited like a trainer](bug-full-disk-holds-up-the-seal.md) | **Fixed.** Passed in both runs, and kept its average |
+| `intruders` | Not run again | The check was stale. `be9251c`, before ea43cdd, gave the greeting its list of replaced machines, which takes one byte when empty | **Passes** with the check below |
+| `killed-in-training` | 72.2 over 74.2 | [Chance, on 74 rows](bug-few-rows-favour-a-loss.md) | Open |
+| `death-after-saved` | Passed, with one of the dead excluded | The victims depend on which site is saved first. With 50.6% of the weight dead, the seal waits its promised ten minutes, since their return would change the verdict | Failed in that way. The simulator ends such a story after about 830 s |
+| `turn-rivals` | No seal | The closing began only at 298 s. Two hand-overs could not cross the cut, and each waited 50 to 95 s. The seal itself takes under a second | Long: 94.5 from 88.5, at 262 s after the fault. ea43cdd took the same course in 230 s, and passed |
+| `handover-lost` | Kept its average at 317 s | [The guard](bug-a-lost-cell-costs-the-gain.md): the lost cell has 49.6% of the weight. The seal waits 115 s, for two candidates | Open |
+| `turn-cut-off` | No seal | The same. The cut heals only after the others have finished | Long: kept its average at 318 s, and the dark cell learned that |
+| `cell-lost` | No seal | The same, with a third of the weight | Long: kept its average at 319 s |
+| `align-latecomer` | Kept its average | The guard. The absent site has 15% of the weight and most rows of one class, and returns only after the seal | Open. The same at ea43cdd |
+| `align-trainers` | Kept its average | The guard. One hung and one frozen trainer have 21% of the weight, and are still so at the seal | Open. The same at ea43cdd |
+| `seal-weight-away` | 90.2, against its twin's 93.7 | The absent return in the seal, are waited for, and score. [They missed the passes](bug-passes-without-much-of-the-weight.md) | Open |
+
+None of these was a hang, and in none had the guard a score within reach that it left unused. The waits that remain can all change the verdict, so only a full disk's was shortened.
+A bound from the plan's times alone would be about 30 s here, which is less than a reboot takes.
+Stories next to these showed [a true hang](bug-a-poor-relay-stops-the-seal.md) and [scores that were within reach](bug-broken-links-hide-a-cells-scores.md). Both are fixed.
+With the fixes, `calm-cell`, `seal-full-disks`, `seal-proposers`, `seal-trainers`, `seal-forgotten` and `finish-in-turn` passed too.
+
+One check changed: `GREETING_BYTES` is 40 for 39. As before, that is exactly one greeting, and any further frame takes at least 7 bytes. `tests/audit/test_greeting.py` now holds the two equal.
+
 ## Findings
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a
