@@ -123,3 +123,13 @@ def test_buffers_teachers_and_what_lies_outside_the_core_are_fetched_too():
     fetch(wiped, peer)
     for (name, ours), theirs in zip(wiped.model.state_dict().items(), peer.model.state_dict().values(), strict=True):
         assert (ours - theirs).float().norm() <= 0.05 * theirs.float().norm(), name
+
+
+def test_a_fleet_that_was_down_does_not_take_the_model_of_a_site_that_went_on_alone():
+    gossip, (survivor, peer) = veterans(share=0.55)
+    for site in (survivor, peer):
+        site.mixer.resume(0.55, 0.0)  # both began on time
+    train(survivor, 0.55, 0.98)
+    peer.mixer.resume(0.98)
+    exchange(peer.mixer, survivor.mixer, int(0.98 * gossip.rounds))
+    assert not peer.mixer.behind and not survivor.mixer.behind

@@ -152,3 +152,16 @@ def test_restored_copies_do_not_count_as_runs_and_go_with_their_own(run, tmp_pat
     work(run("mar", -1))
     assert (folder / "earlier/jan/final.safetensors").exists()
     assert [path.parent.name for path in folder.glob("earlier/*/state")] == ["feb"]
+
+
+def test_bundles_in_which_a_trial_has_run_are_not_sent_to_real_sites(project):
+    project.provision()
+    with project.bundle("north").occupy():
+        pass
+    roster = project.folder / "sites.csv"
+    roster.write_text(roster.read_text().replace("127.0.0.1", "192.0.2.1"))
+    project.set(name="real")
+    assert "would overwrite the state at 192.0.2.1" in " ".join(project.provision(status=2).split())
+    assert project.bundle("north").plan.name != "real"
+    project.out.rename(project.folder / "trial")
+    project.provision()

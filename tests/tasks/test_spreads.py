@@ -77,3 +77,9 @@ def test_the_seal_sees_a_small_target_beside_a_large_one(slope, improves, is_res
     gradients = TaskGradients(load_task("skerry.tasks.tiny"), model, Rows(*batch), site)
     withheld = Judging(site, 4000, TrainingPlan(1, 32, 1.0, least_rows=16), model, states).by_task(gradients)
     assert withheld.improves == improves and (withheld.gain > 0.05 if improves else withheld.gain < -0.05)
+
+
+def test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient():
+    model, batch = measured(10_000, loss := LOSSES["squared"])
+    training, evaluating = (torch.autograd.grad(loss(model.train(mode), batch), model.weight) for mode in (True, False))
+    torch.testing.assert_close(evaluating, training)

@@ -369,3 +369,13 @@ def test_the_adjusted_loss_of_one_forgotten_class_does_not_outvote_a_far_higher_
     average, wanted = Scored(0.58, Tally("classes", [[42] * 8, [100] * 8])), Tally("classes", [[1] * 8] * 2)
     sums = {"final": final, "average": average, "wanted": wanted, "lead": Paired(-0.1, 1.0)}
     assert Withheld(weight=rows, sites=7, rows=rows, squared_weights=rows, **sums).improves is ships
+
+
+def test_rare_rows_that_every_model_misses_count_in_the_score(judge):
+    """The turbine stands still in one row of 70, in any wind."""
+    torch.manual_seed(0)
+    sites = [Rows(wind := torch.rand(20_000, 1), 10 * wind + 0.01 * torch.randn(20_000, 1)) for _ in range(4)]
+    for site in sites:
+        site.labels[::70] = 0
+    pooled = pool(judge(sites, linear([[9.9]]), linear([[10]])))
+    assert pooled.improves and 90 < pooled.scores(None, NAMES).final < 97

@@ -72,3 +72,25 @@ def test_only_a_site_with_an_earlier_run_can_have_trained_its_parent(tmp_path, m
     assert scores_parent(bundle)
     withheld_rows(TensorDataset(log_of(12_000, 40, 8)[0]), site=0, sites=4, seed=0, recall=recall_of(bundle))
     assert scores_parent(bundle) != has_run_before  # it trained on the twins of the rows that judge
+
+
+def test_a_run_without_a_parent_hands_on_which_rows_have_trained(tmp_path, monkeypatch):
+    """It may be called off, and the next may start from the run before it."""
+    bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
+
+    def judged(rows):
+        drawn = withheld_rows(TensorDataset(rows), site=0, sites=4, seed=0, recall=recall_of(bundle))
+        return set(rows[drawn.judging, 0].tolist())
+
+    def make_way(name):
+        shutil.rmtree(bundle.path / "earlier", ignore_errors=True)
+        (bundle.path / "earlier" / name).mkdir(parents=True)
+        bundle.state_dir.rename(bundle.path / "earlier" / name / "state")
+        bundle.state_dir.mkdir()
+
+    trained = set(ROWS[0][20:, 0].tolist()) - judged(ROWS[0][20:])
+    make_way("january")
+    judged(ROWS[0])
+    make_way("called off")
+    bundle.plan = msgspec.structs.replace(bundle.plan, parent="january")
+    assert (now := judged(ROWS[0])) and not now & trained

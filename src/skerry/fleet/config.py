@@ -206,7 +206,7 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
             raise BadInput(f"{path}: overlay: it gives each site an address, so take that column out of the roster")
         overhead_bytes, states_overhead = max(link.packet_overhead_bytes, overlay.packet_overhead_bytes), True
         link = link.model_copy(update={"packet_overhead_bytes": overhead_bytes})
-    elif not states_overhead and any(row.address and not _is_loopback(row.address[0]) for row in listed):
+    elif not states_overhead and any(row.address and not is_loopback(row.address[0]) for row in listed):
         link = link.model_copy(update={"packet_overhead_bytes": VPN_OVERHEAD_BYTES})
     metrics = file.metrics.listen
     return Fleet(
@@ -220,7 +220,7 @@ def with_budget(fleet: Fleet, budget: units.Budget) -> Fleet:
     return replace(fleet, run=fleet.run.model_copy(update={"budget": budget}), sites=sites)
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

@@ -26,11 +26,11 @@ from skerry.fleet.bundle import (
     StuckPlace,
     file_digest,
 )
-from skerry.fleet.config import Fleet
+from skerry.fleet.config import Fleet, is_loopback
 from skerry.fleet.overlay import OverlayTable
 from skerry.fleet.roster import Address, Site
 from skerry.fleet.schema import site_index
-from skerry.fleet.state_owner import STATE_DIR, StateOwner, check_owner
+from skerry.fleet.state_owner import STATE_DIR, StateOwner, check_owner, read_owners
 from skerry.fleet.task_folder import content_digest, unlisted
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import MANIFEST_VERSION
@@ -253,6 +253,12 @@ class _Bundles:
         digest = self.plan.digest
         for site in self.plan.sites:
             check_owner(site_folder(self.out, site.name), StateOwner(self.plan.name, digest, site.name))
+        for site, (host, _) in zip(self.plan.sites, self.addresses, strict=True):
+            if not is_loopback(host) and _has_run_here(folder := site_folder(self.out, site.name), site.name):
+                raise BadInput(
+                    f"--out: a trial on this machine has left its state in {folder}, and each copy of that bundle "
+                    f"would overwrite the state at {host}. Move {self.out} away, or choose another --out"
+                )
 
     def issue(self, authority: Authority) -> None:
         authority.issue(OBSERVER_NAME, observer_folder(self.out) / IDENTITY_DIR)
@@ -292,6 +298,14 @@ class _Bundles:
             for name, content in (files | {SETTINGS_FILE: msgspec.json.encode(settings)}).items():
                 (folder / name).parent.mkdir(parents=True, exist_ok=True)
                 (folder / name).write_bytes(content)
+
+
+def _has_run_here(folder: Path, site: str) -> bool:
+    with suppress(BadInput):
+        if read_owners(folder, site):
+            bundle = Bundle.open(folder)
+            return is_loopback(bundle.addresses[bundle.index][0])
+    return False
 
 
 def _write_overlay(fleet: Fleet, table: OverlayTable, authority: Authority, out: Path) -> None:

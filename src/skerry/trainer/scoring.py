@@ -49,15 +49,11 @@ def site_info(bundle: Bundle) -> SiteInfo:
 
 
 def recall_of(bundle: Bundle) -> Recall:
-    """A run that starts from another's weights goes on from the last record. So it is stamped with the site alone."""
+    """Each run goes on from the last record, since the next may start from any before it. So its stamp is the site."""
     folder, goes_on = StateFolder(bundle.state_dir), bool(bundle.plan.parent or bundle.settings.salvages)
     earlier: list[Path] = []
     with suppress(OSError):
-        runs = (
-            bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.rows.name}")
-            if bundle.settings.parent or goes_on
-            else ()
-        )
+        runs = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.rows.name}")
         earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
     has_trained = (goes_on and (bundle.path / EARLIER_DIR).exists()) or any(folder.checkpoints.glob("*.safetensors"))
     return Recall(Record(folder.rows, bundle.name), [Record(path, bundle.name) for path in earlier], has_trained)

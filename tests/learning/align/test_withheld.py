@@ -105,6 +105,15 @@ def test_all_copies_of_a_repeated_row_train_or_none_does():
     assert len(judging) == 240 and len(set(judging)) == 80 and len(trained) == 1840
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like rare rows that were repeated on purpose")
+def test_every_alarm_pattern_that_recurs_trains():
+    torch.manual_seed(0)
+    patterns = torch.randint(150, (5000,))
+    data = TensorDataset((torch.rand(150, 32) < 0.2).float()[patterns])
+    untrained = withheld_rows(data, site=0, sites=4, seed=0).untrained
+    assert len(set(patterns[np.setdiff1d(np.arange(5000), untrained)].tolist())) == 150
+
+
 def test_small_sites_withhold_their_share_by_chance():
     counts = [len(withheld_rows(range(5), site=site, sites=1000, seed=1).steering) for site in range(1000)]
     assert max(counts) == 1

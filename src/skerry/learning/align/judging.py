@@ -124,16 +124,16 @@ class Judging:
         losses = {name: each[0] for name, each in tried.items()}
         guesses = {name: [g._replace(targets=with_gaps(g.targets)) for g in each[2]] for name, each in tried.items()}
         count, has_loss = round(sum(map(rows_in, batches)) / gradients.repeats), math.isfinite(losses["average"])
-        tallies, errors = dict[str, Tally](), dict[str, Tensor]()
+        tallies, errors, shown = dict[str, Tally](), dict[str, Tensor](), dict[str, Tensor]()
         if kind and all(guesses.values()):
-            tallies, errors = _tallies(kind, guesses, self.training.least_rows, gradients)
+            tallies, errors, shown = _tallies(kind, guesses, self.training.least_rows, gradients)
         if not (errors or has_loss):
             return Withheld(rows, 1)
         are_paired = tried["average"][1] and len({len(each[1]) for each in tried.values()}) == 1
         parts = {name: _column(each[1] if are_paired else [each[0]]) for name, each in tried.items()}
         errors, scored, repeats = errors or parts, {}, gradients.repeats if errors else 1.0
         for name, loss in losses.items():
-            tally = tallies[name].times(rows / len(errors[name])) if tallies else None
+            tally = tallies[name].times(rows / len(shown[name])) if tallies else None
             scored[name] = Scored(rows * loss if has_loss else 0.0, tally, _excess(errors, name, rows, repeats))
         # Errors on a site's own mix of classes favour a model that guesses it.
         metric = headline(tallies["final"].scores() if tallies else None, self.training.metric)
@@ -152,7 +152,7 @@ class Judging:
                 SiteError(
                     self.site.index if self.index is None else self.index,
                     count,
-                    *(float(errors[name].mean().nan_to_num(math.inf)) for name in ("final", "average")),
+                    *(float((shown or errors)[name].mean().nan_to_num(math.inf)) for name in ("final", "average")),
                 ),
             ),
             wanted=None if wanted is None else _folded(Tally("classes", [(rows * wanted / wanted.sum()).tolist()] * 2)),
@@ -175,16 +175,22 @@ def _excess(errors: Mapping[str, Tensor], name: str, rows: int, repeats: float =
 
 def _tallies(
     kind: Kind, guesses: Mapping[str, list[Prediction]], least_rows: int, gradients: Gradients
-) -> tuple[dict[str, Tally], dict[str, Tensor]]:
-    """Each model's sums, and its error on each row."""
+) -> tuple[dict[str, Tally], dict[str, Tensor], dict[str, Tensor]]:
+    """Each model's sums, its error on each row that the seal compares, and that on each row in the sums.
+
+    A row that every model misses by far would drown a comparison. It is scored all the same if real targets lie so far
+    apart, as when a turbine stands still in a good wind.
+    """
     errors = {name: torch.cat([_errors(kind, *each[:2]) for each in batches]) for name, batches in guesses.items()}
     least = torch.stack(list(errors.values())).nan_to_num(math.inf, math.inf).amin(0)
     kept = _is_tame(least) if kind == "quantities" else least.isfinite()
     if not kept.any():
-        return {}, {}
-    tallies = {}
+        return {}, {}, {}
+    tallies, shown = {}, kept
+    if kind == "quantities":
+        shown = kept | (least.isfinite() & _misses_within_span(guesses["average"], kept))
     for name, batches in guesses.items():
-        masks = torch.split(kept, [len(each.targets) for each in batches])
+        masks = torch.split(shown, [len(each.targets) for each in batches])
         columns = [slice(None, None, 1 if each.classes else _stride(each.targets)) for each in batches]
         parts = (
             tally_of(kind, each.guesses[mask, some], each.targets[mask, some], each.classes)
@@ -194,7 +200,17 @@ def _tallies(
     distinct = {total for each in guesses["final"] for total in each.targets.nansum(1).tolist()}
     if kind == "quantities" and len(distinct) < least_rows:
         tallies = _blurred(tallies, gradients, least_rows)
-    return tallies, {name: each[kept] for name, each in errors.items()}
+    compared, scored = ({name: each[rows] for name, each in errors.items()} for rows in (kept, shown))
+    return tallies, compared, scored
+
+
+def _misses_within_span(batches: list[Prediction], rows: Tensor) -> Tensor:
+    """Whether each row is missed by no more than the targets of these `rows` span, in every column."""
+    if len({each.targets.shape[1] for each in batches}) > 1:
+        return rows
+    guesses, targets = (torch.cat(part) for part in zip(*(each[:2] for each in batches), strict=True))
+    span = targets[rows].nan_to_num(-math.inf).amax(0) - targets[rows].nan_to_num(math.inf).amin(0)
+    return ~((guesses - targets).abs() > span).any(1)
 
 
 def _errors(kind: Kind, guesses: Tensor, targets: Tensor) -> Tensor:

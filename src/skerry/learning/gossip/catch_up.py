@@ -20,7 +20,7 @@ from skerry.planning.gossip import CATCH_UP_PARTS
 LAG_ROUNDS = 12  # a model that is no more behind than this can be averaged
 USUAL_LAG, MOST_LAG = 1 / 16, 1 / 4  # of the training time, where rounds are many or few
 LONGEST_STEP = 1 / 16  # likewise; a longer one was a pause
-ALONE_WORTH = 0.5  # of the time that a site trains without meeting anybody
+ALONE_WORTH = 0.5  # of the time that a site trains without meeting anybody, until its model is clearly better than none
 ANSWERS = 3  # a site asks its neighbours in passes, so between the first and the last of these it has asked them all
 LEAST_MADE_UP = 0.25  # of the training so far, by a late site that is to contribute a model of its own
 
@@ -65,7 +65,8 @@ class CatchUp:
 
     def after_step(self, progress: float, *, is_alone: bool) -> None:
         gained, self._progress = max(0.0, progress - self._progress), progress
-        self.age += (min(gained, LONGEST_STEP) if self._rounds else gained) * (ALONE_WORTH if is_alone else 1)
+        worth = 1 if not is_alone else 0 if self.lags(0, self.age / 2) else ALONE_WORTH
+        self.age += (min(gained, LONGEST_STEP) if self._rounds else gained) * worth
 
     def compare(self, other_age: float) -> None:
         if self.lags(self.age, other_age):

@@ -197,11 +197,12 @@ class OutputScaler(Scaler):
             self.refresh(scaled.device)
             self._note_autocast(module, scaled.device.type)
         raw = scaled if self._is_identity else scaled * self._spreads.view(shape) + self._means.view(shape)
-        if not (raw.requires_grad and _is_training(module)):
+        if not raw.requires_grad:
             return raw
         if is_compiling:  # where no hook can be registered
             return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
         is_watched = self.trained_batches < WATCHED_BATCHES or (self._has_target and self.measuring)
+        is_watched &= _is_training(module)  # a loop that has validated may go on in eval mode
         if is_watched or not self._is_identity:
             raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
         if not is_watched:
