@@ -18,3 +18,8 @@ swapped. `# wind power` over columns that spaces divide, as `numpy.savetxt` writ
 was refused over four columns. Words are now judged by the order of the names among them, which must stand close together
 (`test_a_list_in_another_order_may_have_more_or_fewer_words_than_names` and the one after it). A title such as `# Wind power time series`
 over four columns that begin with `time` is still refused, by its line.
+
+**A title that begins with the names.** `# Wind Power Temp Logger v2` over `names=["wind", "temp", "power"]` is refused, though 0.5.0 read it
+(`test_a_title_that_begins_with_the_names_in_another_order_is_read`, expected to fail). A try took a comment for a title if two or more words follow its last name and the first of them has a capital.
+That read this file, but also read `# Temp Wind Power Hourly Means`, `# Temp Power Wind Speed Avg` and `# Temp Wind Power Sampled at 1 Hz` with swapped columns.
+The very same title can stand over either order, so no rule is right for both, and a refusal does less harm. It now says how to pass the file without editing it: with names that the title lacks.

@@ -1,6 +1,6 @@
 # Rows without a label could not be indexed
 
-**Found by** a new test of turbines' names.
+**Found by** a new test of turbines' names, and by an independent test of own loops.
 
 **How it showed.** With `label=None`, `rows[0]` and any `DataLoader` over `read_rows` raised "not enough values to unpack".
 

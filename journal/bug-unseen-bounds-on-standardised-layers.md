@@ -18,3 +18,6 @@ is repeated on a shadow of ±1e9. An update, a decay or noise leaves it huge. A 
 
 **Still open.** A bound whose code does not run in that stretch, and that no weight reaches in 31 batches: one behind `if norm > limit`, or before the step.
 The test's case `by_a_loop_that_looks_first` is expected to fail.
+
+**A try that failed.** Refusing a loop in which a test on the shadow comes out otherwise than on the weight caught that case. It also refused all three sound habits that were tried:
+`assert weight.abs().max() < 100`, a warning about a large norm, and Python's `max` of a floor and the weights' size. Only running the branch could tell those apart, and that would change the real weights.

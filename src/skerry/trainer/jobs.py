@@ -28,7 +28,7 @@ from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, recall_of, score_final_model, site_info
 from skerry.trainer.stepper import Stepper
-from skerry.trainer.streams import task_batches
+from skerry.trainer.streams import stream_sample, task_batches
 from skerry.trainer.trial_run import training_device
 
 
@@ -80,6 +80,8 @@ def train(bundle: Bundle, device: str) -> None:
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
+    has_trained = any(StateFolder(bundle.state_dir).checkpoints.glob("*"))
+    unmeasured = [] if has_trained else stream_sample(data, trial_s(plan))
     gradients = TaskGradients(
         task, model, data, site_info(bundle), max(plan.training.batch_size, 64), recall_of(bundle)
     )
@@ -92,6 +94,9 @@ def train(bundle: Bundle, device: str) -> None:
         run.intake.take_task(objective, unscaled=unscaled)
         loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
         for indexes, batch in run.batches(loader):
+            while unmeasured:
+                stepper.measure(unmeasured.pop())
+                run.show_life()
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
                 if metric := headline(scores, plan.training.metric):
