@@ -56,6 +56,26 @@ def test_a_loader_that_runs_dry_is_refused():
         draw(Feed(), iter([torch.zeros(1)]), 2)
 
 
+class Truncated(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        yield from torch.arange(6.0)
+        raise ValueError("a truncated line")
+
+
+@pytest.mark.parametrize("stop", range(6))
+def test_a_stream_that_fails_late_loses_the_rest_of_its_epoch_also_across_a_restart(stop):
+    before = [*itertools.islice((feed := Feed()).batches(DataLoader(Truncated(), 2), 7), stop)]
+    (resumed := Feed()).load_state_dict(feed.state_dict())
+    after = itertools.islice(resumed.batches(DataLoader(Truncated(), 2), 7), 8 - stop)
+    found = [str(each) if isinstance(each, Exception) else each.tolist() for each in [*before, *after]]
+    assert found == [[0, 1], [2, 3], [4, 5], "a truncated line"] * 2
+
+
+def test_a_stream_that_loses_most_of_its_rows_ends_the_loop():
+    with pytest.raises(ValueError, match="truncated"):
+        list(itertools.islice(Feed().batches(DataLoader(Truncated(), 2), 13), 8))
+
+
 def test_state_keeps_its_types_and_is_a_copy():
     tensor = torch.ones(2, 3, dtype=torch.bfloat16).T
     plain = {0: (1, [2**100, None]), "best": float("inf"), "milestones": Counter([3, 3]), "rate": np.float32(0.5)}

@@ -2,12 +2,14 @@
 
 import inspect
 import itertools
+import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeGuard, TypeVar
 
 import torch
 from torch.utils.data import DataLoader, IterableDataset
 
+from skerry.data.nested import rows_in
 from skerry.errors import BadInput
 from skerry.trainer.streams import DataGone, OwnRandom
 
@@ -33,9 +35,9 @@ class Feed:
         self._drawn_in_epoch = 0
         self._epoch_start: dict[str, Any] | None = None
 
-    def batches(self, loader: Loader[Batch]) -> Iterator[Batch | Exception]:
+    def batches(self, loader: Loader[Batch], rows: float = math.inf) -> Iterator[Batch | Exception]:
         """An exception stands for a batch that could not be read. It is raised if no others follow."""
-        source = self._epochs(self._repeatable(loader)) if isinstance(loader, Iterable) else self._calls(loader)
+        source = self._epochs(self._repeatable(loader), rows) if isinstance(loader, Iterable) else self._calls(loader)
         failures = 0
         for batch in source:
             failures = failures + 1 if isinstance(batch, Exception) else 0
@@ -80,14 +82,14 @@ class Feed:
             except Exception as error:
                 yield error
 
-    def _epochs(self, loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
+    def _epochs(self, loader: Iterable[Batch], rows: float) -> Iterator[Batch | Exception]:
         random = OwnRandom(self._epoch_start)
         if self._epoch_start is not None:
-            yield from self._counted(random.read(self._replay(loader, self._epoch_start)))
+            yield from self._counted(random.read(self._replay(loader, rows, self._epoch_start)))
         while True:
             self._epoch_start = {**random.state, "loader": [g.get_state() for g in _generators(loader)]}
             self._drawn_in_epoch = 0
-            yield from self._counted(random.read(one_epoch(loader)))
+            yield from self._counted(random.read(one_epoch(loader, rows)))
             if self._drawn_in_epoch == 0:
                 raise BadInput("The loader gave no batches. Pass one that has rows and can be iterated more than once.")
 
@@ -96,28 +98,33 @@ class Feed:
             self._drawn_in_epoch += 1
             yield batch
 
-    def _replay(self, loader: Iterable[Batch], start: dict[str, Any]) -> Iterator[Batch | Exception]:
+    def _replay(self, loader: Iterable[Batch], rows: float, start: dict[str, Any]) -> Iterator[Batch | Exception]:
         for generator, state in zip(_generators(loader), start["loader"], strict=False):
             generator.set_state(state)
-        batches = one_epoch(loader)
+        batches = one_epoch(loader, rows)
         for _ in itertools.islice(batches, self._drawn_in_epoch):
             self.on_replay()
         yield from batches
 
 
-def one_epoch(loader: Iterable[Batch]) -> Iterator[Batch | Exception]:
-    """A DataLoader goes on after a row that it cannot read. A stream cannot, and would lose all rows that follow."""
+def one_epoch(loader: Iterable[Batch], rows: float = math.inf) -> Iterator[Batch | Exception]:
+    """A DataLoader goes on after a row that it cannot read. A stream cannot, and may lose up to half of its `rows`."""
     goes_on = isinstance(loader, DataLoader) and not isinstance(loader.dataset, IterableDataset)
-    batches = iter(loader)
+    batches, found = iter(loader), 0
     while True:
         try:
-            yield next(batches)
+            batch = next(batches)
         except StopIteration:
             return
         except Exception as error:
-            if not goes_on:
+            if not goes_on and 2 * found < rows:
                 raise
             yield error
+            if not goes_on:
+                return
+        else:
+            found += 0 if goes_on or 2 * found >= rows else rows_in(batch)
+            yield batch
 
 
 def is_plain(loader: object) -> TypeGuard[DataLoader[Any]]:

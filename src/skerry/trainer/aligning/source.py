@@ -66,7 +66,7 @@ class GradientSource:
             )
             self._withheld = self._sample if withheld is None else withheld
         self._loader = loader
-        self._batches = self._intake.batches(self._trainee.feed.batches(loader))
+        self._batches = self._intake.batches(self._trainee.feed.batches(loader, self._trainee.rows))
         return self._batches
 
     def watching(self, batch: Any) -> AbstractContextManager[None]:
@@ -138,7 +138,7 @@ class GradientSource:
             end = max(end, round(MOST_JUDGING / JUDGING_SHARE))
         feed.on_replay = self._reporter.report_if_due
         sample = self._task_gradients.sample if self._task_gradients else self._sample
-        for batch in islice(feed.batches(self._loader), max(0, end - feed.drawn)):
+        for batch in islice(feed.batches(self._loader, self._trainee.rows), max(0, end - feed.drawn)):
             if sample.is_complete:
                 break
             self._reporter.report_if_due()
