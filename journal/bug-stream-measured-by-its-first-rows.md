@@ -6,7 +6,7 @@
 
 **Cause.** Scales and profiles come from the first tenth of training. Other rows are shuffled, but a stream shows only its beginning in that time.
 
-**Fix.** A task's trainer without a checkpoint draws 1,024 rows from all along its stream. At its first step it shows them to the screen and the scales, and trains nothing on them.
+**Fix.** A task's trainer without a checkpoint draws 1,024 rows from all along its stream. Before its first step it shows them to the screen and the scales, and trains nothing on them.
 All four sites then contributed in both runs, and the average scored R² 99.8, where it had scored 99.4.
 
 **Test.** `test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows`, and the one after it.

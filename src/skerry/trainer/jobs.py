@@ -5,6 +5,7 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from typing import Any
 
 import torch
 
@@ -92,11 +93,14 @@ def train(bundle: Bundle, device: str) -> None:
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.intake.take_task(objective, unscaled=unscaled)
-        loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
-        for indexes, batch in run.batches(loader):
-            while unmeasured:
+
+        def loader(start: int) -> Iterator[tuple[torch.Tensor | None, Any]]:
+            while unmeasured and run.progress < 1:
                 stepper.measure(unmeasured.pop())
                 run.show_life()
+            return task_batches(data, rows, plan.training.batch_size, seed, run.show_life, start)
+
+        for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
                 if metric := headline(scores, plan.training.metric):
