@@ -349,6 +349,23 @@ def test_a_site_that_nobody_has_judged_stays_out_of_the_average():
     assert "never compared" in alone.mixer.scales.refusal and "the target" in last.mixer.scales.refusal
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every float of a batch is judged, whether it is read or not"
+)
+def test_a_timestamp_that_nothing_reads_excludes_no_site():
+    sites = fleet(*[readings] * 5)
+    for round in range(40):
+        for site, weeks_ago in zip(sites, [100, 0, 0, 0, 0], strict=True):
+            site.mixer.resume(round / ROUNDS)
+            for _ in range(8):
+                times = 1.8e9 - 604_800 * (weeks_ago + 4 * torch.rand(64, 1))
+                _, x, y = screened(site.model, (times, *readings()))
+                nn.functional.mse_loss(site.model(x), y).backward()
+                site.mixer.after_step(round / ROUNDS)
+        play_round([site.mixer for site in sites], round)
+    assert [site.mixer.scales.refusal for site in sites] == [None] * 5
+
+
 def test_a_settled_fleet_spends_few_bytes_on_its_scales():
     sites = fleet(*[readings] * 4)
     play(sites, range(30))

@@ -8,13 +8,18 @@ from skerry.formats.withheld import WithheldScores
 from skerry.verify.verdict import USE, Check, judged, unchecked
 from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld, notes_on_keeping
 
+RUINED_R2 = -100.0  # twice the squared error of a constant
 _LOOK_AT = "Look at the data, the loss and the budget"
 
 
 def use_checks(
     manifest: Manifest, withheld: WithheldScores | None, heldout: Scores | None, chosen: Metric | None, *, trusted: bool
 ) -> list[Check]:
-    """`heldout` are its scores on held-out rows. Withheld rows may clear it too, unless those are `trusted`."""
+    """`heldout` are its scores on held-out rows. Withheld rows may clear it too, unless those are `trusted`.
+
+    A few held-out rows may fail to show a model's use, but not show it ruined.
+    """
+    trusted |= ((heldout or {}).get("r2") or 0) < RUINED_R2
     is_by_loss = bool(withheld and withheld.metric == "loss" and withheld.constant is None)
     on_heldout = _constant_on_heldout(heldout or {}, chosen, is_by_loss=is_by_loss)
     found = [check for check in (on_heldout, _constant_on_withheld(withheld)) if check]
