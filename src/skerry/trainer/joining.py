@@ -32,6 +32,7 @@ from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
 from skerry.trainer.signals import on_sigterm
 from skerry.trainer.trainee import Stateful, Trainee
+from skerry.trainer.tree import unflatten
 
 LOOK_EVERY_S = 2.0
 REHEARSED_BUNDLE = "SKERRY_REHEARSED_BUNDLE"  # set by `skerry local --loop`, so that a program runs there unchanged
@@ -75,6 +76,8 @@ def join(
                 checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
                 if last := checkpoints.last_patiently(weights_only=True):
                     trainee.resume(last)  # a site that was refused then must not align now
+                if (whole := checkpoints.last_patiently()) and whole.rest:  # rows must reach the model as they did then
+                    trainee.recall_readings(unflatten(whole.rest))
             run = Run(bundle, trainee, link, loss)
             StateFolder(bundle.state_dir).joined.touch()
         try:

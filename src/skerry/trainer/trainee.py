@@ -180,11 +180,14 @@ class Trainee:
         self.has_frozen, self.size.rows = not rest.get("mixer"), rest.get("rows")
         if rest:
             self.feed.load_state_dict(rest["feed"])
-            for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
-                each.load_state_dict(state)
+            self.recall_readings(rest)
             if self.habits and rest.get("habits"):
                 self.habits.load_state_dict(rest["habits"])
             self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
+
+    def recall_readings(self, rest: Mapping[str, Any]) -> None:
+        for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
+            each.load_state_dict(state)
 
     def enter_loop(self) -> None:
         """Finish resuming. This waits for the loop, because until then a program may build schedulers and draw lots."""
