@@ -250,6 +250,23 @@ def test_far_padding_in_most_of_the_last_steps_widens_no_scale():
     assert all(site.mixer.may_contribute and scales(site)[1, :2].max() < 4 for site in sites)
 
 
+@pytest.mark.parametrize("first", [30, 80])
+def test_a_fleet_that_first_measures_late_in_the_run_trains_on_its_code(first):
+    sites = fleet(*[wind(999, 0.2)] * 4)
+    play(sites, range(first, first + 12))
+    for site in sites:
+        assert site.mixer.may_contribute and screened(site.model, site.source())[0].numpy().max() == 999
+        assert scales(site)[1, 1] > 20
+
+
+def test_a_late_site_with_a_dead_sensor_pulls_it_in_where_the_scales_are_known():
+    sites = fleet(*[wind(999, 0)] * 3, wind(999, 0.2))
+    play(sites[:3], range(80))
+    play_round([site.mixer for site in sites], 80)
+    play(sites, range(81, 95))
+    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 4 for site in sites)
+
+
 def test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in():
     sites = fleet(*[readings] * 4)
     play(sites, range(12))

@@ -6,9 +6,11 @@ import pytest
 import torch
 
 import skerry
+from skerry.daemon.checkpoints import Checkpoint
 from skerry.fleet.bundle import Bundle
 from skerry.tasks.conversion import screen_of, screened
 from skerry.tasks.loading import load_task
+from skerry.trainer.tree import flatten, unflatten
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -28,7 +30,8 @@ def batch():
     return x, x[:, :1]
 
 
-def test_a_code_that_passed_in_the_stuck_run_passes_in_its_salvage(tmp_path, monkeypatch):
+@pytest.mark.parametrize("had_screen", [True, False])
+def test_a_code_that_passed_in_the_stuck_run_passes_in_its_salvage(tmp_path, monkeypatch, had_screen):
     (task := tmp_path / "task.py").write_text(TASK)
     site = LoneSite(tmp_path, monkeypatch, task, steps=8)
     site.stop_at = 4
@@ -44,6 +47,9 @@ def test_a_code_that_passed_in_the_stuck_run_passes_in_its_salvage(tmp_path, mon
         for x, _ in run.batches([batch()] * 8):
             assert x.numpy().max() == 999
 
+    if not had_screen:  # as in 0.3.0
+        rest = {name: part for name, part in unflatten(site.last().rest).items() if name != "readings"}
+        site.checkpoints.write(Checkpoint(site.last().label, site.last().weights, flatten(rest)))
     stuck = shutil.copytree(site.bundle.state_dir, tmp_path / "stuck")
     site.wipe()
     monkeypatch.setattr(Bundle, "salvaged_state_dir", stuck)

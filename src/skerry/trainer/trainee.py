@@ -186,6 +186,7 @@ class Trainee:
             self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
 
     def recall_readings(self, rest: Mapping[str, Any]) -> None:
+        screen_of(self.model).came_late = "readings" not in rest
         for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
             each.load_state_dict(state)
 

@@ -177,7 +177,8 @@ class FleetScales:
         """Compiled code can neither measure readings nor find targets, so compiling waits for the first steps."""
         self._is_measuring = is_measuring
         self._screen.measuring = is_measuring and not (self.own.batches and self._batches % MEASURE_EVERY)
-        is_first = is_measuring and not self.own.batches and self._progress < LATE_SHARE
+        may_move_scales = self._progress < LATE_SHARE or all(each.late for each in self._panel.profiles)
+        is_first = is_measuring and not self.own.batches and may_move_scales
         self._screen.has_room = self._has_room and is_first and not self.own.unscaled
         for scaler in self._scalers:
             scaler.measuring = self._screen.measuring

@@ -255,6 +255,7 @@ class Screen:
         self.fleet_spreads: dict[int, Floats] = {}
         self.measuring, self.wild_rows = False, 0
         self.has_room = False  # the scales will make room for a code that passes now
+        self.came_late = False  # a release without a screen has trained the weights, and so on every code
         self.passes_codes = True
         self.has_own_loss = False  # the user's code, which may mask targets by their value
         self._has_targets = True  # as a batch's last tensor
@@ -299,7 +300,7 @@ class Screen:
                 targets[number] = self._labels.setdefault(number, Labels()).counted(leaf), leaf
             elif leaf.is_floating_point():
                 columns = self.columns[number] = (self.columns.get(number) or Columns(leaf.shape)).fitted(leaf.shape)
-                has_room = self.has_room and (is_known or columns.may_be_read)
+                has_room = (self.has_room or self.came_late) and (is_known or columns.may_be_read)
                 cells, found = columns.see(leaf, self.measuring, self.fleet_spreads.get(number)), None
                 if cells.any() and self.passes_codes and number not in wanted:
                     cells = columns.without_codes(leaf, cells, has_room=has_room)
