@@ -111,22 +111,22 @@ def sealed_without_site_0(monkeypatch, gossiped=lambda site: Gossiped(), inherit
 
 
 @pytest.mark.parametrize(
-    ("met", "ages", "weight"),
+    ("met", "ages", "weight", "loss"),
     [
-        pytest.param(0.05, [0.05] * 4, 500, id="all stopped"),
-        pytest.param(0.05, [0.1] * 4, 125, id="the others were back for the end"),
-        pytest.param(0.05, [0.05, 0.05, 0.05, 0.55], 500, id="one went on alone"),
-        pytest.param(1, [0.05, 0.05, 0.05, 1], 500, id="it went on with one"),
+        pytest.param(0.05, [0.05] * 4, 500, 0.7, id="all stopped"),
+        pytest.param(0.05, [0.1] * 4, 125, 0.9, id="the others were back for the end"),
+        pytest.param(0.05, [0.05, 0.05, 0.05, 0.55], 500, 0.7, id="one went on alone"),
+        pytest.param(1, [0.05, 0.05, 0.05, 1], 500, 0.7, id="it went on with one"),
     ],
 )
 def test_after_an_outage_until_the_cutoff_an_excluded_site_counts_by_the_training_that_took_place(
-    monkeypatch, met, ages, weight
+    monkeypatch, met, ages, weight, loss
 ):
     def gossiped(site):
         age = ages[(site or 1) - 1]
         return Gossiped(met_at(min(met, age), dict.fromkeys(range(5), 500)), age)
 
-    manifest = sealed_without_site_0(monkeypatch, gossiped, loss=0.9)
+    manifest = sealed_without_site_0(monkeypatch, gossiped, loss=loss)
     assert (manifest.cut_short, manifest.absent) == (UNCOVERED, {"site-0": weight})
 
 
@@ -146,6 +146,15 @@ def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, los
 def test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align(monkeypatch):
     manifest = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
     assert "site-0" in weights_in(manifest)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retired site counts only for a class that all lack")
+def test_the_next_run_guards_a_retired_site_that_had_no_class_of_its_own(monkeypatch):
+    """It guards the same share of the parent if the site is only down."""
+    weights = dict.fromkeys(range(1, 5), 100)
+    if sealed_without_site_0(monkeypatch, inherited=Inherited(weights | {0: 100})).corrections:
+        pytest.fail("the gain covers that share")
+    assert not sealed_without_site_0(monkeypatch, inherited=Inherited(weights, retired=100)).corrections
 
 
 @pytest.mark.parametrize(("before", "is_handed_on"), [({0: 9, 1: 9}, True), ({0: 1, 1: 50}, False)])

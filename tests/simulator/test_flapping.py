@@ -1,9 +1,10 @@
-"""A member that keeps dropping out renews nobody else's grace period."""
+"""A member that keeps dropping out renews nobody else's grace period, and still gets the model."""
 
 import pytest
 
+from simulator.network import Noise
 from simulator.plans import HOUR_S
-from tests.simulator.telling import contributors, run_to, story
+from tests.simulator.telling import contributors, run_to, status, story
 
 
 def with_long_grace(sites):
@@ -49,3 +50,22 @@ def test_a_dead_member_is_excluded_while_one_that_the_quorum_needs_keeps_restart
             fleet.run_for(0.3 * fleet.plan.merge.grace_s)
             restart()
         assert {event.fields["of"] for event in exclusions(fleet)} == {"site-0"}
+
+
+RUNS_DRY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="handshakes use up the bytes of the merge")
+
+
+@pytest.mark.parametrize("lost", [0, 0.02, pytest.param(0.1, marks=RUNS_DRY)])
+def test_on_a_small_budget_a_site_whose_link_flaps_through_the_merge_is_saved_and_gets_the_model(lost):
+    """The audit's `flapping`. Here a lost message resets its connection, so it costs far more than a lost packet."""
+    small = {"parameters": 83_000, "budget_models": 3, "precision": 6, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
+    with story(6, duration_s=200, passes=None, **small) as (fleet, trouble):
+        trouble.add_noise(Noise(lost=lost))
+        fleet.run_for(0.2 * fleet.plan.cutoff_s)
+        while fleet.now_s < fleet.plan.duration_s + 30:
+            heal = trouble.isolate([0])
+            fleet.run_for(fleet.random.uniform(1, 9))
+            heal()
+            fleet.run_for(fleet.random.uniform(1, 3))
+        assert contributors(fleet) == set(range(6))
+        assert fleet.events("saved", 0) and status(fleet, 0).model_digest

@@ -135,7 +135,7 @@ def test_a_convolution_that_masks_its_code_is_accepted(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a standardised layer shows what it meets")
 def test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own(tmp_path):
-    with pytest.raises(BadInput, match="is -9999"):
+    with pytest.raises(BadInput, match="feature 0 is -9999"):
         described(tmp_path, more=windows("nn.Sequential(Last(2, 8, 3)"))
 
 

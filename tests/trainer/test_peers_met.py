@@ -51,7 +51,8 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
         exchange(ours.mixer, peer.mixer, number)
         met[partner(plan, number, 0)] = Meeting(10_000, ours.mixer.age, peer.classes.shares)
     restarted = trainee(0, 100)
-    restarted.resume(ours.capture(0.9))
+    restarted.resume(early := ours.capture(0.9))
+    assert early.label.progress == 0.9, "by which a salvage weighs the notes of an earlier release"
     Checkpoints.of(bundle).write(restarted.capture(1.0, at_cutoff=True))
     gossiped = asyncio.run(FolderLearner(bundle, None, unheard).gossiped(1.0))
     assert gossiped.met == met
@@ -113,3 +114,14 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     assert asyncio.run(learner.inherited()).retired == 8 + 2
     path.write_bytes(b"damaged")
     assert asyncio.run(learner.inherited()) == Inherited()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a salvage's manifest does not name that site")
+def test_the_next_run_guards_a_site_that_a_salvage_of_an_earlier_release_went_without(tmp_path, monkeypatch):
+    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
+    plan, path = bundle.plan, tmp_path / "parent.safetensors"
+    listed = (Contributor(plan.sites[0].name, 8, 1, "", ()),)
+    manifest = replace(average_manifest(plan, [], "", {}), contributors=listed, cut_short=UNCOVERED)
+    write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
+    monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
+    assert 1 in asyncio.run(FolderLearner(bundle, None, unheard).inherited()).weights

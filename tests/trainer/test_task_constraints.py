@@ -126,6 +126,13 @@ def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_seco
         assert (optimizer.count, optimizer.slow[0].tolist()) == (count, [0, 0, 0])
 
 
+def test_a_clamp_is_applied_although_the_optimizer_pulls_the_weights_back_across_it():
+    optimizer = LookingAhead([weight := torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))], 0.1)
+    optimizer.period = 2
+    project(optimizer)
+    assert weight.min() >= 0
+
+
 def decaying(weight):
     optimizer = torch.optim.SGD([weight])
     optimizer.register_step_post_hook(lambda *_: weight.data.mul_(0.9))
