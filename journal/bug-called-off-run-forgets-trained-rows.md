@@ -4,8 +4,11 @@
 
 **Cause.** A run without a parent began a blank record of its rows' uses, and the next run went on from that.
 
-**Fix.** Every run goes on from the site's last record.
+**Fix.** A run goes on from the record of the run that made its parent. That record stays beside the model when the rest of the state is deleted.
+If the parent was put there as `parent.safetensors`, the last record still counts.
 
-**Cost.** A fresh run on the same rows withholds the same ones as before, whatever its seed.
+**Tried.** In dbbfbb1 every run went on from the last record. An independent test showed a fresh run on an ordered log inherit the draw of a shuffled one, and seal a loss.
 
-**Test.** `test_a_run_without_a_parent_hands_on_which_rows_have_trained`.
+**Cost.** 10 bytes a row, for each of the three models that a site keeps.
+
+**Test.** `test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none`.

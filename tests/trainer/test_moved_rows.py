@@ -2,14 +2,15 @@
 
 import shutil
 
-import msgspec
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, TensorDataset
 
 import skerry
 from skerry.data.batches import Rows
+from skerry.fleet.bundle import ParentFile, file_digest
 from skerry.learning.align.withheld import withheld_rows
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
@@ -58,14 +59,14 @@ def test_the_same_rows_judge_after_the_oldest_are_pruned(tmp_path, monkeypatch, 
     if is_next_run:
         shutil.copytree(site.bundle.state_dir, site.bundle.path / "earlier/last/state")
         site.wipe()
-        site.bundle.plan = msgspec.structs.replace(site.bundle.plan, parent="last")
+        site.bundle.plan = replace(site.bundle.plan, parent="last")
     assert judged(20) == before - set(ROWS[0][:20, 0].tolist()) != set()
 
 
 @pytest.mark.parametrize("has_run_before", [False, True])
 def test_only_a_site_with_an_earlier_run_can_have_trained_its_parent(tmp_path, monkeypatch, has_run_before):
     bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
-    bundle.plan = msgspec.structs.replace(bundle.plan, parent="last")
+    bundle.plan = replace(bundle.plan, parent="last")
     if has_run_before:
         (bundle.path / "earlier/last/state").mkdir(parents=True)
     assert recall_of(bundle).is_of_old == has_run_before
@@ -74,8 +75,8 @@ def test_only_a_site_with_an_earlier_run_can_have_trained_its_parent(tmp_path, m
     assert scores_parent(bundle) != has_run_before  # it trained on the twins of the rows that judge
 
 
-def test_a_run_without_a_parent_hands_on_which_rows_have_trained(tmp_path, monkeypatch):
-    """It may be called off, and the next may start from the run before it."""
+@pytest.mark.parametrize("runs_between", [1, 2])
+def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(tmp_path, monkeypatch, runs_between):
     bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
 
     def judged(rows):
@@ -83,14 +84,19 @@ def test_a_run_without_a_parent_hands_on_which_rows_have_trained(tmp_path, monke
         return set(rows[drawn.judging, 0].tolist())
 
     def make_way(name):
-        shutil.rmtree(bundle.path / "earlier", ignore_errors=True)
-        (bundle.path / "earlier" / name).mkdir(parents=True)
-        bundle.state_dir.rename(bundle.path / "earlier" / name / "state")
+        bundle._thin_out(set())
+        (kept := bundle.path / "earlier" / name).mkdir(parents=True)
+        bundle.state_dir.rename(kept / "state")
         bundle.state_dir.mkdir()
+        for file in ("events.jsonl", "final.safetensors"):
+            (kept / file).write_text(name)
+        return kept / "final.safetensors"
 
-    trained = set(ROWS[0][20:, 0].tolist()) - judged(ROWS[0][20:])
-    make_way("january")
-    judged(ROWS[0])
-    make_way("called off")
-    bundle.plan = msgspec.structs.replace(bundle.plan, parent="january")
+    january = judged(ROWS[0][20:])
+    parent, trained = make_way("january"), set(ROWS[0][20:, 0].tolist()) - january
+    for number in range(runs_between):
+        assert judged(ROWS[0]) & trained
+        make_way(f"called off {number}")
+    bundle.plan = replace(bundle.plan, parent="january")
+    bundle.settings = replace(bundle.settings, parent=ParentFile("elsewhere", file_digest(parent)))
     assert (now := judged(ROWS[0])) and not now & trained

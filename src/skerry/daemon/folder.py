@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from skerry.errors import BadInput
+from skerry.fleet.state_owner import ROWS_FILE
 from skerry.formats.plan import Plan
 from skerry.tensors.files import read_state
 from skerry.tensors.state import State, state_digest
@@ -23,7 +24,7 @@ class StateFolder:
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
         self.score = path / "score.json"
         self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
-        self.rows = path / "rows.json"  # what each has been used for, by a key of its contents
+        self.rows = path / ROWS_FILE  # what each has been used for, by a key of its contents
         self.targets = path / "targets.json"  # what the fleet takes them for, where this site's own rows would mislead
         self.recount = path / "recount"  # exists once a trainer has found bad rows that a sample had missed
         self.trainer_lock = path / "trainer.lock"

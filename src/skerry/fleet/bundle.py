@@ -23,7 +23,7 @@ from msgspec import Struct
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.state_owner import AVERAGE_FILE as AVERAGE_FILE
-from skerry.fleet.state_owner import EARLIER_DIR, RUN_FILES, STATE_DIR, StateOwner, check_owner, read_owners
+from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, RUN_FILES, STATE_DIR, StateOwner, check_owner, read_owners
 from skerry.fleet.state_owner import EVENTS_FILE as EVENTS_FILE
 from skerry.fleet.state_owner import FINAL_FILE as FINAL_FILE
 from skerry.fleet.state_owner import STATUS_FILE as STATUS_FILE
@@ -229,11 +229,14 @@ class Bundle:
             shutil.rmtree(copy / STATE_DIR, ignore_errors=True)
         for age, folder in enumerate((folder for folder in folders if folder.name not in kept_whole), 1):
             if age >= MODELS_KEPT or (folder / FINAL_FILE).exists():
+                with suppress(OSError):
+                    (folder / STATE_DIR / ROWS_FILE).replace(folder / ROWS_FILE)
                 shutil.rmtree(folder / STATE_DIR, ignore_errors=True)
                 if folder / AVERAGE_FILE != parent:
                     (folder / AVERAGE_FILE).unlink(missing_ok=True)
             if age >= MODELS_KEPT and folder / FINAL_FILE != parent:
-                (folder / FINAL_FILE).unlink(missing_ok=True)
+                for name in (FINAL_FILE, ROWS_FILE):
+                    (folder / name).unlink(missing_ok=True)
 
 
 @contextmanager

@@ -16,7 +16,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
+from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
@@ -49,12 +49,16 @@ def site_info(bundle: Bundle) -> SiteInfo:
 
 
 def recall_of(bundle: Bundle) -> Recall:
-    """Each run goes on from the last record, since the next may start from any before it. So its stamp is the site."""
+    """A run goes on from the record of the run that made its parent, or else the last. So its stamp is the site."""
     folder, goes_on = StateFolder(bundle.state_dir), bool(bundle.plan.parent or bundle.settings.salvages)
     earlier: list[Path] = []
     with suppress(OSError):
-        runs = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{folder.rows.name}")
-        earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
+        if bundle.settings.parent or goes_on:
+            runs = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{ROWS_FILE}")
+            earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
+        parent = None if bundle.settings.salvages or folder.rows.exists() else bundle.find_parent()
+        if parent and parent.is_relative_to(bundle.path / EARLIER_DIR):
+            earlier = [parent.parent / STATE_DIR / ROWS_FILE, parent.with_name(ROWS_FILE), *earlier]
     has_trained = (goes_on and (bundle.path / EARLIER_DIR).exists()) or any(folder.checkpoints.glob("*.safetensors"))
     return Recall(Record(folder.rows, bundle.name), [Record(path, bundle.name) for path in earlier], has_trained)
 
