@@ -213,8 +213,8 @@ One check changed: `GREETING_BYTES` is 40 for 39. As before, that is exactly one
 
 No run gave two models, a wrong average, a lost saved contribution or a step counted twice. Only finding 6 put a
 kernel's count over budget. Finding 9 broke promise 2: a site said "saved" too early. It is fixed. Finding 16
-excluded a healthy site, and is fixed. **Findings 10, 11, 15 and 17 to 19 are open.** In finding 19 a contributor never got
-the model. Findings 12 to 19 are under [aligning](#aligning).
+excluded a healthy site, and is fixed. **Findings 10 and 11 were open** when last seen here, and became part of bug 29. In finding 19 a contributor never got
+the model, which has not been seen since. Findings 12 to 19 are under [aligning](#aligning).
 
 | | Scenario | What happened | State |
 | --- | --- | --- | --- |
@@ -313,11 +313,11 @@ site's kernel counter five times a second, and each line of results says how man
 | 12 | `align-restart`, seed 4118 | All sites were killed at pass 15 of 152. Daemons were back in 4 s and trainers in 15 s. In between the daemons ran the other rounds empty, so **no site had a correction**, with 64 s of the stage unused | Fixed in `b9816d4`. The simulator had missed it, because its trainers started with their daemons |
 | 13 | `align-running-low`, seed 5204 | Passes cost over twice their plan. The fleet paced them by the planned cost, ran out at pass 58 without a last one, idled for 20 s and committed two corrections. The commit's bytes were spared | Fixed in two steps. Since `9c43c32` a site paces by what its passes have cost. The seed then failed again: peers that had begun the commit refused to hand out the last total, because its bytes counted against aligning's. They no longer do |
 | 14 | `trickle`, seed 5203 | A site behind a link at 1% stopped aligning 3.2 s late. Its peers' clock readings had all come late, and had pulled its right clock back | Fixed in `9c43c32`: a reading counts from the middle of its call |
-| 15 | `aborts-and-crashes`, seeds 4117 and 5203 | With a million weights and 16 slices, and one of 8 sites losing its connections every 0.5 s, the fleet took 1 and 0 of 70 passes on idle links. `resets` took 9 or 10 of 70. With one slice, `align-aborts` takes 141 of 152 | **Open.** The commit is unharmed. The scenario fails `aligns_when_undisturbed` whenever no pass at all is made |
+| 15 | `aborts-and-crashes`, seeds 4117 and 5203 | With a million weights and 16 slices, and one of 8 sites losing its connections every 0.5 s, the fleet took 1 and 0 of 70 passes on idle links. `resets` took 9 or 10 of 70. With one slice, `align-aborts` takes 141 of 152 | [Fixed](bug-12-connections-that-keep-breaking.md), as finding 23. The commit was unharmed |
 | 16 | `align-running-low`, seed 5207 | A healthy site missed the last total, and went on aligning for a grace period of 15 s after its cell had begun the commit. The first storing deadline was 13 s, so **it was excluded** for having frozen nothing | Fixed in `1c611fa`: it lags by at most a quarter of that deadline. A simulator story holds that |
-| 17 | `align-running-low`, seeds 5207 to 5209 | Aligning ended at its byte limit, just as all connections were aborted. One or two sites missed the last total, or had another, so the manifest lists two or three corrections | **Open.** The manifest names each, and the average is exact. The scenario demands one correction, and so fails on about half of its seeds |
-| 18 | `align-uneven-split`, seed 6311 | A cell of 4 was cut off at pass 12 of 192. The other 8 sites were a majority, yet stood at pass 13 for 49 s, until the deadline. `s01` said that it waited for `s09`, and `s09` for `s01` | **Open.** It looks like a cycle among substitutes for the root, which is not confirmed. All 12 contributed. Seeds 4118 and 5203 went on |
-| 19 | `flapping`, seed 6311 | On 3 models with 10% of packets lost, the flapping site contributed, but **was never saved and never got the model**. Its five peers finished with their bytes spent. Aligning had taken about 18% of each one's budget | **Open.** The caps held, and `status` named a wait. The flapping now lasts about 20 s longer than before, to reach as far into the commit. Seed 5203 passed |
+| 17 | `align-running-low`, seeds 5207 to 5209 | Aligning ended at its byte limit, just as all connections were aborted. One or two sites missed the last total, or had another, so the manifest lists two or three corrections | [Fixed](bug-25-several-corrections.md) by the seal. The manifest named each, and the average was exact. The scenario failed on about half of its seeds |
+| 18 | `align-uneven-split`, seed 6311 | A cell of 4 was cut off at pass 12 of 192. The other 8 sites were a majority, yet stood at pass 13 for 49 s, until the deadline. `s01` said that it waited for `s09`, and `s09` for `s01` | [Gone with that stage](bug-24-a-cut-off-cell-stops-the-majority.md). It looked like a cycle among substitutes for the root, which was not confirmed. All 12 contributed. Seeds 4118 and 5203 went on |
+| 19 | `flapping`, seed 6311 | On 3 models with 10% of packets lost, the flapping site contributed, but **was never saved and never got the model**. Its five peers finished with their bytes spent. Aligning had taken about 18% of each one's budget | [Not seen since, and not traced](bug-20-a-flapping-site-is-never-saved.md). The caps held, and `status` named a wait. The flapping lasted about 20 s longer than before, to reach as far into the commit. Seed 5203 passed |
 
 Finding 15 also shows in the simulator, so it is not for want of processors. A broken call takes an addend out of its slice's
 sum, and makes both ends pass each other over until a poll, and polls back off. A round needs every slice. Two quick cures

@@ -12,5 +12,6 @@ and in telling a masked channel from an unmasked one.
 
 **Tests.** `test_a_far_code_is_refused_if_only_a_windows_last_steps_are_read`, `test_a_convolutions_far_code_is_named_by_its_channel`.
 The first had a layer with a `forward` of its own, which is not standardised at all. That is why an earlier try at this fix seemed to fail.
+That first case is still accepted: `test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own` is expected to fail.
 
 **Cost.** A task in which a cap or a masked code came before an unmasked one is now refused too. Where a window has as many steps as channels, names can still be wrong.

@@ -11,3 +11,5 @@ Keeping the weights was rejected: they have trained alone on the bad rows, and g
 **Cost.** Each restart of a site that is still refused can fetch a model again, within its allowance for gossip.
 
 **Test.** `test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart`.
+
+**What remains.** This is an exception to promise 3, and `verify` takes the site's word for it, since the log does not show the refusal. `test_a_site_that_starts_over_without_having_been_refused_fails` is expected to fail.

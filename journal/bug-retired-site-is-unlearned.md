@@ -13,5 +13,6 @@ Guarding every retired site would cost a small fleet its gain after each retirem
 **Cost.** An output that no site ever had rows for looks the same. A small fleet with one keeps its average in the run after a retirement, unless the gain is large, and says why.
 
 **What remains.** What a retired site knew other than a class of its own is not guarded, nor is anything from the second run on.
+`test_the_next_run_guards_a_retired_site_that_had_no_class_of_its_own` is expected to fail.
 
 **Test.** `test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent`.

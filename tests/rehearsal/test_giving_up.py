@@ -8,6 +8,7 @@ import pytest
 
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S
 from skerry.rehearsal.launcher import Launcher, Setup
+from skerry.rehearsal.site import RehearsedSite
 
 
 @pytest.mark.parametrize("stage", ["aligning", "sealing"])
@@ -28,3 +29,18 @@ def test_a_rehearsal_is_not_given_up_while_the_fleet_waits_for_trainers(tmp_path
     launcher._sites = {i: SimpleNamespace(gone=i < gone, stage="down" if i < gone else stage) for i in range(4)}
     plan.sites, launcher._last_progress_unix_s = launcher._sites, time.time() - quiet_s
     assert launcher._over() is is_over
+
+
+@pytest.mark.parametrize(("pieces", "passes", "has_moved"), [(8, 3, False), (9, 3, True), (8, 4, True)])
+def test_a_pass_or_a_piece_counts_as_progress(tmp_path, monkeypatch, pieces, passes, has_moved):
+    def look(pieces, passes):
+        status = SimpleNamespace(site=SimpleNamespace(pieces_held=pieces, align=SimpleNamespace(passes=passes)))
+        monkeypatch.setattr("skerry.rehearsal.site.read_snapshot", lambda _: status)
+        launcher._last_progress_unix_s = 0
+        launcher._look_for_progress()
+        return launcher._last_progress_unix_s > 0
+
+    site = SimpleNamespace(folder=tmp_path, seen={"frozen"}, progress=lambda: RehearsedSite.progress(site))
+    launcher = Launcher(Setup(tmp_path, SimpleNamespace(cells=[range(1)]), ()), Mock(), Mock())
+    launcher._sites = {0: site}
+    assert look(8, 3) and look(pieces, passes) == has_moved
