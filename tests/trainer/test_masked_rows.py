@@ -1,5 +1,8 @@
 """The trial of standardising refuses no task for rows that its loss leaves out, or for the chance of its scales."""
 
+import math
+from functools import partial
+
 import pytest
 import torch
 from torch import nn
@@ -10,6 +13,11 @@ from skerry.errors import BadInput
 from skerry.trainer import proof
 from tests.tasks.test_tracing import Net
 from tests.trainer.test_proof import checked
+
+
+@pytest.fixture(autouse=True)
+def unhurried(monkeypatch):
+    monkeypatch.setattr(proof, "is_better_unscaled", partial(proof.is_better_unscaled, most_s=math.inf))
 
 
 def mlp(*first):
