@@ -6,6 +6,7 @@
 
 **Fix.** A refused site's weights can never count. So one that restarts in the first three quarters of training drops them and all that it knows of its readings,
 logs `started_over`, and goes on as after a lost disk. If its data is as it was, it is refused again.
+At first `status` went on showing the old verdict, as an independent test found. The daemon now forgets it too.
 Keeping the weights was rejected: they have trained alone on the bad rows, and gossip would mix them into the others'.
 
 **Cost.** Each restart of a site that is still refused can fetch a model again, within its allowance for gossip.

@@ -64,6 +64,7 @@ def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart(run, is_m
         return is_new and label.steps and not label.doubted and (label.refused or not label.behind)
 
     wait_until(is_judged, "a new verdict")
+    wait_until(lambda: ("far from" in str(run.status("north")["trainer"]["problem"])) != is_mended, "a true status")
     assert list(excluded_at_the_finish(run)) == ([] if is_mended else ["north"])
 
 

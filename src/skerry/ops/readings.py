@@ -26,7 +26,8 @@ def check_readings(bundle: Bundle, task: Task, data: Data) -> list[str]:
     if not bundle.holds_earlier_run:
         last = Checkpoints.of(bundle).last(weights_only=True, gives_up=True)
         if last and last.label.refused:
-            raise BadInput(f"{bundle.name} trains no shared weight: {last.label.refused}")
+            when = "That is its last checkpoint's word: a restart early in training judges it anew"
+            raise BadInput(f"{bundle.name} trains no shared weight: {last.label.refused}. {when}")
     names, (screen, own) = [read.columns for read in agreement.reads.values()], profile_of(bundle.index, data)
     notes = [] if screen.first_wild is None else [f"{screen.name(*screen.first_wild, names)} has wild readings"]
     if bundle.name in bundle.plan.training.keep_outliers:
