@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner, weight_of
 from skerry.daemon.learner import weights_in
+from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
 from skerry.merge.learner import Gossiped, Inherited
@@ -95,6 +97,40 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
     assert manifest.absent == {"site-7": round(weight_of(7) * (1 if owner == 7 else age**2))}
 
 
+@pytest.mark.parametrize("sites", [5, SITES])
+@pytest.mark.parametrize(
+    ("others", "recall", "ships"),
+    [
+        pytest.param(0.02, 0.8, True, id="a class that the others have little of is kept"),
+        pytest.param(0.02, 0.0, False, id="it is lost"),
+        pytest.param(0.06, 0.0, False, id="they have more of it, and it is lost"),
+    ],
+)
+def test_the_judges_own_rows_show_whether_an_early_leavers_class_is_kept(monkeypatch, sites, others, recall, ships):
+    mix = np.array([1 - others, others])
+
+    def trained(self, steps, original=StandInLearner._trained):
+        return dataclasses.replace(original(self, steps), classes=encode_shares(mix))
+
+    async def gossiped(self, share):
+        return Gossiped({0: Meeting(1500, 0.1, encode_shares(np.array([0.02, 0.98])))}, 1)
+
+    async def score(self, correction, *, adjusts, original=StandInLearner.score):
+        sums = await original(self, correction, adjusts=adjusts)
+        rows = sums.weight * mix
+        final, average = (Tally("classes", [(each * rows).tolist(), rows.tolist()]) for each in ([0.9, recall], 0.8))
+        return replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
+
+    for name, function in {"_trained": trained, "gossiped": gossiped, "score": score}.items():
+        monkeypatch.setattr(StandInLearner, name, function)
+    with aligning(sites, cell_size=sites, linger_s=600) as (fleet, trouble):
+        trouble.crash(0)
+        contributors(fleet)
+    manifest = fleet.finals[1].manifest
+    assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
+    assert (manifest.absent["site-0"] < 100) if ships else (manifest.absent["site-0"] > 1000), "for the next run"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not tell a site's classes")
 def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):
     async def inherited(self):
@@ -118,17 +154,57 @@ def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch
     ],
 )
 def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(monkeypatch, owner, retired, ships):
-    async def inherited(self):
-        return Inherited(dict.fromkeys(range(5), 100), retired)
-
     give_a_class_to(monkeypatch, owner)
-    monkeypatch.setattr(StandInLearner, "inherited", inherited)
-    with aligning(5) as (fleet, trouble):
-        trouble.crash(4)()  # the simulator accepts no reason for keeping the average in a run without any fault
-        contributors(fleet)
-    manifest = fleet.finals[0].manifest
+    manifest = sealed_after(monkeypatch, Inherited(dict.fromkeys(range(5), 100), retired))
     assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else RETIRED)
     assert len(weights_in(manifest)) == 5, "it costs no later run its gain"
+
+
+def sealed_after(monkeypatch, parent, **setting):
+    async def inherited(self):
+        return parent
+
+    monkeypatch.setattr(StandInLearner, "inherited", inherited)
+    with aligning(5, **setting) as (fleet, trouble):
+        trouble.crash(4)()  # the simulator accepts no reason for keeping the average in a run without any fault
+        contributors(fleet)
+    return fleet.finals[0].manifest
+
+
+@pytest.mark.parametrize(
+    ("owner", "setting", "ships"),
+    [
+        pytest.param(None, {}, True, id="a spare output"),
+        pytest.param(3, {}, False, id="the retired site's class"),
+        pytest.param(
+            None,
+            {"passes": 0},
+            True,
+            id="a spare output of a parent that did not align",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a seal lists untaught classes"),
+        ),
+    ],
+)
+def test_a_retirement_costs_no_gain_for_a_class_that_the_parent_was_never_taught(monkeypatch, owner, setting, ships):
+    give_a_class_to(monkeypatch, owner)
+    last = sealed_after(monkeypatch, Inherited(), **setting)
+    monkeypatch.undo()
+    give_a_class_to(monkeypatch, None)
+    manifest = sealed_after(monkeypatch, Inherited(dict.fromkeys(range(5), 100), 100, last.untaught))
+    assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else RETIRED)
+
+
+@pytest.mark.parametrize("untaught", [(), (2,)])
+def test_a_site_that_is_down_for_a_whole_run_may_have_any_class_that_the_parent_was_taught(monkeypatch, untaught):
+    async def inherited(self):
+        return Inherited(dict.fromkeys(range(5), 100), 0, untaught)
+
+    give_a_class_to(monkeypatch, None)
+    monkeypatch.setattr(StandInLearner, "inherited", inherited)
+    with aligning(5, linger_s=600) as (fleet, trouble):
+        trouble.crash(0)
+        contributors(fleet)
+    assert fleet.finals[1].manifest.untaught == untaught
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain does not cover what the dark cell could lose")

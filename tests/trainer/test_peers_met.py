@@ -2,13 +2,14 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
-from skerry.formats.class_shares import own_shares
+from skerry.formats.class_shares import Recalls, lost_shares
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
 from skerry.formats.tally import Tally
@@ -70,25 +71,27 @@ def test_the_notes_of_an_earlier_release_count_as_they_did(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("labels", "rows", "share"),
+    ("labels", "rows", "fall", "share"),
     [
-        pytest.param([0, 1, 2, 3], 1000, 0, id="the usual classes"),
-        pytest.param([0, 1, 2, 3], 100_000, 0, id="most of all rows"),
-        pytest.param([0] * 13 + [1, 2, 3], 1000, 0, id="a skewed mix"),
-        pytest.param([0, 1, 4, 4], 1000, 0.5, id="a class that the others lack"),
-        pytest.param([0, 1, 2, 5], 1000, 0.25, id="one that they hardly have"),
-        pytest.param([0, 1, 2, 67], 1000, 0.25, id="one that shares its place"),
+        pytest.param([0, 1, 2, 3], 1000, 1, 0, id="the usual classes"),
+        pytest.param([0, 1, 2, 3], 100_000, 1, 0, id="most of all rows"),
+        pytest.param([0] * 13 + [1, 2, 3], 1000, 0, 0, id="a skewed mix"),
+        pytest.param([0, 0, 1, 2], 1000, 0.4, 0.1, id="a skewed mix, and the judges lose its main class"),
+        pytest.param([0, 1, 4, 4], 1000, 0, 0.5, id="a class that the others lack"),
+        pytest.param([0, 1, 2, 5], 1000, 0, 0.24, id="one that they hardly have"),
+        pytest.param([0, 1, 2, 67], 1000, 0, 0.25, id="one that shares its place"),
     ],
 )
-def test_a_class_is_a_sites_own_if_the_others_all_but_lack_it(labels, rows, share):
+def test_a_site_loses_the_rows_of_its_classes_that_the_judges_do_not_show_to_be_kept(labels, rows, fall, share):
     def shares(labels):
         (counter := ClassCounter()).see((torch.ones(len(labels)), torch.tensor(labels)))
         return counter.shares
 
     sites = dict.fromkeys(range(1, 5), (1000, shares([0, 1, 2, 3] * 100 + [5]))) | {0: (rows, shares(labels))}
-    counts = [9, 9, 9, 9] + [0] * max(2, max(labels) - 3)
-    assert own_shares(sites, [0], Tally("classes", [counts, counts])) == {0: share}
-    assert own_shares(sites, [0], Tally("quantities", [counts] * 5)) == {0: 0}
+    counts = [200] * 4 + [0] * max(2, max(labels) - 3)
+    recalls = Recalls(np.array(counts), fall * np.array(counts))
+    assert lost_shares(sites, [0], Tally("classes", [counts, counts]), recalls) == {0: pytest.approx(share, abs=0.005)}
+    assert lost_shares(sites, [0], Tally("quantities", [counts] * 5), recalls) == {0: 0}
 
 
 def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):
@@ -112,6 +115,7 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     assert asyncio.run(learner.inherited()).retired == 8
     assert weights(absent={plan.sites[1].name: 3, "left out": 2}) == {0: 9, 1: 3, 2: 7}
     assert asyncio.run(learner.inherited()).retired == 8 + 2
+    assert weights(untaught=(6,)) and asyncio.run(learner.inherited()).untaught == (6,)
     path.write_bytes(b"damaged")
     assert asyncio.run(learner.inherited()) == Inherited()
 

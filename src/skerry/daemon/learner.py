@@ -90,14 +90,14 @@ class FolderLearner:
         return Gossiped(names=names)
 
     async def inherited(self) -> Inherited:
-        listed: dict[str, int] = {}
+        listed, untaught = dict[str, int](), tuple[int, ...]()
         with suppress(OSError, BadInput):
             path = await asyncio.to_thread(self._bundle.find_parent)
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
-                listed = weights_in(manifest)
+                listed, untaught = weights_in(manifest), manifest.untaught
         names = [site.name for site in self._bundle.plan.sites] + await asyncio.to_thread(self._left_out)
         weights = {index: listed[name] for index, name in enumerate(names) if name in listed}
-        return Inherited(weights, sum(listed.values()) - sum(weights.values()))
+        return Inherited(weights, sum(listed.values()) - sum(weights.values()), untaught)
 
     def _left_out(self) -> list[str]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""

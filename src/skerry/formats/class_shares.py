@@ -8,6 +8,7 @@ import math
 import struct
 from collections.abc import Callable, Collection, Container, Iterator, Mapping
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,11 +17,17 @@ from skerry.formats.tally import Floats, Tally
 PLACES = 64
 MOST_CLASSES = 1 << 16  # any more share their numbers
 MAIN_SHARE, MOST_MAIN = 1 / 32, 16
-ALONE = 9.0  # sites that have so many times the others' rows of a class are alone in teaching it
 _ALL = 15
 _MAIN = struct.Struct("<HB")
 
 SiteClasses = Mapping[int, tuple[int, bytes]]  # each site's weight, and its encoded shares
+
+
+class Recalls(NamedTuple):
+    """What the judges saw of each class, or of each flag that was up."""
+
+    rows: Floats
+    lost: Floats  # how many more of them the average got right than the candidate
 
 
 def encode_shares(shares: Floats) -> bytes:
@@ -32,32 +39,55 @@ def encode_shares(shares: Floats) -> bytes:
     return places + b"\0" + b"".join(_MAIN.pack(each, _level(shares[each])) for each in main)
 
 
-def forgettable(sites: SiteClasses, away: Container[int], *, evenly: bool, judged: Tally | None = None) -> float:
+def forgettable(
+    sites: SiteClasses,
+    away: Container[int],
+    *,
+    evenly: bool,
+    judged: Tally | None = None,
+    recalls: Recalls | None = None,
+) -> float:
     """The share of the fleet's rows that passes may unlearn while these sites are away.
 
-    Their rows of a class are at risk as far as they hold all of that class. With `evenly`, all classes count the same.
+    Their rows of a class are at risk as far as its recall may have fallen. With `evenly`, all classes count the same.
     """
     risks = [0.0]
     for _, there, gone in _views(sites, away, judged):
         if (used := (total := there + gone) > 0).any():
-            risks.append(float(np.average((gone[used] / total[used]) ** 2, weights=None if evenly else total[used])))
+            lost = (gone * _falls(there, gone, recalls).clip(0))[used] / total[used]
+            risks.append(float(np.average(lost, weights=None if evenly else total[used])))
     return max(risks)
 
 
-def own_shares(sites: SiteClasses, away: Collection[int], judged: Tally | None) -> dict[int, float]:
-    """For each site that is away, the share of its rows that have classes which the others all but lack."""
-    shares = dict.fromkeys(away, 0.0)
-    for decode, there, gone in _views(sites, away, judged) if _labels(judged).size else ():
-        if there.any():
-            is_own = gone > ALONE * max(1.0, gone.sum() / there.sum()) * there
-            shares = {site: max(shares[site], min(1.0, decode(sites[site][1])[is_own].sum())) for site in away}
+def lost_shares(sites: SiteClasses, away: Collection[int], judged: Tally | None, recalls: Recalls) -> dict[int, float]:
+    """For each site that is away, the share of its rows that the candidate may have lost.
+
+    As far as its mix of classes is that of the others, their scores speak for it.
+    """
+    shares, others = dict.fromkeys(away, 0.0), sum(rows for site, (rows, _) in sites.items() if site not in away)
+    for decode, there, gone in _views(sites, away, judged) if judged and _labels(judged).size else ():
+        falls = _falls(there, gone, recalls)
+        for site in away if there.any() else ():
+            encoded = sites[site][1]
+            whole = _places(encoded).sum() if judged and judged.kind == "classes" else 1  # shares are rounded
+            beyond = (decode(encoded) / (whole or 1) - there / others).clip(0)
+            shares[site] = max(shares[site], min(1.0, float(beyond @ falls)))
     return shares
 
 
-def lacks_a_class(sites: SiteClasses, judged: Tally | None) -> bool:
-    """Whether the model has a class or a flag that none of these sites is known to have rows of."""
+def lacking(sites: SiteClasses, judged: Tally | None) -> set[int]:
+    """The model's classes or flags that none of these sites is known to have rows of."""
     held = sum((_places(encoded) for _, encoded in sites.values()), np.zeros(PLACES))
-    return any(not held[each % PLACES] for each in np.flatnonzero(_labels(judged) == 0))
+    return {int(each) for each in np.flatnonzero(_labels(judged) == 0) if not held[each % PLACES]}
+
+
+def _falls(there: Floats, gone: Floats, recalls: Recalls | None) -> Floats:
+    """In each class's recall. Unseen, it falls as far as the absent hold the class, and that counts as one more row."""
+    unseen: Floats = gone / np.maximum(there + gone, 1e-30)
+    if recalls is None:
+        return unseen
+    rows, lost = (np.bincount(np.arange(len(each)) % len(gone), each, len(gone)) for each in recalls)
+    return (lost + unseen) / (rows + 1)
 
 
 def _views(

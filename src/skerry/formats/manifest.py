@@ -63,6 +63,7 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     withheld: WithheldScores | None = None
     judged_weight: int = 0
     absent: tuple[tuple[int | str, int], ...] | None = None  # as in the manifest; the plan's sites go by their indexes
+    untaught: tuple[int, ...] = ()  # as in the manifest
 
     @property
     def site(self) -> int:
@@ -104,6 +105,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     withheld: WithheldScores | None = None  # by which the seal chose
     judged_weight: int = 0  # of the contributors whose rows those are
     absent: dict[str, int] | None = None  # sites outside the average, and the weights with which they shaped this model
+    untaught: tuple[int, ...] = ()  # classes or flags that none of those sites, and no contributor, had rows of
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -194,4 +196,5 @@ def final_manifest(
         withheld=seal.withheld,
         judged_weight=seal.judged_weight,
         absent=None if seal.absent is None else absent,
+        untaught=seal.untaught,
     ).sealed()

@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from skerry.formats.class_shares import SiteClasses, own_shares
-from skerry.formats.tally import Tally
+from skerry.formats.class_shares import SiteClasses, lost_shares
+from skerry.formats.withheld import Withheld
 
 
 class Meeting(Struct, frozen=True, array_like=True):
@@ -35,11 +35,12 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
     sites: dict[int, Trace] = {}  # those that a salvage goes without come after the plan's
     ages: dict[float, int] = {}  # how much of the average's weight has models of each age
     retired: int = 0  # what the sites that have left the roster have `inherited`, together
+    untaught: tuple[int, ...] = ()  # classes that no site behind the parent had
 
     def __add__(self, other: "Traces") -> "Traces":
         sites = self.sites | {site: self.sites.get(site, each) | each for site, each in other.sites.items()}
         ages = self.ages | {age: self.ages.get(age, 0) + weight for age, weight in other.ages.items()}
-        return Traces(sites, ages, max(self.retired, other.retired))
+        return Traces(sites, ages, max(self.retired, other.retired), self.untaught or other.untaught)
 
     @property
     def age(self) -> float:
@@ -50,30 +51,22 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
                 return age
         return 1.0
 
-    def weights(self, present: SiteClasses, judged: Tally | None, *, inherited: bool = True) -> dict[int, int]:
+    @property
+    def classes(self) -> SiteClasses:
+        """Of the sites that were met, with all of their rows."""
+        return {site: (each.met.rows, each.met.classes) for site, each in self.sites.items() if each.met}
+
+    def weights(self, present: SiteClasses, judged: Withheld, *, inherited: bool = True) -> dict[int, int]:
         """With which the sites have shaped the average.
 
-        The others' steps leave alone a class that they lack, so a site's rows of such a class are never worn away.
+        Rows that the candidate may have lost were still known, so later steps had not worn them away.
         """
-        age, own = self.age, self._own_shares(present, judged)
+        age, met = self.age, self.classes
+        lost = lost_shares({**met, **present}, met.keys(), judged.tally, judged.recalls)
         return {
             site: max(
-                round(max(each.met.weight(age), own[site] * each.met.rows)) if each.met else 0,
+                round(max(each.met.weight(age), lost[site] * each.met.rows)) if each.met else 0,
                 each.inherited * inherited,
             )
             for site, each in sorted(self.sites.items())
         }
-
-    def classes(self, present: SiteClasses, judged: Tally | None) -> SiteClasses:
-        """Of these sites and the `present` ones. One with a class of its own has all of its rows."""
-        weights, own = self.weights(present, judged), self._own_shares(present, judged)
-        return {site: (rows if own[site] else weights[site], each) for site, (rows, each) in self._met.items()} | dict(
-            present
-        )
-
-    @property
-    def _met(self) -> SiteClasses:
-        return {site: (each.met.rows, each.met.classes) for site, each in self.sites.items() if each.met}
-
-    def _own_shares(self, present: SiteClasses, judged: Tally | None) -> dict[int, float]:
-        return own_shares({**self._met, **present}, self._met.keys(), judged)

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.formats.class_shares import Recalls
 from skerry.formats.score import Metric, headline
 from skerry.formats.tally import CLEARLY, Tally
 
@@ -155,7 +156,7 @@ class Withheld(Struct, frozen=True, array_like=True):
         fleet is likely to be like the rest, but not the part of it that is known to be `apart`, nor the share that is
         `forgettable` since few others have its classes.
         """
-        tally = self.average.tally if self.average else None
+        tally = self.tally
         lacks_class = bool(tally and tally.kind == "classes" and not all(tally.sums[1]))
         lone = 1.0 if lacks_class and unseen > USUALLY_AWAY else max(unseen, LONE_SITES / max(LONE_SITES, self.sites))
         risk = min(unseen, apart + (unseen - apart) * lone)
@@ -169,6 +170,21 @@ class Withheld(Struct, frozen=True, array_like=True):
                 worst = min(average[names[0]], 50.0 if tally.kind == "flags" else 0.0)
                 gain, stake, slight = max(final[name] - average[name] for name in names), 100 - worst, SLIGHT_POINTS
         return risk * stake <= (1 - unseen) * max(0.0, gain) + slight
+
+    @property
+    def tally(self) -> Tally | None:
+        """The average's, on the judges' own mix of classes."""
+        return self.average.tally if self.average else None
+
+    @property
+    def recalls(self) -> Recalls:
+        ours, theirs = self.final.tally if self.final else None, self.tally
+        if not (ours and theirs and theirs.kind != "quantities"):
+            return Recalls(np.zeros(0), np.zeros(0))
+        sums, change = np.array((theirs + ours.times(0)).sums), np.array((theirs + ours.times(-1)).sums)
+        labels = sums[1].sum() if theirs.kind == "classes" else (sums[1] + sums[3]).max()
+        scale = min(self._effective_rows, self.rows) / (labels or 1)
+        return Recalls(scale * sums[1], scale * change[0])
 
     def is_balanced(self, chosen: Metric | None) -> bool:
         """Whether a rare class counts as much in the headline as a common one."""

@@ -40,6 +40,7 @@ class Gossiped:
 class Inherited:
     weights: dict[int, int] = field(default_factory=dict)  # by site, as in `Gossiped`
     retired: int = 0  # the weight of all that have left the roster
+    untaught: tuple[int, ...] = ()  # as in the parent's manifest
 
 
 class NothingToContribute(Exception):

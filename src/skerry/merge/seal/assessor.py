@@ -134,7 +134,8 @@ class Assessor:
         }
         ages = {float(f"{gossiped.age:.2g}"): self.weight} if gossiped.age and self.weight else {}  # few, once pooled
         is_same_fleet = parent.retired < sum(parent.weights.values())
-        return Traces(sites, ages, round(growth * parent.retired) * is_same_fleet)
+        retired = round(growth * parent.retired) * is_same_fleet
+        return Traces(sites, ages, retired, parent.untaught if sites or retired else ())
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)

@@ -6,7 +6,7 @@ If sites with half of the weight stay away or cannot score, nothing shows that a
 is sealed. A site that cannot score says so, and is not waited for. Passes unlearn what only an absent site
 knows, and the others cannot see that. So where a site neither finished the passes nor scores, the gain must cover it.
 That goes for an excluded site too, as far as gossip has put what it knows into the average, and for a retired
-one if the fleet now lacks a class.
+one if the fleet now lacks a class that the parent may have been taught.
 """
 
 import asyncio
@@ -21,10 +21,9 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
-from skerry.formats.class_shares import SiteClasses, forgettable, lacks_a_class
+from skerry.formats.class_shares import SiteClasses, forgettable, lacking
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
-from skerry.formats.tally import Tally
 from skerry.formats.traces import Traces
 from skerry.formats.withheld import LONE_SITES, Withheld
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest
@@ -125,7 +124,7 @@ class Proposer:
                 else:
                     if _withheld(found).improves:
                         trouble = trouble or (RETIRED if self._covers(candidate, found, retired=False) else UNCOVERED)
-                    lost = replace(found, withheld=_withheld(found).without_candidate())
+                    lost = found
             if winners:
                 best = max(winners, key=lambda candidate: _withheld(winners[candidate]).gain)
                 return self._seal(best, lasts.get(best, outcome), None if best in lasts else trouble, winners[best])
@@ -134,15 +133,29 @@ class Proposer:
     def _seal(self, candidate: Candidate | None, outcome: Outcome, trouble: str | None, found: Assessment) -> Seal:
         plan = self._context.plan
         names = [site.name for site in plan.sites]
-        scores = _withheld(found).scores(plan.training.metric, names, plan.training.least_rows)
+        sums = _withheld(found) if candidate else _withheld(found).without_candidate()
+        scores = sums.scores(plan.training.metric, names, plan.training.least_rows)
         cut_short = trouble or outcome.cut_short or self._missed(candidate)
         absent = self._absent(found, is_corrected=candidate is not None)
-        return Seal(candidate, cut_short, _passes(outcome), outcome.is_falling, scores, found.weight, absent)
+        passes, untaught = _passes(outcome), self._untaught(found)
+        return Seal(candidate, cut_short, passes, outcome.is_falling, scores, found.weight, absent, untaught)
+
+    def _untaught(self, found: Assessment) -> tuple[int, ...]:
+        """For the next run's seal. A site whose classes are unknown may have taught any."""
+        traces = found.traces or Traces()
+        classes, has_all_judged = {**traces.classes, **self._classes}, found.weight == self._total_weight
+        unknown = {site for site, (_, each) in classes.items() if not each}
+        if unknown.difference(self._classes if has_all_judged else ()):
+            return ()
+        untaught = lacking(classes, _withheld(found).tally)
+        if any(each.inherited and not each.met for each in traces.sites.values()):
+            untaught.intersection_update(traces.untaught)
+        return tuple(sorted(untaught))
 
     def _absent(self, found: Assessment, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
         """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""
         traces, sites = found.traces or Traces(), len(self._weights)
-        weights = traces.weights(self._classes, _tally(found), inherited=not is_corrected)
+        weights = traces.weights(self._classes, _withheld(found), inherited=not is_corrected)
         named = ((site if site < sites else traces.sites[site].name, weight) for site, weight in weights.items())
         absent = tuple((site, weight) for site, weight in named if weight and site != "")
         return absent if absent or 0 in self._weights else None
@@ -220,11 +233,12 @@ class Proposer:
         return answers
 
     def _covers(self, candidate: Candidate, found: Assessment, *, retired: bool = True) -> bool:
-        sums, traces, tally = _withheld(found), found.traces or Traces(), _tally(found)
-        lost, classes = traces.weights(self._classes, tally), traces.classes(self._classes, tally)
+        sums, traces = _withheld(found), found.traces or Traces()
+        tally, lost, classes = sums.tally, traces.weights(self._classes, sums), {**traces.classes, **self._classes}
         weights = [weight or lost.get(site, 0) for site, weight in enumerate(self._weights)]
         weights += [weight for site, weight in lost.items() if site >= len(self._weights)]  # gone from a salvage
-        weights += [orphaned := traces.retired if retired and lacks_a_class(self._classes, tally) else 0]
+        orphans = lacking(self._classes, tally).difference(traces.untaught)
+        weights += [orphaned := traces.retired if retired and orphans else 0]
         unseen = (total := sum(weights)) - sum(weights[site] for site in (*candidate.finishers, *found.outside))
         regions = [site.region for site in self._context.plan.sites]
         sizes, seen = Counter(regions), {regions[site] for site in candidate.finishers}
@@ -232,7 +246,10 @@ class Proposer:
         apart = min(unseen, orphaned + sum(weights[site] for site in dark))
         away = classes.keys() - {*candidate.finishers, *found.outside}
         evenly = sums.is_balanced(self._context.plan.training.metric)
-        at_risk = forgettable(classes, away, evenly=evenly, judged=tally)
+        at_risk = max(
+            forgettable(self._classes, away, evenly=evenly, judged=tally),
+            forgettable(classes, away, evenly=evenly, judged=tally, recalls=sums.recalls) if traces.classes else 0,
+        )
         return sums.covers(unseen / total, apart / total, at_risk)
 
     def _missed(self, candidate: Candidate | None) -> str | None:
@@ -260,10 +277,6 @@ def _counted(found: Assessment) -> Assessment:
     if _withheld(found).stands_in:
         return replace(found, weight=found.weight + found.stand_ins)
     return replace(found, declined=found.declined + found.stand_ins)
-
-
-def _tally(found: Assessment) -> Tally | None:
-    return average.tally if (average := _withheld(found).average) else None
 
 
 def _withheld(found: Assessment) -> Withheld:
