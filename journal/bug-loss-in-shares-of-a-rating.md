@@ -1,15 +1,20 @@
-# A loss in shares of rated power was refused, and the remedy shipped a weak model
+# A loss in shares of rated power is refused, and the remedy shipped a weak model
 
 **Found by** an independent test of the clients, at 105ad6b.
 
 **How it showed.** `mse_loss(model(x) / s, y / s)` was refused. With the advised `Standardized(..., targets=2)` the loss divided standardised targets again,
 and the power's R² was 88, with status 0. A mask on both sides, as in `mse_loss(model(x) * on, y * on)`, went the same way.
 
-**Cause.** The search for a last layer's targets stopped at any product, so that layer stayed in raw units.
+**Cause.** The search for a last layer's targets stops at any product, so that layer stays in raw units.
 
-**Fix.** Outside the model it follows a factor that all rows share, and a mask of zeros and ones. A loss with such a factor has allowed for its units, so its gradient is left alone.
-On one site both losses now score 99.5 or more with no remedy. Where `targets` is still advised beside an own loss, the message says that the loss must hold no constant in their units.
+**Still open.** Such a loss is refused. The refusal now begins its remedy with the missing step: take the constants in the targets' units out of the loss (`test_the_remedy_begins_with_what_an_own_loss_must_change`).
+Nothing checks that this was done, so a task that wraps its model and keeps the constants still gets the weak model.
+The strict xfail is `test_a_loss_that_divides_or_masks_its_outputs_and_targets_alike_needs_no_remedy`.
 
-**Test.** `test_a_loss_that_divides_or_masks_its_outputs_and_targets_alike_needs_no_remedy`.
+**Tried and undone.** In ac1ec74 the search followed a factor that all rows share, and a mask of zeros and ones. On one site both losses scored 99.5 or more with no remedy.
+An independent test of task data then showed two sound tasks that it broke:
 
-**Cost.** One more tensor follows the outputs in the first steps. A task that has already taken the remedy keeps its loss as it is, and should drop `targets`.
+- In `logits / T - (1 - allowed) * 1e9` the mask was taken for a target. The log loss went from 0.16 at 105ad6b to 11,900, with status 0 (`test_a_mask_that_is_subtracted_from_tempered_logits_is_no_target`).
+- `mse_loss(out * W, y * W)` with W = (1, 0.5) diverged under SGD and was refused, since any factor was taken to allow for the units. It had scored R² 99.98.
+
+A subtraction after a product does not show that it is an error, nor a factor that it is a unit. Telling them apart would take two more guesses.

@@ -12,9 +12,9 @@
 
 **Cost.** Such a site reads its data once more at each start.
 
-**Streams of quantities** have no labels to count, so one that failed after 12,000 of 20,000 rows weighed 20,000. A site's first trainer now reads such a stream through.
-If two passes lose as many rows, the rest is its weight, and it leaves `state/recount`. A failure that passes, or moves as in shuffled files, changes nothing.
-The test is `test_a_stream_of_quantities_weighs_only_its_readable_rows`. It costs a sound site one pass at its first start, and none at a restart.
+**Still open.** A stream of quantities has no labels to count. It still fails once, and keeps its stated weight if over half of it can be read: one that failed after 12,000 of 20,000 rows weighed 20,000.
+The strict xfail is `test_a_stream_of_quantities_weighs_only_its_readable_rows`.
 
-**Still open.** A pass gets 0.2% of the training time, or 8 s if that is more, and ends after a tenth of that if its pace will not do. Without a limit, a live stream or one that states 10^9 rows would never start to train.
-A slower stream, or one that goes bad later, keeps its stated weight while over half of it can be read (the test's case `too slow`).
+**Tried and undone.** In e416d08 a site's first trainer read such a stream through, within a time limit, and that site weighed 12,000.
+An independent test of task data then gave it a stream that can be read only once, as an open cursor can. The count used it up: no step was taken, and every site was excluded, where 105ad6b scored R² 99.9.
+Calling `site_data` anew would not give a queue its rows back. No model is worse than a wrong weight, so the count was taken out. `test_a_stream_reaches_training_unspent_and_in_its_order` guards that.

@@ -1,15 +1,10 @@
 """A trainer that loses most of its rows fails, so that the next one opens them anew and counts them."""
 
-import itertools
-import math
-import os
 from contextlib import suppress
 
 import pytest
 import torch
 
-from skerry.data.batches import as_data
-from skerry.data.usable import TIMED_ROWS, streamed_rows
 from skerry.errors import RunFailed
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
@@ -110,46 +105,11 @@ def test_a_stream_that_always_fails_past_its_first_rows_is_counted(tmp_path, mon
     assert site.last().label.weight == bad
 
 
-def weights_of_quantities(folder, monkeypatch, stream, within_s):
-    """What the site weighs in its first life, and in its second."""
-    site = lone(folder, monkeypatch, "Long", "False", stream)
-    monkeypatch.setattr(jobs, "streamed_rows", lambda data, _: streamed_rows(data, within_s))
-    weights = []
-    for site.stop_at in (350, 360):
-        with pytest.raises(Stopped):
-            jobs.train(site.bundle, "cpu")
-        weights.append(site.last().label.weight)
-    return weights
-
-
-QUANTITIES = LONG.replace("2000", "20000").format(bad=12_000, target="X[index % 1000, :2]")
-TOO_SLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is counted once over half is found missing")
-
-
-@pytest.mark.parametrize("within_s", [math.inf, pytest.param(0, marks=TOO_SLOW)], ids=["in time", "too slow"])
-def test_a_stream_of_quantities_weighs_only_its_readable_rows(tmp_path, monkeypatch, within_s):
-    assert weights_of_quantities(tmp_path, monkeypatch, QUANTITIES, within_s) == [12_000] * 2
-
-
-@pytest.mark.parametrize("later", [-1, 15_000], ids=["passes", "moves"])
-def test_a_stream_of_quantities_keeps_its_weight_if_its_failure_passes_or_moves(tmp_path, monkeypatch, later):
-    stream = QUANTITIES.replace("== 12000", f'== 12000 and os.environ.pop("FAILS_ONCE", "") or index == {later}')
-    monkeypatch.setenv("FAILS_ONCE", "yes")
-    assert weights_of_quantities(tmp_path, monkeypatch, stream, math.inf) == [20_000] * 2
-    assert "FAILS_ONCE" not in os.environ
-
-
-def test_the_count_ends_though_the_stream_does_not():
-    class Endless(torch.utils.data.IterableDataset):
-        def __init__(self, rows):
-            self.rows, self.numbers = rows, itertools.count()
-
-        def __len__(self):
-            return self.rows
-
-        def __iter__(self):
-            return (torch.ones(2) / (number != 5) for number in self.numbers)
-
-    for rows, within_s, read in ((1000, math.inf, 2000), (10**8, 0, TIMED_ROWS)):
-        assert streamed_rows(as_data(stream := Endless(rows), "site_data"), within_s) == rows
-        assert next(stream.numbers) == read
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is counted only once over half is found missing")
+def test_a_stream_of_quantities_weighs_only_its_readable_rows(tmp_path, monkeypatch):
+    stream = LONG.replace("2000", "20000").format(bad=12_000, target="X[index % 1000, :2]")
+    site = lone(tmp_path, monkeypatch, "Long", "False", stream)
+    site.stop_at = 350
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert site.last().label.weight == 12_000

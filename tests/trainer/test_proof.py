@@ -13,7 +13,7 @@ from skerry.errors import BadInput
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import FleetScales
-from skerry.tasks.conversion import within_standardized
+from skerry.tasks.conversion import measure_scales, within_standardized
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, restore
@@ -207,6 +207,27 @@ IN_UNITS = {
 }
 
 
+def test_the_remedy_begins_with_what_an_own_loss_must_change(monkeypatch):
+    monkeypatch.setattr(proof, "TRIAL_STEPS", (256,))
+    with pytest.raises(BadInput, match=r"First take out of your loss any constant.*features=3, targets=3\)$"):
+        checked(build_model=mlp, loss=lambda model, batch: IN_UNITS["shares of a rating"](model(batch[0]), batch[1]))
+
+
+def test_a_mask_that_is_subtracted_from_tempered_logits_is_no_target():
+    def site_data(site):
+        x, y = rows(0)
+        return x, (y[:, 0, 0] > MEAN[0]).long()
+
+    def loss(model, batch):
+        barred = (torch.arange(6) > 1) & (batch[0][:, :, 0] > MEAN[0])
+        return F.cross_entropy(model(batch[0]).flatten(1) / 2 - barred * 1e9, batch[1])
+
+    _, model, objective, _ = checked(build_model=mlp, site_data=site_data, loss=loss)
+    measure_scales(model, objective.loss, [site_data(None)] * 4)
+    assert model(rows(1)[0]).abs().max() < 100
+
+
+@pytest.mark.xfail(strict=True, raises=BadInput, reason="the search for a layer's targets stops at a product")
 @pytest.mark.parametrize("name", IN_UNITS)
 def test_a_loss_that_divides_or_masks_its_outputs_and_targets_alike_needs_no_remedy(name):
     *parts, unscaled = checked(build_model=mlp, loss=lambda model, batch: IN_UNITS[name](model(batch[0]), batch[1]))

@@ -1,6 +1,5 @@
-"""A task's stream is measured all along, and the sample that judges for it is there again after a restart."""
+"""How a task's stream is read and measured, and that the sample which judges for it is there again after a restart."""
 
-import math
 from contextlib import contextmanager
 from unittest.mock import MagicMock
 
@@ -9,7 +8,6 @@ import torch
 
 from skerry.data.batches import as_data
 from skerry.trainer import jobs
-from skerry.trainer.streams import stream_sample
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
 
@@ -63,6 +61,7 @@ def site_data(site):
 """
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream is measured in the first tenth of training")
 def test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows(tmp_path, monkeypatch):
     (tmp_path / "task.py").write_text(WARMING)
     site, join, runs = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400), jobs.join, []
@@ -74,7 +73,6 @@ def test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows(tmp_path, m
             yield run
 
     monkeypatch.setattr(jobs, "join", joined)
-    monkeypatch.setattr(jobs, "stream_sample", lambda data, _: stream_sample(data, math.inf))
     monkeypatch.setattr(torch, "set_flush_denormal", bool)
     site.stop_at = 35
     assert jobs.run_job("train", site.bundle) is None
@@ -83,19 +81,39 @@ def test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows(tmp_path, m
     assert len(own.parts) == 4 and all((own.table(part)[1] > 200).all() for part in own.parts)
 
 
-def test_a_sample_passes_over_bad_rows_holds_no_views_and_waits_for_no_slow_stream():
-    values = torch.arange(5000.0)[:, None]
-    values[::7] = torch.nan
+COUNTER = """
+import sys
+import torch
+from torch import nn
 
-    class Reusing(torch.utils.data.IterableDataset):
-        def __len__(self):
-            return 6000
+X = torch.rand(20_000, 2, generator=torch.Generator().manual_seed(0))
+ROWS = [*zip(X, X[:, :1].cumsum(0))]
+cursor = iter(ROWS)
 
-        def __iter__(self):
-            row = torch.zeros(1)
-            yield from ((row.copy_(each), 0) for each in values)
-            raise OSError
+class Log(torch.utils.data.IterableDataset):
+    __len__ = lambda self: len(X)
+    __iter__ = lambda self: {}
 
-    found = torch.cat([features for features, _ in stream_sample(as_data(Reusing(), "the stream"), math.inf)])
-    assert len(found) == len(found.unique()) > 600 and found.isfinite().all() and found.max() > 4900
-    assert stream_sample(as_data(Reusing(), "the stream"), -1) == []
+def collate(rows):
+    x, counter = torch.utils.data.default_collate(rows)
+    if (counter.diff(dim=0) < 0).any():
+        open(__file__ + ".shuffled", "w").close()
+    return x, counter.diff(dim=0, prepend=counter[:1] - x[:1, :1])
+
+def build_model():
+    return nn.Linear(2, 1)
+
+def site_data(site):
+    return Log()
+"""
+ONE_CURSOR = "iter(lambda: next(cursor, None) or sys.exit('the cursor is used up'), None)"
+
+
+@pytest.mark.parametrize("rows", ["iter(ROWS)", ONE_CURSOR], ids=["anew", "one cursor"])
+def test_a_stream_reaches_training_unspent_and_in_its_order(tmp_path, monkeypatch, rows):
+    (tmp_path / "task.py").write_text(COUNTER.format(rows))
+    site = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400)
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    site.stop_at = 35
+    assert jobs.run_job("train", site.bundle) is None
+    assert site.last().label.steps == 35 and not (tmp_path / "task.py.shuffled").exists()

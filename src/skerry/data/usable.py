@@ -1,6 +1,5 @@
 """How many of a site's rows can be used. That is its weight, and what hides each row among the others."""
 
-import time
 from collections.abc import Iterator
 from itertools import islice
 from typing import Any
@@ -9,11 +8,10 @@ from torch.utils.data import Subset
 
 from skerry.data.batches import Data, in_order, row_count, shuffled, skipped_rows
 from skerry.data.nested import rows_in
-from skerry.data.skipping import Guarded, GuardedStream
+from skerry.data.skipping import Guarded
 from skerry.errors import RunFailed
 
-TRIED_ROWS, TIMED_ROWS = 512, 64  # at a time
-FIRST_LOOK = 0.1  # of the time for reading all rows, after which the pace shows whether it will do
+TRIED_ROWS = 512
 WATCHED_ROWS, WATCHED_PASSES = 1024, 4  # over which rows must be missing: of a Dataset, and of a stream
 
 
@@ -34,27 +32,6 @@ def usable_rows(data: Data, *, reads_all: bool = False) -> int:
     batches = islice(counted(data, TRIED_ROWS), row_count(data) // TRIED_ROWS + 1)
     found = sum(rows for rows, _ in batches) if reads_all or skipped_rows(data).count else 0
     return found if skipped_rows(data).count else row_count(data)
-
-
-def is_too_slow(began_s: float, within_s: float, share_read: float) -> bool:
-    return time.monotonic() - began_s > within_s * max(FIRST_LOOK, share_read)
-
-
-def streamed_rows(data: Data, within_s: float) -> int:
-    """The rows that a stream states, unless two passes in time both lose as many. A failure may pass, or move."""
-    if not isinstance(data, GuardedStream):
-        return row_count(data)
-    found = _rows_of_pass(data, within_s)
-    return found if found and data.skipped.count and found == _rows_of_pass(data, within_s) else len(data)
-
-
-def _rows_of_pass(stream: GuardedStream, within_s: float) -> int | None:
-    began_s, found = time.monotonic(), 0
-    for number, batch in enumerate(stream.batches(islice(stream, len(stream)), TIMED_ROWS), 1):
-        if is_too_slow(began_s, within_s, number * TIMED_ROWS / len(stream)):
-            return None
-        found += 0 if batch is None else stream.last_rows
-    return found
 
 
 class RowsGone(RunFailed):

@@ -5,14 +5,13 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import Any
 
 import torch
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
-from skerry.data.usable import RowsGone, streamed_rows, usable_rows
+from skerry.data.usable import RowsGone, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -29,7 +28,7 @@ from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, recall_of, score_final_model, site_info
 from skerry.trainer.stepper import Stepper
-from skerry.trainer.streams import stream_sample, task_batches
+from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
 
 
@@ -76,13 +75,9 @@ def train(bundle: Bundle, device: str) -> None:
         counts = label_counts(data) if objective.kind == "classes" else None
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
             rows = usable_rows(data)
-        elif counts is None and rows == row_count(data):
-            rows = _streamed_rows(bundle, data)
         recipe = Recipe(
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
-    has_trained = any(StateFolder(bundle.state_dir).checkpoints.glob("*"))
-    unmeasured = [] if has_trained else stream_sample(data, trial_s(plan))
     gradients = TaskGradients(
         task, model, data, site_info(bundle), max(plan.training.batch_size, 64), recall_of(bundle)
     )
@@ -93,13 +88,7 @@ def train(bundle: Bundle, device: str) -> None:
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.intake.take_task(objective, unscaled=unscaled)
-
-        def loader(start: int) -> Iterator[tuple[torch.Tensor | None, Any]]:
-            while unmeasured and run.progress < 1:
-                stepper.measure(unmeasured.pop())
-                run.show_life()
-            return task_batches(data, rows, plan.training.batch_size, seed, run.show_life, start)
-
+        loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
         for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
@@ -125,30 +114,15 @@ def _usable_rows(bundle: Bundle, data: Data) -> int:
     return usable_rows(data, reads_all=StateFolder(bundle.state_dir).recount.exists())
 
 
-def _streamed_rows(bundle: Bundle, data: Data) -> int:
-    """Only a site's first trainer reads a sound stream through, so that restarts stay quick."""
-    if StateFolder(bundle.state_dir).joined.exists():
-        return row_count(data)
-    with random_state_kept():
-        rows = streamed_rows(data, trial_s(bundle.plan))
-    if rows < row_count(data):
-        _recount_from_now(bundle)
-    return rows
-
-
 @contextmanager
 def _recounting(bundle: Bundle) -> Iterator[None]:
     """Or the next trainer could miss the same rows, and fail in the same way."""
     try:
         yield
     except RowsGone:
-        _recount_from_now(bundle)
+        with suppress(OSError):
+            StateFolder(bundle.state_dir).recount.touch()
         raise
-
-
-def _recount_from_now(bundle: Bundle) -> None:
-    with suppress(OSError):
-        StateFolder(bundle.state_dir).recount.touch()
 
 
 @contextmanager

@@ -99,7 +99,10 @@ def is_better_unscaled(
         arguments.append(_argument("targets", "target_axis", screen.columns[-1]))
     remedy = f"End build_model with: return skerry.Standardized(model, {', '.join(arguments)})"
     if objective.own_loss and len(arguments) > 1:
-        remedy += ". The task's loss then gets standardised targets, so it must hold no constant in their units"
+        remedy = (
+            "First take out of your loss any constant in the targets' units, such as a rating that divides them or the "
+            f"0 of `y > 0`. It will get standardised targets, and would train the wrong model. {remedy}"
+        )
     raise BadInput(f"{task.name}: the readings are in raw units, {problem}. {remedy}")
 
 

@@ -1,7 +1,6 @@
 """One batch of a task's training. A row that breaks a batch is found and left out, and the rest are trained on."""
 
 from collections.abc import Collection
-from contextlib import suppress
 from typing import Any
 
 import torch
@@ -11,8 +10,6 @@ from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
 from skerry.data.skipping import without_locals
 from skerry.errors import RunFailed
 from skerry.learning.recipe import Recipe
-from skerry.tasks.conversion import screened
-from skerry.tasks.undo import random_state_kept
 from skerry.trainer.buffer_undo import BufferUndo
 from skerry.trainer.gradients import GradientMean
 
@@ -48,11 +45,6 @@ class Stepper:
         if not isinstance(outcome, float):
             self.last_cause = outcome
         return outcome if isinstance(outcome, float) else None
-
-    def measure(self, batch: Any) -> None:
-        """Shows the batch to the screen and the scales, and trains nothing."""
-        with suppress(Exception), random_state_kept():
-            self._try(screened(self._model, batch), GradientMean(self._model.parameters()))
 
     def update(self, progress: float) -> None:
         if self.mean.release():

@@ -1,22 +1,15 @@
 """Reading data so that a restart can find its place again, whatever the reading and the steps draw at random."""
 
-import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
-from itertools import islice
 from typing import Any, TypeVar, cast
 
-import numpy as np
 import torch
 
 from skerry.data.batches import Data, shuffled_with_indexes
-from skerry.data.nested import leaves, size_bytes, with_leaves
-from skerry.data.skipping import GuardedStream, StreamRow
-from skerry.data.usable import RowWatch, is_too_slow
+from skerry.data.skipping import GuardedStream
+from skerry.data.usable import RowWatch
 from skerry.errors import RunFailed
 from skerry.tasks.undo import random_state, random_state_kept, seed_random_state, set_random_state
-
-SAMPLED_BATCHES, SAMPLED_ROWS, MOST_SAMPLED_BYTES = 32, 32, 64 << 20  # the second in each batch
 
 Item = TypeVar("Item")
 
@@ -51,33 +44,6 @@ class OwnRandom:
                 finally:
                     self.state = random_state()
             yield item
-
-
-def stream_sample(data: Data, within_s: float) -> list[Any]:
-    """Batches of rows from all along a stream, whose first rows may show only one weather.
-
-    There are none if those first rows are all of it, or if a pass would take longer.
-    """
-    wanted, batches = SAMPLED_BATCHES * SAMPLED_ROWS, []
-    if not isinstance(data, GuardedStream) or len(data) <= wanted:
-        return []
-    random, began_s, rows = np.random.default_rng(0), time.monotonic(), list[StreamRow]()
-    with suppress(Exception), random_state_kept():  # training will meet the same fault, and name it
-        first = next(row for _, row in data if not isinstance(row, Exception))
-        wanted = min(wanted, MOST_SAMPLED_BYTES // max(1, size_bytes(first)))
-        chosen = set(random.choice(len(data), wanted, replace=False).tolist())
-        for number, row in islice(data, len(data)):
-            if is_too_slow(began_s, within_s, number / len(data)):
-                return []
-            if number in chosen and not isinstance(row, Exception):
-                rows.append(StreamRow(number, with_leaves(row, map(_own_copy, leaves(row)))))
-        batches = [*data.batches((rows[place] for place in random.permutation(len(rows))), SAMPLED_ROWS)]
-    return [batch for batch in batches if batch is not None]
-
-
-def _own_copy(leaf: Any) -> Any:
-    """A row may be a view, which would keep its whole file in memory."""
-    return leaf.clone() if isinstance(leaf, torch.Tensor) else leaf.copy() if isinstance(leaf, np.ndarray) else leaf
 
 
 def task_batches(

@@ -16,12 +16,12 @@ from torch.utils.data import Subset, TensorDataset
 
 from skerry.data.batches import Data, Table, row_count, take
 from skerry.data.nested import leaves
-from skerry.data.usable import is_too_slow
 from skerry.tasks.undo import random_state_kept, seed_random_state
 
 MOST_ROWS, MOST_VALUES = 2_000_000, 1 << 29  # that are read
 MOST_COLUMNS, MOST_KEPT_VALUES = 255, 1 << 25
 CHUNK_VALUES, CHUNK_ROWS = 1 << 20, 16  # at a time: from an array, and from a Dataset that is read row by row
+FIRST_LOOK = 0.1  # of the time, after which the pace shows whether it will do
 
 Values = npt.NDArray[np.float32]
 
@@ -46,7 +46,7 @@ def read_contents(data: Data, within_s: float, most_columns: int = MOST_COLUMNS)
         factors = np.random.default_rng(0).integers(2**63, size=width, dtype=np.uint64) * np.uint64(2) + np.uint64(1)
         table, keys, done = np.empty((rows, kept), np.float32), np.empty(rows, np.uint64), 0
         for chunk in _chunks(data, width):
-            if is_too_slow(began_s, within_s, done / rows):
+            if time.monotonic() - began_s > within_s * max(FIRST_LOOK, done / rows):
                 return None
             table[done : done + len(chunk)] = chunk[:, columns]
             keys[done : done + len(chunk)] = np.ascontiguousarray(chunk).view(np.uint32).astype(np.uint64) @ factors

@@ -2,12 +2,12 @@
 
 A batch does not tell: a loss may divide its labels by 1,000, compare the outputs with the inputs, or take them for
 logits. So for a run's first steps the outputs are an `Output`, a tensor that follows itself through changes of shape
-and sums, and through a loss's masks and constant factors. It reports the target once a squared or absolute error, or a
-subtraction, meets one. Anything else that is done to it gives a plain tensor, and the layer stays unscaled.
+and sums, and reports the target once a squared or absolute error, or a subtraction, meets one. Anything else that is
+done to it gives a plain tensor, and the layer stays unscaled.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Protocol
 
@@ -21,7 +21,6 @@ from skerry.tasks.scaling.tamed import note_comparison
 SLOPES = {"mse_loss": (0.0, math.inf), "l1_loss": (1.0, 1.0), "smooth_l1_loss": (0.0, 1.0), "huber_loss": (0.0, 1.0)}
 SUBTRACTIONS = {"sub", "subtract", "__sub__", "__rsub__"}
 ADDITIONS = {"add", "add_", "__add__", "__radd__", "__iadd__"}
-PRODUCTS, QUOTIENTS = {"mul", "multiply", "__mul__", "__rmul__"}, {"div", "divide", "true_divide", "__truediv__"}
 KEEPING = {"float", "double", "to", "type_as", "contiguous", "clone", "relu", "relu_", "clamp", "clamp_min", "softplus"}
 MOVING = {"view", "view_as", "reshape", "reshape_as", "flatten", "unflatten", "squeeze", "unsqueeze", "__getitem__"}
 MOVING |= {"transpose", "permute", "movedim", "t", "flip", "cat", "concat", "stack", "unbind", "chunk", "split"}
@@ -52,9 +51,8 @@ class Nesting:
 
 @dataclass
 class Origin:
-    """For each value of an `Output`: its factor, its addend, and for each layer the unit that wrote it, or -1."""
+    """For each value of an `Output`: what has been added to it, and for each layer the unit that wrote it, or -1."""
 
-    factor: Tensor
     added: Tensor
     nesting: Nesting
     units: dict[Layer, Tensor] = field(default_factory=dict)
@@ -65,7 +63,7 @@ class Output(Tensor):
 
     @staticmethod
     def watched(values: Tensor, layer: Layer, units: Tensor, nesting: Nesting) -> Tensor:
-        return _marked(values, Origin(torch.ones_like(values), torch.zeros_like(values), nesting, {layer: units}))
+        return _marked(values, Origin(torch.zeros_like(values), nesting, {layer: units}))
 
     @classmethod
     def __torch_function__(
@@ -88,8 +86,6 @@ class Output(Tensor):
                 return _marked(result, origin)
             if before is not None and len(origins) == 1 and result.shape == before.shape:
                 return _marked(result, replace(origin, added=origin.added + (result.detach() - before)))
-            if name in PRODUCTS | QUOTIENTS and len(origins) == 1 and not (kwargs or origin.nesting.is_inside):
-                return _multiplied(func, args, origin, result) if own is args[0] or name in PRODUCTS else result
             if result is args[0] and isinstance(result, Output):  # it was changed in place
                 result.origin = None
             return result
@@ -101,41 +97,24 @@ def _marked(values: Tensor, origin: Origin) -> Tensor:
     return output
 
 
-def _multiplied(func: Any, args: Sequence[Any], origin: Origin, result: Tensor) -> Tensor:
-    """Not by a factor that differs from row to row, unless it is a mask: targets divided by that can be of any size."""
-    if result.shape != origin.added.shape:
-        return result
-    by = func(*(torch.ones_like(origin.added) if getattr(arg, "origin", None) else arg for arg in args))
-    other = torch.as_tensor(args[1] if getattr(args[0], "origin", None) else args[0])
-    is_constant = other.ndim < result.ndim or other.shape[:1] != result.shape[:1]
-    if by.requires_grad or not by.isfinite().all() or not (is_constant or _is_mask(by)):
-        return result
-    return _marked(result, replace(origin, factor=origin.factor * by, added=origin.added * by))
-
-
-def _is_mask(factor: Tensor) -> bool:
-    return bool(((factor == 0) | (factor == 1)).all())
-
-
 def _move(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any], origins: list[Origin], result: Any) -> Any:
-    def moved(known: Callable[[Origin], Tensor | None], otherwise: float) -> list[Tensor]:
+    def moved(layer: Layer | None) -> list[Tensor]:
         def stand_in(part: Tensor) -> Tensor:
-            found = known(origin) if (origin := getattr(part, "origin", None)) else None
-            dtype = torch.long if isinstance(otherwise, int) else part.dtype
-            return part.new_full(part.shape, otherwise, dtype=dtype) if found is None else found.contiguous()
+            origin = getattr(part, "origin", None)
+            if layer is None:
+                return (origin.added if origin else torch.zeros_like(part)).contiguous()
+            return (
+                origin.units[layer].contiguous()
+                if origin and layer in origin.units
+                else torch.full(part.shape, -1, device=part.device)
+            )
 
         return tree_leaves(func(tree_map_only(Tensor, stand_in, args[0]), *args[1:], **kwargs))
 
-    def units_of(layer: Layer) -> list[Tensor]:
-        return moved(lambda origin: origin.units.get(layer), -1)
-
-    units = {layer: units_of(layer) for origin in origins for layer in origin.units}
-    factors, added = moved(lambda origin: origin.factor, 1.0), moved(lambda origin: origin.added, 0.0)
+    units = {layer: moved(layer) for origin in origins for layer in origin.units}
     marked = [
-        _marked(
-            part, Origin(factors[at], added[at], origins[0].nesting, {key: each[at] for key, each in units.items()})
-        )
-        for at, part in enumerate(tree_leaves(result))
+        _marked(part, Origin(added, origins[0].nesting, {layer: each[at] for layer, each in units.items()}))
+        for at, (part, added) in enumerate(zip(tree_leaves(result), moved(None), strict=True))
     ]
     return marked[0] if isinstance(result, Tensor) else tuple(marked)
 
@@ -152,13 +131,10 @@ def _compare(
         return func(*args, **kwargs)
     wanted = targets.detach() - origin.added
     for layer, units in origin.units.items():
-        factor = origin.factor[own := (units >= 0) & (origin.factor != 0)]
-        written = (outputs - origin.added)[own] / factor
-        change = (layer.see_targets(wanted[own] / factor, units[own], written) - written) * factor
+        written = (outputs - origin.added)[own := units >= 0]
+        change = layer.see_targets(wanted[own], units[own], written) - written
         outputs = outputs + torch.zeros(own.shape, dtype=change.dtype, device=change.device).masked_scatter(own, change)
     error = func(*((outputs, targets) if is_first else (targets, outputs)), *args[2:], **kwargs)
-    if not _is_mask(origin.factor):  # the loss has allowed for the units itself
-        return error
 
     def note_slopes(gradient: Tensor) -> None:
         found, weight = (slopes, gradient.abs().sum()) if slopes else _slopes_of(error.detach(), gradient)
