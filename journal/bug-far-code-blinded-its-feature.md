@@ -40,3 +40,20 @@ Models that read only a window's last steps [came later](bug-convolutions-code-p
 A site whose dead sensor has a nearer code is excluded if it first meets a peer in the run's last quarter
 (`test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes`). Letting it measure anew that late was tried.
 It contributed, but its weights raised the other sites' error from 0.006 of the variance to between 0.1 and 0.4, so that was not kept. ea43cdd had 0.1 to 0.4 there too.
+
+**999 in half of the rows** is learned, but slowly. With shares of 42% to 58% and the default 2,048 steps, real nodes score 99.9 on the other rows, against 66 after 850 steps. So refusing it would refuse a sound run.
+Narrower scales were tried on one model with 1,024 steps. Each helps one kind of row at the cost of the other (`test_a_code_in_most_rows_leaves_the_readings_beside_it_of_use`). R² without and with the code, where the best is 100 and 50:
+
+| Rows with the code | As it is | No limit on the mean, or a looser one | Half of that spread | A quarter |
+| --- | --- | --- | --- | --- |
+| 999 in 20% | 99.7, 49 | 99.6, 0 | 99.8, -1 | 99.6, 0 |
+| 999 in 50% | 50, 51 | 76, 51 | 98, 49 | 99, 6 |
+| 999 in 80% | 48, 51 | 48, 51 | 50, 50 | 53, 6 |
+| -9999 in 80% | 47, 51 | 47, 51 | 39, 27 | 14, 9 |
+
+The last row also shows that no such scale lets a far code train as the final model will meet it.
+
+**A mask in an own loop** cannot be seen. `plan` gets only the task, and the very same task ships a ruined model under `skerry node`. The refusal says to move the mask into the model,
+and a task's `loss` with that mask settles it too (`test_a_tasks_loss_that_masks_as_an_own_loop_does_settles_it`).
+
+**A first layer with a `forward` of its own** is not standardised, so nothing shows what it meets, and its code is pulled in and not refused (`test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own`). No fix has been tried.

@@ -21,3 +21,6 @@ And a feature that was 999 in 80% of the rows trained as 55, for an R² of -39,5
 for 97.2 (`test_a_code_that_a_feature_has_in_most_rows_is_its_usual_value`).
 
 Rarer codes [came later](bug-frequent-codes-were-pulled-in.md).
+
+**The first batch cannot be right.** A last tensor with one wild value may hold weights, whose row must stay, or targets, whose row must go. The two batches can be the same, value for value,
+and the user's code has not run yet (`test_the_weights_of_rows_pass_and_codes_in_their_place_do_not`, against `test_rows_with_wild_targets_are_left_out_whatever_else_a_batch_holds`). So one batch loses such rows.

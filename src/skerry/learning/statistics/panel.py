@@ -27,7 +27,6 @@ FAR_SPREADS = 12.0
 SMALLER_UNIT = 100.0  # a column whose mean and spread have both shrunk by more is in another unit
 MANY_COLUMNS = 64  # a part with more is left out of a profile if it is about standard
 REFUSED_READINGS = "its readings are"  # how each reason to distrust a site's rows begins
-REAL_TARGETS = "real"  # in a profile's `wild`, a bit for each target whose wild values the site has found real
 STANDARD = np.array([[0.0], [1.0]])
 
 
@@ -120,15 +119,8 @@ class Panel:
 
     def wild_everywhere(self, part: str, size: int) -> NDArray[np.bool_]:
         """Whether each column of a batch's tensor has had wild readings at every judge."""
-        return np.asarray(self._bits(part, size).all(0))
-
-    def real_targets(self, size: int) -> NDArray[np.bool_]:
-        """Whether most judges have found each target's wild values real."""
-        return np.asarray(2 * self._bits(REAL_TARGETS, size).sum(0) > len(self.judges))
-
-    def _bits(self, part: str, size: int) -> NDArray[np.uint8]:
         bits = b"".join(each.wild.get(part, b"").ljust(size, b"\0")[:size] for each in self.judges)
-        return np.unpackbits(np.frombuffer(bits, np.uint8).reshape(-1, size), 1, size)
+        return np.asarray(np.unpackbits(np.frombuffer(bits, np.uint8).reshape(-1, size), 1, size).all(0))
 
     def voters(self) -> list[Profile]:
         near = [profile for profile in self.profiles if not self.far_column(profile)]

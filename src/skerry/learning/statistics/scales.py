@@ -17,16 +17,7 @@ from torch import nn
 
 from skerry.formats.gossip import GossipPlan
 from skerry.learning.coding import decode
-from skerry.learning.statistics.panel import (
-    LEAST_JUDGES,
-    REAL_TARGETS,
-    REFUSED_READINGS,
-    Panel,
-    Profile,
-    far_reason,
-    packed,
-    pooled,
-)
+from skerry.learning.statistics.panel import LEAST_JUDGES, REFUSED_READINGS, Panel, Profile, far_reason, packed, pooled
 from skerry.tasks.conversion import column_name, scalers_of, scales_inputs, screen_of
 from skerry.tasks.scaling.far_codes import far_codes, pull_in, unusual_far_codes
 from skerry.tasks.scaling.moments import Moments
@@ -202,7 +193,6 @@ class FleetScales:
         site = own.site if own.site >= 0 else int.from_bytes(sample)
         parts = {name: packed(each) for name, each in moments.items()}
         found = {str(place): each.had_wild for place, each in self._screen.columns.items()}
-        found |= {REAL_TARGETS: targets.found_real} if (targets := self._screen.sure_targets) else {}
         wild = {part: np.packbits(each).tobytes() for part, each in found.items() if each.any()}
         self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE, wild=wild)
         self._is_announced, self._quiet = False, 0
@@ -236,19 +226,7 @@ class FleetScales:
             self.own = replace(self.own, batches=0, parts={})
         return must_measure
 
-    def _overrule_targets(self) -> None:
-        """The site measures anew if wild targets have passed that most sites leave out."""
-        if not (targets := self._screen.sure_targets) or not self._is_decided or self._progress >= MEND_SHARE:
-            return
-        passed, real = targets.pass_as_real, self._panel.real_targets(targets.size)
-        targets.verdict = real
-        if (passed & ~real).any():
-            for scaler in self._scalers:
-                scaler.forget()
-            self.own = replace(self.own, batches=0, parts={})
-
     def _obey(self) -> None:
-        self._overrule_targets()
         far = self._panel.far_column(self.own)
         if self._progress < MEND_SHARE and self._pull_in(self._dead_sensors(is_far=bool(far))):
             far = None

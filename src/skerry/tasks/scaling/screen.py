@@ -11,8 +11,7 @@ is the user's own, it marks a gap that the loss masks, and the rows stay. See `T
 The final model meets readings as they are. So a column whose wild readings go with unusual targets, as the shocks of a
 trip do, has shown that they are real, and they pass. So does a *code*, one wild value that a feature has in many rows
 while the scales can still make room for it, or in most rows, unless that sets the site apart from another.
-See `far_codes` for one that they cannot make room for. Wild targets are real in the same way if their rows' features
-are unusual, as with the losses of a rare stop. But so are those of one day's fault, so most sites must find the same.
+See `far_codes` for one that they cannot make room for.
 
 A user's own code may take any batch, and only in a pair is the last tensor surely the targets. In other batches, each
 tensor can show that another's readings are real. And the last counts as the targets only until its wild readings have
@@ -72,8 +71,6 @@ class Columns:
         self._rows, self._wild_rows = 0, np.zeros(self.size)
         self._uses: Uses = {}
         self.codes: dict[float, Flags] = {}  # the columns in which each passes
-        self.are_sure_targets = False  # so only their rows' features can show that wild ones are real
-        self.verdict: Flags | None = None  # for those, whether most sites have found so, once that is known
 
     @property
     def are_features(self) -> bool:
@@ -95,14 +92,6 @@ class Columns:
     @property
     def had_wild(self) -> Flags:
         return np.asarray(self._wild_rows > 0)
-
-    @property
-    def found_real(self) -> Flags:
-        return np.asarray(self._widths > WILD_WIDTHS)
-
-    @property
-    def pass_as_real(self) -> Flags:
-        return self.found_real if self.verdict is None else self.found_real & self.verdict
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self) | {"moments": vars(self.moments), "_random": self._random.bit_generator.state}
@@ -170,7 +159,7 @@ class Columns:
     def _unreal(self, rows: Readings, *, are_weights: bool) -> Any:
         """999 is just what a class with one row in 1,000 weighs."""
         if not are_weights:
-            return self.wild(rows, np.where(self.pass_as_real, self._widths, WILD_WIDTHS))
+            return self.wild(rows, self._widths)
         return (rows < 0) | (self.wild(rows, HEAVIEST) & (rows != ERROR_CODES[0]))
 
     @property
@@ -212,22 +201,16 @@ class Columns:
         self.codes = {code: rest for code, each in self.codes.items() if (rest := each & ~columns).any()}
         self._wild_rows = np.where(columns, -np.inf, self._wild_rows)
 
-    def weigh(self, values: Tensor, wild: Tensor, others: "Columns | Labels", theirs: Tensor, place: int) -> None:
-        """Whether wild readings are real, by their rows' values in the tensor at `place`. Each value counts once.
-
-        Real targets may lie any number of widths out, since all that the other rows hold may be a meter's noise.
-        """
-        rows, surprises, are_targets = self._rows_of(values), None, self.are_sure_targets
-        is_unreal = self.wild(rows, HEAVIEST if are_targets else REAL_WIDTHS)
-        for row, column in np.argwhere(wild.reshape(rows.shape).cpu().numpy() & ~is_unreal)[:MOST_EVIDENCE].tolist():
-            evidence = self._evidence.setdefault((column, place, others.size), {})
-            if len(evidence) < MOST_EVIDENCE and not (are_targets and rows[row, column] in evidence):
-                surprises = others.surprises(theirs) if surprises is None else surprises
+    def weigh(self, values: Tensor, wild: Tensor, targets: "Columns | Labels", wanted: Tensor, place: int) -> None:
+        """Whether wild readings are real, by their rows' targets, which have this `place`. Each value counts once."""
+        rows = self._rows_of(values)
+        cells = np.argwhere(wild.reshape(rows.shape).cpu().numpy() & ~self.wild(rows, REAL_WIDTHS))
+        surprises = targets.surprises(wanted) if len(cells) else np.zeros(0)
+        for row, column in cells[:MOST_EVIDENCE].tolist():
+            if len(evidence := self._evidence.setdefault((column, place, targets.size), {})) < MOST_EVIDENCE:
                 evidence[rows[row, column]] = surprises[row * len(surprises) // len(rows)]
                 if abs(np.sum([*evidence.values()], 0)).max() > max(len(evidence), PROOF * math.sqrt(len(evidence))):
-                    low, _, width = self._range[:, column]
-                    near = np.quantile(np.abs(np.array([*evidence]) - low), 0.25) / width if are_targets else 0
-                    self._widths[column] = max(self._widths[column], REAL_WIDTHS, WILD_WIDTHS * near)
+                    self._widths[column] = REAL_WIDTHS
 
     def surprises(self, targets: Tensor) -> Floats:
         """Of each row and column, in deviations from the site's mean. A gap or a wild target says nothing."""
@@ -266,10 +249,6 @@ class Screen:
     def has_codes(self) -> bool:
         return any(each.codes for each in self.columns.values())
 
-    @property
-    def sure_targets(self) -> Columns | None:
-        return next((each for each in self.columns.values() if each.are_sure_targets), None)
-
     def state_dict(self) -> dict[str, Any]:
         counts = self.wild_rows, self._target_rows, self._marked_rows, self.first_wild
         columns = {place: each.state_dict() for place, each in self.columns.items()}
@@ -291,7 +270,6 @@ class Screen:
         wanted = {number for number, each in self.columns.items() if each.are_unmasked_targets}
         wanted |= {-1} if self._has_targets else set()
         wild, doubted, targets = {}, dict[int, tuple[Tensor, Tensor]](), dict[int, tuple[Columns | Labels, Tensor]]()
-        features: dict[int, tuple[Columns | Labels, Tensor]] = {}
         for number, place in enumerate(tensors, -len(tensors)):
             leaf, may_be_targets = leaves[place], number == -1 or not is_known
             if not (leaf.ndim and leaf.numel()) or leaf.layout != torch.strided or leaf.is_complex():
@@ -308,7 +286,7 @@ class Screen:
                     leaves[place], found = columns.tamed(leaf, cells, are_weights=number in weights)
                 marks_gaps = number == -1 and len(tensors) > 1 and self._marks_gaps(found, len(leaf))
                 doubted |= {} if found is None else {number: (leaf, found)}
-                (targets if may_be_targets else features)[number] = columns, leaf
+                targets |= {number: (columns, leaf)} if may_be_targets else {}
                 if found is not None and not marks_gaps:
                     wild[number] = found.reshape(len(leaf), -1).any(1)
                     column = int(found.reshape(-1, columns.size).any(0).nonzero()[0])
@@ -316,10 +294,6 @@ class Screen:
         for number, other in itertools.product(doubted, targets):
             if number != other:
                 self.columns[number].weigh(*doubted[number], *targets[other], other)
-        if features and -1 in self.columns:
-            (last := self.columns[-1]).are_sure_targets = True
-            for other in features if -1 in doubted and (self.has_room or last.verdict is not None) else ():
-                last.weigh(*doubted[-1], *features[other], other)
         if not any(isinstance(leaf, Tamed) for leaf in leaves):
             return batch
         self.wild_rows += max((int(rows.sum()) for rows in wild.values()), default=0)
