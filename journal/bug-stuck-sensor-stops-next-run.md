@@ -4,8 +4,10 @@
 
 **Cause.** A parent's scales were replaced only in columns that vary. So the first layer got -180 in every row, and the trial of standardising failed.
 
-**Fix.** A constant column that is far from the parent's is stale too, by the same measure. One such site is now excluded by name and gets the model. If all have it, the run goes on.
+**Fix.** A constant column that is over 64 of the parent's spreads away takes its own value for its mean. One such site is now excluded by name and gets the model. If all have it, the run goes on.
 
-**Cost.** None measured.
+**Tried.** d2f50ca replaced both scales, from 8 spreads on. An independent test showed that the model then fell to chance once the sensor was back, where 105ad6b had scored 93.
+
+**Cost.** If all sites have such a column, the model misreads it once the sensor is back, as any model does that trained on a constant. Train another month first.
 
 **Test.** `test_a_sensor_that_reads_zero_since_last_month_stops_no_node`.

@@ -133,3 +133,14 @@ def test_a_fleet_that_was_down_does_not_take_the_model_of_a_site_that_went_on_al
     peer.mixer.resume(0.98)
     exchange(peer.mixer, survivor.mixer, int(0.98 * gossip.rounds))
     assert not peer.mixer.behind and not survivor.mixer.behind
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model that trained alone may be better, or far worse")
+def test_a_fleet_that_was_down_for_most_of_the_run_takes_the_model_of_a_site_with_like_data():
+    gossip, (survivor, peer) = veterans(share=0.25)
+    for site in (survivor, peer):
+        site.mixer.resume(0.25, 0.0)
+    train(survivor, 0.25, 0.98)
+    peer.mixer.resume(0.98)
+    exchange(peer.mixer, survivor.mixer, int(0.98 * gossip.rounds))
+    assert peer.mixer.behind

@@ -79,6 +79,14 @@ def test_the_seal_sees_a_small_target_beside_a_large_one(slope, improves, is_res
     assert withheld.improves == improves and (withheld.gain > 0.05 if improves else withheld.gain < -0.05)
 
 
+def test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units():
+    model, (features, _) = measured(10_000, LOSSES["squared"])
+    row = features[:1].clone().requires_grad_()
+    (slopes,) = torch.autograd.grad(model.eval()(row)[0, 0], row)
+    assert float(slopes.sum()) == pytest.approx(float((model(row + 1) - model(row))[0, 0].detach()), rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a gradient may be one that the loss goes on with")
 def test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient():
     model, batch = measured(10_000, loss := LOSSES["squared"])
     training, evaluating = (torch.autograd.grad(loss(model.train(mode), batch), model.weight) for mode in (True, False))

@@ -36,3 +36,12 @@ def test_a_site_with_an_empty_disk_goes_by_the_averages_manifest(
     bundle = SimpleNamespace(name="north", plan=plan, average_path=None)
     mixer = SimpleNamespace(scales=SimpleNamespace(has_raw_readings=is_raw))
     assert admission.is_admitted(bundle, SimpleNamespace(refusal=None, steps=0, mixer=mixer)) is is_admitted
+
+
+@pytest.mark.parametrize(("reason", "is_admitted"), [(UNJUDGED, False), (LATE, True)])
+def test_a_site_that_was_excluded_for_its_readings_stays_out_though_it_has_trained(reason, is_admitted, monkeypatch):
+    """As in a salvage, where no trainer meets the cutoff."""
+    monkeypatch.setattr(admission, "read_manifest", lambda _: SimpleNamespace(excluded=[Excluded("north", reason)]))
+    plan = SimpleNamespace(training=SimpleNamespace(keep_outliers=()))
+    bundle = SimpleNamespace(name="north", plan=plan, average_path=None)
+    assert admission.is_admitted(bundle, SimpleNamespace(refusal=None, steps=100)) is is_admitted

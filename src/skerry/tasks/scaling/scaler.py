@@ -18,6 +18,7 @@ from skerry.tensors.scales import is_identity, shrinking
 
 MOST_MEASURED_VALUES = 2**18  # of one batch
 STALE_WIDER, STALE_NARROWER = 8.0, 64.0  # past these a column is in other units than its parent knew
+DEAD = 64.0  # of its parent's spreads: no layer trains beside a constant column that is further out
 COARSEST_STEP = 0.25  # of a spread, between the neighbouring values of a type
 WATCHED_BATCHES = 2  # an output that no loss has compared with a target by then holds no quantities
 
@@ -72,9 +73,9 @@ class Scaler:
             given = np.array(self.scaling.given)
             is_wider = np.hypot(scales[0] - given[0], scales[1]) > STALE_WIDER * given[1]
             is_stale = (moments.spread > 0) & (is_wider | (STALE_NARROWER * scales[1] < given[1]))
-            is_stuck = (moments.mass > 0) & (moments.spread == 0)
-            is_stale |= is_stuck & (np.abs(moments.mean - given[0]) > STALE_WIDER * given[1])
             scales = np.where(is_stale, scales, given)
+            is_dead = (moments.mass > 0) & (moments.spread == 0) & (np.abs(moments.mean - given[0]) > DEAD * given[1])
+            scales[0] = np.where(is_dead, moments.mean, scales[0])
         if not self.scaling.fixed:
             self.values.copy_(torch.from_numpy(scales))
 
@@ -197,12 +198,11 @@ class OutputScaler(Scaler):
             self.refresh(scaled.device)
             self._note_autocast(module, scaled.device.type)
         raw = scaled if self._is_identity else scaled * self._spreads.view(shape) + self._means.view(shape)
-        if not raw.requires_grad:
+        if not (raw.requires_grad and _is_training(module)):
             return raw
         if is_compiling:  # where no hook can be registered
             return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
         is_watched = self.trained_batches < WATCHED_BATCHES or (self._has_target and self.measuring)
-        is_watched &= _is_training(module)  # a loop that has validated may go on in eval mode
         if is_watched or not self._is_identity:
             raw.register_hook(partial(self._balanced, shape))  # type: ignore[no-untyped-call]
         if not is_watched:

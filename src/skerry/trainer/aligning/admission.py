@@ -16,17 +16,22 @@ from skerry.trainer.trainee import Trainee
 
 def is_admitted(bundle: Bundle, trainee: Trainee) -> bool:
     """Ask once the site has the average."""
-    if trainee.refusal or trainee.steps or bundle.name in bundle.plan.training.keep_outliers:
+    if trainee.refusal or bundle.name in bundle.plan.training.keep_outliers:
         return not trainee.refusal
     with suppress(OSError, BadInput):
         if average := read_manifest(bundle.average_path):
+            if trainee.steps:
+                return not _was_refused(bundle.name, average)
             return is_trusted(bundle.name, average, has_raw_readings=trainee.mixer.scales.has_raw_readings)
-    return False
+    return trainee.steps > 0
 
 
 def is_trusted(site: str, average: Manifest, *, has_raw_readings: bool) -> bool:
     """Readings that nobody has compared are known to be like the fleet's only if both are about standard."""
     if any(entry.site == site for entry in average.contributors):
         return True
-    was_refused = any(entry.site == site and entry.reason.startswith(REFUSED_READINGS) for entry in average.excluded)
-    return not (was_refused or has_raw_readings or average.scales)
+    return not (_was_refused(site, average) or has_raw_readings or average.scales)
+
+
+def _was_refused(site: str, average: Manifest) -> bool:
+    return any(entry.site == site and entry.reason.startswith(REFUSED_READINGS) for entry in average.excluded)
