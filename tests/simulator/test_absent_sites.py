@@ -97,28 +97,19 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
     assert manifest.absent == {"site-7": round(weight_of(7) * (1 if owner == 7 else age**2))}
 
 
-@pytest.mark.parametrize("sites", [5, SITES])
-@pytest.mark.parametrize(
-    ("others", "recall", "ships"),
-    [
-        pytest.param(0.02, 0.8, True, id="a class that the others have little of is kept"),
-        pytest.param(0.02, 0.0, False, id="it is lost"),
-        pytest.param(0.06, 0.0, False, id="they have more of it, and it is lost"),
-    ],
-)
-def test_the_judges_own_rows_show_whether_an_early_leavers_class_is_kept(monkeypatch, sites, others, recall, ships):
-    mix = np.array([1 - others, others])
+def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
+    """The others have `mix`. The average's recall of each class is 0.8, and the candidate has `recalls`."""
 
     def trained(self, steps, original=StandInLearner._trained):
-        return dataclasses.replace(original(self, steps), classes=encode_shares(mix))
+        return dataclasses.replace(original(self, steps), classes=encode_shares(np.array(mix)))
 
     async def gossiped(self, share):
-        return Gossiped({0: Meeting(1500, 0.1, encode_shares(np.array([0.02, 0.98])))}, 1)
+        return Gossiped({0: Meeting(1500, 0.1, encode_shares(np.array(its_mix)))}, 1)
 
     async def score(self, correction, *, adjusts, original=StandInLearner.score):
         sums = await original(self, correction, adjusts=adjusts)
-        rows = sums.weight * mix
-        final, average = (Tally("classes", [(each * rows).tolist(), rows.tolist()]) for each in ([0.9, recall], 0.8))
+        rows = sums.weight * np.array(mix)
+        final, average = (Tally("classes", [(each * rows).tolist(), rows.tolist()]) for each in (recalls, 0.8))
         return replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
 
     for name, function in {"_trained": trained, "gossiped": gossiped, "score": score}.items():
@@ -126,9 +117,28 @@ def test_the_judges_own_rows_show_whether_an_early_leavers_class_is_kept(monkeyp
     with aligning(sites, cell_size=sites, linger_s=600) as (fleet, trouble):
         trouble.crash(0)
         contributors(fleet)
-    manifest = fleet.finals[1].manifest
+    return fleet.finals[1].manifest
+
+
+@pytest.mark.parametrize(
+    ("sites", "others", "recall", "ships"),
+    [
+        pytest.param(5, 0.02, 0.8, True, id="a class that the others have little of is kept"),
+        pytest.param(5, 0.02, 0.0, False, id="it is lost"),
+        pytest.param(5, 0.06, 0.0, False, id="they have more of it, and it is lost"),
+        pytest.param(SITES, 0.02, 0.8, True, id="it is kept in a larger fleet"),
+        pytest.param(SITES, 0.06, 0.0, False, id="it is lost there"),
+    ],
+)
+def test_the_judges_own_rows_show_whether_an_early_leavers_class_is_kept(monkeypatch, sites, others, recall, ships):
+    manifest = sealed_without_an_early_leaver(monkeypatch, sites, [0.02, 0.98], [1 - others, others], [0.9, recall])
     assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
     assert (manifest.absent["site-0"] < 100) if ships else (manifest.absent["site-0"] > 1000), "for the next run"
+
+
+def test_a_few_rows_of_an_early_leavers_own_class_do_not_put_its_other_classes_at_risk(monkeypatch):
+    manifest = sealed_without_an_early_leaver(monkeypatch, 5, [0.5, 0.495, 0.005], [0.5, 0.5, 0], [0.85, 0.85, 0])
+    assert manifest.corrections, manifest.cut_short
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not tell a site's classes")

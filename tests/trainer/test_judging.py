@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -11,9 +12,10 @@ from torch.utils.data import IterableDataset
 
 from skerry.data.batches import Rows, in_order
 from skerry.data.skipping import GuardedStream
-from skerry.formats.class_shares import forgettable
+from skerry.formats.class_shares import encode_shares, forgettable
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.tally import Tally
+from skerry.formats.traces import Meeting, Trace, Traces
 from skerry.formats.withheld import Paired, Scored, Withheld, pool
 from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
@@ -334,6 +336,24 @@ def test_a_large_fleet_does_not_seal_a_model_that_has_forgotten_the_class_of_its
 
     assert scores.final < scores.average and not ships(range(546, 600))
     assert ships(range(54)), "as many sites with ordinary classes may be away"
+
+
+@pytest.mark.parametrize("evenly", [False, True])
+@pytest.mark.parametrize(("classes", "alike"), [(10, 0.1), (10, 0.01), (100, 0.05), (1000, 0.002)])
+def test_600_sites_with_skewed_classes_seal_40_points_though_30_have_died(classes, alike, evenly):
+    random = np.random.default_rng(0)
+    mixes = random.dirichlet([alike] * classes, 600)
+    sites = {site: (3200, encode_shares(mix)) for site, mix in enumerate(mixes)}
+    rows, weight = sum(random.multinomial(32, mix) for mix in mixes[30:]), 570 * 3200
+    final, average = (
+        Scored(1 - recall, Tally("classes", [random.binomial(rows, recall).tolist(), rows.tolist()]).times(100))
+        for recall in (0.9, 0.5)
+    )
+    judges = Withheld(weight, 570, 570 * 32, 0, weight, 100 * weight, final, average)
+    traces = Traces({site: Trace(0, Meeting(3200, random.random(), sites[site][1])) for site in range(30)})
+    lost = sum(traces.weights({site: sites[site] for site in range(30, 600)}, judges).values())
+    at_risk = forgettable(sites, range(30), evenly=evenly, judged=judges.tally, recalls=judges.recalls)
+    assert judges.covers(lost / (lost + weight), 0, at_risk)
 
 
 def shares_of(batches):
