@@ -10,11 +10,12 @@
 The strict xfail is `test_what_the_fleet_hears_of_a_stream_is_not_only_its_first_rows`.
 
 **Tried and undone.** In 0b151d5 and 329d9e0 a trainer without a checkpoint drew 1,024 rows from all along its stream, and showed them to the screen and the scales before its first step.
-All four sites then contributed in both runs, and the average scored R² 99.8, where it had scored 99.4. But an independent test of task data broke it twice:
+All four sites then contributed in both runs, and the average scored R² 99.8, where it had scored 99.4. But an independent test of task data broke it three times:
 
 - The drawn rows reached `collate` shuffled. One that took differences of an energy counter set scales thousands of times too large: R² -4,737 with status 0, where 105ad6b scored 100.0.
 - The pass used up [a stream that can be read only once](bug-stream-with-a-bad-file.md), and the run ended with no model.
+- A sensor that failed in a stream's last 8% got into the first measurements, and its site was excluded.
 
-Drawing runs of consecutive rows could mend the first, but not the second. Both are worse than the exclusion, which says why. `test_a_stream_reaches_training_unspent_and_in_its_order` guards against them.
+Drawing runs of consecutive rows could mend the first, but not the second. Those two are worse than the exclusion, which says why. `test_a_stream_reaches_training_unspent_and_in_its_order` guards against them.
 
 The first test also found a stream refused that began with 1,500 rows of a stop, since the trial of standardising measured its scales on 1,024 rows only. 26cc66d mended that.
