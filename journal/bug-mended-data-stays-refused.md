@@ -9,7 +9,10 @@ logs `started_over`, and goes on as after a lost disk. If its data is as it was,
 At first `status` went on showing the old verdict, as an independent test found. The daemon now forgets it too.
 Keeping the weights was rejected: they have trained alone on the bad rows, and gossip would mix them into the others'.
 
-**Cost.** Each restart of a site that is still refused can fetch a model again, within its allowance for gossip.
+`verify` excuses the lost steps only if the site resumed from a checkpoint that was refused.
+
+**Cost.** A refusal can be lifted when more sites are heard, so a site that restarts just before that loses sound steps.
+Each restart of a site that is still refused can fetch a model again, within its allowance for gossip.
 
 **Test.** `test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart`.
 

@@ -57,6 +57,7 @@ def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart(run, is_m
         (run.folder / "mended").touch()
     run.start("north")
     run.await_event("north", "started_over")
+    assert run.events("north", "resumed")[-1]["is_refused"]
 
     def is_judged():
         label = last_label(run, "north")

@@ -9,7 +9,7 @@ from skerry.verify.record import SiteRecord
 
 
 def verdict(folder, *after_a_restart):
-    """Of a site that was never refused. A number stands for a checkpoint at that step."""
+    """A number stands for a checkpoint at that step."""
     steps = [{"event": "checkpoint", "steps": each} if isinstance(each, int) else each for each in after_a_restart]
     events = [{"event": "started"}, {"event": "checkpoint", "steps": 90}, {"event": "started"}, *steps]
     site = SiteRecord(0, "north", folder)
@@ -21,6 +21,7 @@ def verdict(folder, *after_a_restart):
 
 
 RESUMED, OVER = {"event": "resumed", "steps": 90}, {"event": "started_over", "from_steps": 90}
+REFUSED = RESUMED | {"is_refused": True}
 
 
 @pytest.mark.parametrize(
@@ -29,14 +30,14 @@ RESUMED, OVER = {"event": "resumed", "steps": 90}, {"event": "started_over", "fr
         pytest.param([RESUMED, 95], "passed", id="it goes on"),
         pytest.param([RESUMED, 5], "failed", id="it says nothing"),
         pytest.param([OVER, 5], "failed", id="it has not resumed"),
-        pytest.param([RESUMED | {"steps": 80}, OVER, 5], "failed", id="it went back before"),
-        pytest.param([RESUMED, OVER, 9, 5], "failed", id="it goes back afterwards"),
+        pytest.param([REFUSED | {"steps": 80}, OVER, 5], "failed", id="it went back before"),
+        pytest.param([REFUSED, OVER, 9, 5], "failed", id="it goes back afterwards"),
+        pytest.param([REFUSED, OVER, 5, 9], "passed", id="it was refused"),
     ],
 )
 def test_starting_over_excuses_no_other_loss_of_steps(tmp_path, events, status):
     assert verdict(tmp_path, *events) == status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not show that a site had been refused")
 def test_a_site_that_starts_over_without_having_been_refused_fails(tmp_path):
     assert verdict(tmp_path, RESUMED, OVER, 5) == "failed"

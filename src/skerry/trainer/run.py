@@ -86,7 +86,7 @@ class Run(Recording):
         self._frozen = bundle.salvaged_state_dir is not None
         if (checkpoint := self._checkpointer.last()) is not None:
             trainee.resume(checkpoint)
-            link.emit("resumed", steps=trainee.steps)
+            link.emit("resumed", steps=trainee.steps, is_refused=bool(checkpoint.label.refused))
             self._frozen |= trainee.has_frozen
         self._lacks_rows = not (self._frozen or self._plan.training.hides(trainee.rows))
         if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass

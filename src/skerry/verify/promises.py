@@ -213,11 +213,11 @@ def _lost_disks(run: RunRecord) -> dict[str, list[float]]:
 def _resumption_problems(site: SiteRecord, wiped_unix_s: Sequence[float]) -> Iterator[str]:
     """A checkpoint is logged once it is durable, so a site may resume from a newer one, but never from an older."""
     wipes: list[record.Event] = [{"event": "wiped", "time": time} for time in wiped_unix_s]
-    durable_steps, owes_resumption = 0, False
+    durable_steps, owes_resumption, is_refused = 0, False, False
     events = site.named("started", "checkpoint", "resumed", "started_over")
     for event in sorted([*events, *wipes], key=lambda event: event["time"]):
         if event["event"] in ("wiped", "started_over"):
-            durable_steps = 0
+            durable_steps = 0 if is_refused or event["event"] == "wiped" else durable_steps
         elif event["event"] == "started":
             owes_resumption = durable_steps > 0
         else:
@@ -225,4 +225,4 @@ def _resumption_problems(site: SiteRecord, wiped_unix_s: Sequence[float]) -> Ite
                 yield f"{site.name} started afresh, with a checkpoint at step {durable_steps:,}"
             elif event["steps"] < durable_steps:
                 yield f"{site.name} went back to step {event['steps']:,}, with a checkpoint at {durable_steps:,}"
-            durable_steps, owes_resumption = event["steps"], False
+            durable_steps, owes_resumption, is_refused = event["steps"], False, event.get("is_refused", False)
