@@ -12,3 +12,5 @@ If the parent was put there as `parent.safetensors`, the last record still count
 **Cost.** 10 bytes a row, for each of the three models that a site keeps.
 
 **Test.** `test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none`.
+
+**What remains.** If the parent's folder under `earlier/` is gone, and a fresh run came in between, rows that trained the parent can judge. That case of the test is expected to fail.

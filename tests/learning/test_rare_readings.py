@@ -68,6 +68,8 @@ def counter_resets():
 SOUND = stops(lambda: torch.zeros(64, 1), 0)
 FAULTS = {
     "at one site, in one weather": [stops(pitch=9), *[SOUND] * 3],
+    "at half of the sites": [stops(), stops(), SOUND, SOUND],
+    "at one site, beside codes at all": [stops(), *[stops(lambda: torch.full((64, 1), -9999))] * 3],
     "at random": [stops(pitch=0)] * 4,
     "one value in each stop": [stops(lambda: torch.full((64, 1), -1000))] * 4,
     "in some stops of all sites": [stops(counter_resets)] * 4,

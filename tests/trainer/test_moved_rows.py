@@ -75,8 +75,13 @@ def test_only_a_site_with_an_earlier_run_can_have_trained_its_parent(tmp_path, m
     assert scores_parent(bundle) != has_run_before  # it trained on the twins of the rows that judge
 
 
-@pytest.mark.parametrize("runs_between", [1, 2])
-def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(tmp_path, monkeypatch, runs_between):
+LAST_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last run's record is left")
+
+
+@pytest.mark.parametrize(("runs_between", "is_kept"), [(1, True), (2, True), pytest.param(1, False, marks=LAST_RECORD)])
+def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(
+    tmp_path, monkeypatch, runs_between, is_kept
+):
     bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
 
     def judged(rows):
@@ -99,4 +104,7 @@ def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(tmp
         make_way(f"called off {number}")
     bundle.plan = replace(bundle.plan, parent="january")
     bundle.settings = replace(bundle.settings, parent=ParentFile("elsewhere", file_digest(parent)))
+    if not is_kept:
+        parent.rename(bundle.path / "parent.safetensors")
+        shutil.rmtree(parent.parent)
     assert (now := judged(ROWS[0])) and not now & trained
