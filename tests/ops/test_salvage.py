@@ -269,7 +269,7 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
     with project.bundle("west").occupy():
         pass
     salvage(project, "--without", "east")
-    parent = SimpleNamespace(excluded=(), corrections=(), cut_short=None, absent=None)
+    parent = SimpleNamespace(excluded=(), corrections=(), cut_short=None, absent=None, untaught=())
     parent.contributors = [SimpleNamespace(site=name, weight=len(name)) for name in ("east", "north", "retired")]
     monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: parent)
     with (west := project.bundle("west")).occupy():
