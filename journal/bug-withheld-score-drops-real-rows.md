@@ -7,5 +7,6 @@
 **Fix.** A row is scored if it is missed by no more than the other targets span. The seal's paired comparison still leaves such rows out, since their noise would drown a gain.
 
 **Cost.** A bad reading within the targets' range now lowers the score, as it does on held-out rows.
+So do rare targets that only an own loop's loss masks: an independent test read R² 98.3 for a true 100. Frequent ones always did. A score that is too good was the worse error, so the fix stays.
 
 **Test.** `test_rare_rows_that_every_model_misses_count_in_the_score`.
