@@ -391,8 +391,14 @@ def test_the_adjusted_loss_of_one_forgotten_class_does_not_outvote_a_far_higher_
     assert Withheld(weight=rows, sites=7, rows=rows, squared_weights=rows, **sums).improves is ships
 
 
-def test_rare_rows_that_every_model_misses_count_in_the_score(judge):
+MAY_MASK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop's loss may mask such rows unseen")
+
+
+@pytest.mark.parametrize("is_loop", [False, pytest.param(True, marks=MAY_MASK)])
+def test_rare_rows_that_every_model_misses_count_in_the_score(judge, monkeypatch, is_loop):
     """The turbine stands still in one row of 70, in any wind."""
+    if is_loop:  # whose guesses are summed by the same code
+        monkeypatch.setattr("skerry.learning.align.judging.TaskGradients", type("NoTask", (), {}))
     torch.manual_seed(0)
     sites = [Rows(wind := torch.rand(20_000, 1), 10 * wind + 0.01 * torch.randn(20_000, 1)) for _ in range(4)]
     for site in sites:

@@ -187,7 +187,7 @@ def _tallies(
     if not kept.any():
         return {}, {}, {}
     tallies, shown = {}, kept
-    if kind == "quantities":
+    if kind == "quantities" and isinstance(gradients, TaskGradients):  # a loop's loss may mask such rows unseen
         shown = kept | (least.isfinite() & _misses_within_span(guesses["average"], kept))
     for name, batches in guesses.items():
         masks = torch.split(shown, [len(each.targets) for each in batches])
