@@ -10,6 +10,9 @@ a quarter, and so do the gradients. The same model was sent into a trial against
 **Fix.** If the gradients differ, the scalers measure the very rows that the scales by hand did, and the gradients are compared again. Nothing is screened twice.
 Of 100 tasks with skewed or bounded targets, 20 went to a trial, and now none does.
 
-**Test.** `test_a_standardized_model_with_a_likelihood_of_skewed_targets_is_not_left_to_the_luck_of_a_trial`.
+At first the trial then used only those later scales. An independent test showed that a spike can widen them, so that a plain model was refused: in 31 of 72 draws with 4% of spikes.
+The trial now tries both, and refuses 1 of the 72.
 
-**Cost.** Up to 96 more passes before a trial, which takes 512 or more.
+**Tests.** `test_a_standardized_model_with_a_likelihood_of_skewed_targets_is_not_left_to_the_luck_of_a_trial` and `test_spikes_in_four_percent_of_the_rows_get_no_plain_model_refused`.
+
+**Cost.** Up to 96 more passes before a trial, which takes 512 or more, and half as long again where the first scales fail.

@@ -247,3 +247,22 @@ def test_a_loss_that_takes_the_logarithm_of_its_targets_is_not_refused_or_told_t
     assert not checked(build_model=mlp, site_data=site_data, loss=in_logarithms)[-1]
     with pytest.raises(BadInput, match=r"Standardized\(model, features=3\)"):
         checked(build_model=lambda: mlp(nn.Dropout(0.05)), site_data=site_data, loss=in_logarithms)
+
+
+def power_curve(seed, spikes):
+    random = torch.Generator().manual_seed(seed)
+    wind, air = 16 * torch.rand(6000, generator=random), 8 + 5 * torch.randn(6000, generator=random)
+    power = (3600 * ((wind - 3).relu() / 9) ** 2).clamp_max(3600)
+    is_spike = torch.rand(6000, generator=random) < spikes
+    wind = torch.where(is_spike, 6553.5 * torch.rand(6000, generator=random), wind)
+    return torch.stack([wind, air], 1), power[:, None]
+
+
+@pytest.mark.parametrize("seed", [0, 4, 5])
+def test_spikes_in_four_percent_of_the_rows_get_no_plain_model_refused(seed, monkeypatch):
+    monkeypatch.setattr(proof.is_better_unscaled, "__defaults__", (float("inf"), None))  # no clock cuts a trial short
+    *_, is_unscaled = checked(
+        build_model=lambda: nn.Sequential(L(2, 64), nn.ReLU(), L(64, 64), nn.ReLU(), L(64, 1)),
+        site_data=lambda site: power_curve(seed, spikes=0.04),
+    )
+    assert not is_unscaled

@@ -130,16 +130,21 @@ class _Trials:
         self._first_loss = self._loss("by hand", self.models["by hand"])
 
     def best_way(self, most_s: float) -> tuple[str, float, float]:
-        """Which of "scaled" and "raw" to take, or "" for neither. Also gives the merit by hand, and the best other."""
-        if self._is_equivalent():
+        """Which way to take, or "" for none. Also gives the merit by hand, and the best other.
+
+        The first batches' scales miss what a log begins without, and those of all can be widened by a spike.
+        """
+        if self._is_equivalent("scaled"):
             return "scaled", 0.0, 0.0
         if rest := self._batches["scaled"][BATCH_ROWS:]:  # which the scales by hand have measured too
-            measure_scales(self.models["scaled"], self._objective.loss, rest, are_screened=True)
-            if self._is_equivalent():
+            self.models["scaled by all"] = copy.deepcopy(self.models["scaled"])
+            self._batches["scaled by all"] = self._batches["scaled"]
+            measure_scales(self.models["scaled by all"], self._objective.loss, rest, are_screened=True)
+            if self._is_equivalent("scaled by all"):
                 return "scaled", 0.0, 0.0
         for steps in TRIAL_STEPS:
             (by_hand, taken), merits = self._merit("by hand", steps, most_s), dict[str, float]()
-            for way in ("scaled", "raw"):
+            for way in ("scaled", "scaled by all", "raw") if rest else ("scaled", "raw"):
                 merits[way] = self._merit(way, taken)[0]
                 if merits[way] >= by_hand - AS_GOOD:
                     return way, by_hand, merits[way]
@@ -149,9 +154,9 @@ class _Trials:
         will_do = merits[way] >= (by_hand - TOO_BAD) * (1 if taken == steps else CUT_SHORT)
         return way if will_do else "", by_hand, merits[way]
 
-    def _is_equivalent(self) -> bool:
+    def _is_equivalent(self, scaled: str) -> bool:
         gradients = []
-        for way in ("scaled", "by hand"):
+        for way in (scaled, "by hand"):
             torch.manual_seed(0)
             model = copy.deepcopy(self.models[way])
             torch.autograd.backward(self._objective.loss(model, self._batches[way][0]))
