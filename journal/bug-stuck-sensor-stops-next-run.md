@@ -11,3 +11,5 @@
 **Cost.** If all sites have such a column, the model misreads it once the sensor is back, as any model does that trained on a constant. Train another month first.
 
 **Test.** `test_a_sensor_that_reads_zero_since_last_month_stops_no_node`.
+
+**What remains.** An independent test found that the trial fails from about 42 spreads on, so up to 64 a column that is stuck at all sites is still refused, as on 105ad6b. That has no test.

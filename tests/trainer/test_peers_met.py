@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
-from skerry.formats.class_shares import Recalls, lost_shares
+from skerry.formats.class_shares import Recalls, encode_shares, lost_shares
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
 from skerry.formats.tally import Tally
@@ -92,6 +92,15 @@ def test_a_site_loses_the_rows_of_its_classes_that_the_judges_do_not_show_to_be_
     recalls = Recalls(np.array(counts), fall * np.array(counts))
     assert lost_shares(sites, [0], Tally("classes", [counts, counts]), recalls) == {0: pytest.approx(share, abs=0.005)}
     assert lost_shares(sites, [0], Tally("quantities", [counts] * 5), recalls) == {0: 0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each class of few judging rows is doubted by one more")
+def test_an_early_leaver_loses_nothing_of_a_hundred_classes_whose_recall_has_not_fallen():
+    mixes = np.random.default_rng(0).dirichlet([0.5] * 100, 4)
+    sites = {site: (4000, encode_shares(mix)) for site, mix in enumerate(mixes)}
+    counts = np.ceil(160 * mixes[1:].sum(0))
+    tally, recalls = Tally("classes", [counts.tolist()] * 2), Recalls(counts, 0 * counts)
+    assert lost_shares(sites, [0], tally, recalls)[0] < 0.2**2  # which is what a fifth of the training gives it
 
 
 def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):
