@@ -15,3 +15,6 @@ The upgraded run scores 94.5.
 **Cost.** A late site that has met nobody, and whose dead sensor has a near code, now measures twice, as an early one does.
 
 **Still open.** A late site that knows of an early profile pulls in the code that the others train on.
+
+**A later cost.** An independent test found that late sites with a failing sensor now train on its code at first, as punctual ones do. R² was 92 where 105ad6b has 96, and a very late site is excluded.
+The ruined models were worse, so the fix stays.

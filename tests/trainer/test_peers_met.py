@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
-from skerry.formats.class_shares import Recalls, encode_shares, lost_shares
+from skerry.formats.class_shares import Recalls, encode_shares, lacking, lost_shares
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
 from skerry.formats.tally import Tally
@@ -101,6 +101,13 @@ def test_an_early_leaver_loses_nothing_of_a_hundred_classes_whose_recall_has_not
     counts = np.ceil(160 * mixes[1:].sum(0))
     tally, recalls = Tally("classes", [counts.tolist()] * 2), Recalls(counts, 0 * counts)
     assert lost_shares(sites, [0], tally, recalls)[0] < 0.2**2  # which is what a fifth of the training gives it
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes beyond 64 share their places")
+def test_the_classes_that_a_retirement_leaves_without_rows_are_known_among_a_hundred():
+    counts = [6] * 84 + [0] * 16
+    sites = dict.fromkeys(range(4), (4000, encode_shares(np.array(counts) / sum(counts))))
+    assert lacking(sites, Tally("classes", [counts, counts])) == set(range(84, 100))
 
 
 def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):
