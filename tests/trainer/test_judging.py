@@ -250,9 +250,7 @@ def test_a_model_that_is_not_finite_loses(judge):
 
 
 @pytest.mark.parametrize("column", ["features", "labels"])
-def test_a_wild_reading_among_the_withheld_rows_moves_no_score(judge, column, monkeypatch):
-    """Even one that passed the screen."""
-    monkeypatch.setattr("skerry.tasks.conversion.screen_of", lambda _: lambda batch: batch)
+def test_a_wild_reading_among_the_withheld_rows_moves_no_score(judge, column):
     sites = [climate(centre, noise=1) for centre in range(4)]
     getattr(sites[1], column)[withheld_rows(sites[1], site=1, sites=4, seed=0).judging[0]] = 999_999
     pooled = pool(parts := judge(sites, linear([[8]]), linear([[10]])))

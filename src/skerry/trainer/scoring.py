@@ -2,7 +2,6 @@
 
 import time
 from contextlib import suppress
-from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -11,7 +10,6 @@ import torch
 from torch import nn
 from torch.utils.data import IterableDataset, Subset
 
-from skerry.daemon.checkpoints import Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
@@ -24,7 +22,7 @@ from skerry.learning.align.judging import Judging
 from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.storage.records import Record
-from skerry.tasks.conversion import convert, screen_of, screened
+from skerry.tasks.conversion import convert
 from skerry.tasks.failures import describe_error
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import build_seeded, load_state
@@ -33,9 +31,7 @@ from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
 from skerry.trainer.initial import initial_weights, site_task
-from skerry.trainer.tree import unflatten
 
-SCREENED_BATCHES = 8  # from which a new screen learns which readings are wild
 SPOTCHECK_ROWS = 256
 SPOTCHECKS = 16
 SPOTCHECK_SHARE = 0.05  # the most of the training time that they may take
@@ -113,13 +109,6 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
     states = {"average": read_state(bundle.final_path)}
     states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
     gradients = TaskGradients(task, model, data := task.site_data(site), site, recall=recall_of(bundle))
-    screen_of(model).has_own_loss = task.loss is not None
-    last = Checkpoints.of(bundle).last(gives_up=True)
-    if last and last.rest and (readings := unflatten(last.rest).get("readings")):
-        screen_of(model).load_state_dict(readings[0])  # as training has left it
-    with task.blamed("reading training rows"):
-        for batch in islice(gradients.batches, SCREENED_BATCHES):
-            screened(model, batch)
     return Judging(site, row_count(data), plan.training, model, states, index=bundle.index).by_task(gradients)
 
 

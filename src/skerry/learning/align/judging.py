@@ -22,11 +22,10 @@ from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.shared import MOST_GROWTH
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
-from skerry.tasks.conversion import screened, spreads_of
+from skerry.tasks.conversion import spreads_of
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_state
 from skerry.tasks.objective import split
-from skerry.tasks.scaling.tamed import with_gaps
 from skerry.tasks.scoring import MOST_POOLED, Prediction, evaluating, predictions, predicts_targets, tally_of
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
@@ -77,7 +76,7 @@ class Judging:
         for name in self._each_model(gradients, tried):
             with suppress(Exception), evaluating(model):
                 if objective.kind and predicts_targets(objective, model, batches[0]):
-                    guesses = list(predictions(objective, model, (screened(model, each) for each in batches)))
+                    guesses = list(predictions(objective, model, batches))
             with evaluating(model):
                 total, terms = gradients.judging_loss()
                 tried[name], guesses = (total / terms if terms else math.nan, gradients.judging_parts(), guesses), []
@@ -122,7 +121,7 @@ class Judging:
             return Withheld(self.rows, 1)
         rows, wanted, tried = self.rows, gradients.shift.adjust(self.adjusts), {"final": tried["average"]} | tried
         losses = {name: each[0] for name, each in tried.items()}
-        guesses = {name: [g._replace(targets=with_gaps(g.targets)) for g in each[2]] for name, each in tried.items()}
+        guesses = {name: each[2] for name, each in tried.items()}
         count, has_loss = round(sum(map(rows_in, batches)) / gradients.repeats), math.isfinite(losses["average"])
         tallies, errors, shown = dict[str, Tally](), dict[str, Tensor](), dict[str, Tensor]()
         if kind and all(guesses.values()):

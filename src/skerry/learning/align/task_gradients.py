@@ -17,7 +17,7 @@ from skerry.learning.align.modes import set_modes
 from skerry.learning.align.recall import Recall
 from skerry.learning.align.sample import BatchSample
 from skerry.learning.align.withheld import own_heldout, repeats_of, split_rows
-from skerry.tasks.conversion import in_spreads, screened
+from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 
@@ -148,4 +148,4 @@ class TaskGradients:
     def _loss(self, batch: Any) -> Tensor:
         objective = self.objective
         with self.shift.applied(), in_spreads(self._model):
-            return objective.loss(self._model, for_model(screened(self._model, batch), self._model))
+            return objective.loss(self._model, for_model(batch, self._model))

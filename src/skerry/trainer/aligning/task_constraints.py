@@ -11,7 +11,6 @@ import torch
 from skerry.data.batches import for_model
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.optimizer import FleetSGD
-from skerry.tasks.conversion import screened
 from skerry.trainer.projections import keep_repeated, project
 from skerry.trainer.trainee import Trainee
 
@@ -36,7 +35,7 @@ class TaskConstraints:
         before, results = [weight.detach().clone() for weight in weights], []
         with suppress(Exception), torch.enable_grad():
             for batch in islice(gradients.batches, 2):
-                loss(self._model, for_model(screened(self._model, batch), self._model))
+                loss(self._model, for_model(batch, self._model))
                 if all(map(torch.equal, weights, before)):
                     return
                 results.append([weight.detach().clone() for weight in weights])
