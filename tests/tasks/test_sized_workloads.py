@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import torch
 
-from skerry.tasks import echoes, flags, modes, signals, temperatures
+from skerry.tasks import echoes, flags, gearbox, loads, logbooks, modes, narrow_gearbox, pumps, signals, temperatures
 from skerry.tasks.loading import FleetInfo, SiteInfo
 
 
@@ -23,6 +23,10 @@ def sites(workload, count, seed=0):
         ("temperatures", (4,)),
         ("signals", (12, 13)),
         ("flags", (8,)),
+        ("narrow_gearbox", (40,)),
+        ("loads", (12,)),
+        ("pumps", (17,)),
+        ("logbooks", (8, 32)),
     ],
 )
 def test_a_workload_is_seeded_and_fits_its_model(name, output):
@@ -56,3 +60,27 @@ def test_every_signal_varies_and_flags_overlap():
     raised = flags.heldout(FleetInfo(16, 0))[1]
     assert 0.03 < raised.mean(0).min() < raised.mean(0).max() < 0.2
     assert (raised.sum(1) > 1).mean() > 0.05
+
+
+def test_a_site_of_loads_has_many_rows_of_three_designs():
+    farms = sites(loads, 8)
+    nameplates = [set(features[:, 0].tolist()) for features, _ in farms]
+    assert min(len(features) for features, _ in farms) > 20_000
+    assert {len(each) for each in nameplates} == {3}
+    assert len(set.union(*nameplates)) > 16
+
+
+def test_pumps_are_nearly_all_healthy_and_read_in_raw_units():
+    features, labels = map(np.concatenate, zip(*sites(pumps, 40), strict=True))
+    assert 0.97 < (labels == pumps.HEALTHY).mean() < 0.99
+    assert features.std(0).max() > 1e5 * features.std(0).min()
+
+
+def test_a_site_of_logbooks_uses_a_small_part_of_the_vocabulary():
+    used = [set(codes.ravel().tolist()) for codes, _ in sites(logbooks, 40)]
+    assert max(map(len, used)) < 0.06 * logbooks.CODES < 0.4 * logbooks.CODES < len(set.union(*used))
+
+
+def test_narrow_gearbox_has_fewer_faults_a_site_and_leaves_gearbox_alone():
+    narrow, wide = ([len(set(labels)) for _, labels in sites(each, 8)] for each in (narrow_gearbox, gearbox))
+    assert max(narrow) < 16 < min(wide)

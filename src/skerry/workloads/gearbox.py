@@ -37,10 +37,12 @@ def _ringing(seed: int) -> tuple[NDArray[np.complex64], NDArray[np.complex64]]:
 
 
 class Farm(Source):
+    makes_a_site, label_alpha = MAKES_A_SITE, LABEL_ALPHA
+
     def draw_site(self, rng: np.random.Generator) -> None:
         self.size = int(rng.lognormal(math.log(MEDIAN_ROWS), ROWS_SIGMA))
-        self._fault_mix = rng.dirichlet(np.full(FAULTS, LABEL_ALPHA))
-        self._makes, self._gains = rng.choice(MAKES, MAKES_A_SITE), rng.lognormal(0, GAIN_SIGMA, (SENSORS, 1))
+        self._fault_mix = rng.dirichlet(np.full(FAULTS, self.label_alpha))
+        self._makes, self._gains = rng.choice(MAKES, self.makes_a_site), rng.lognormal(0, GAIN_SIGMA, (SENSORS, 1))
 
     def draw_rows(self, count: int, rng: np.random.Generator, is_heldout: bool) -> Arrays:
         labels = draw_labels(self._fault_mix, count, rng, is_heldout)

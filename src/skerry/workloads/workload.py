@@ -61,6 +61,12 @@ def draw_labels(mix: NDArray[np.float64], count: int, rng: Generator, is_heldout
     return rng.integers(len(mix), size=count) if is_heldout else rng.choice(len(mix), count, p=mix)
 
 
+def long_tail(count: int) -> NDArray[np.float64]:
+    """Shares that add up to 1, of which the first is about nine times the last."""
+    shares = 1 / (np.arange(count) + count / 8)
+    return np.asarray(shares / shares.sum())
+
+
 def data_hooks(source: Callable[[int, FleetInfo], Source], site_heldout_rows: int, heldout_rows: int) -> Hooks:
     """A task's three functions for rows. The fleet's held-out rows come from each site in proportion to its size."""
 
