@@ -1,5 +1,6 @@
 """Chooses the features' columns, and turns each chunk of a file into records."""
 
+import os
 import re
 import zlib
 from collections.abc import Iterator
@@ -48,6 +49,15 @@ class Converter:
         self._nameless_rows = 0
         self._kinds_of_time: set[bool] = set()
         self._read: set[str] = set()  # the keys of the columns
+
+    @property
+    def group_names(self) -> list[str]:
+        """By number. A file or folder goes by its place among the others, since all may move together."""
+        names = [name for name, _ in self._groups] if self._options.group else []
+        if names and self._options.group in (BY_FILE, BY_FOLDER):
+            top = os.path.commonpath([Path(name).absolute().parent for name in names])
+            return [os.fsencode(os.path.relpath(name, top)).decode(errors="replace") for name in names]
+        return names
 
     @property
     def knows_order(self) -> bool:

@@ -31,7 +31,7 @@ from skerry.fleet.units import list_names
 from skerry.storage.files import opened, replacing
 
 COPY_VERSION = 6
-RULES_VERSION = 2  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
+RULES_VERSION = 3  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 CHECKED_BYTES = 1 << 20  # at a time
@@ -50,6 +50,7 @@ class Summary(msgspec.Struct):
     label_counts: list[int] | None = None
     notes: list[str] = []
     has_time: bool = False
+    groups: list[str] = []  # their names, by number. Without times, a name has a number for each of its files
     knows_order: bool = True  # of each group's rows
     checksum: str = ""  # of all that comes before the summary, and of its other fields
 
@@ -97,6 +98,7 @@ def _copy(
                 )
             raise BadInput(f"{source}: there are no rows. Give the site data, or take it off the roster.")
         writer.summary.columns, writer.summary.knows_order = converter.features, converter.knows_order
+        writer.summary.groups = converter.group_names
         writer.summary.notes = notes.sentences() + [f"gaps by column: {list_names(gaps, 5)}"] * bool(gaps)
         out.flush()
         with opened(draft) as descriptor:

@@ -77,12 +77,18 @@ class FileRows(Table):
     def label_counts(self) -> Tensor | None:
         if self.summary.label_counts is None or len(self) == self.summary.rows:
             return None if self.summary.label_counts is None else torch.tensor(self.summary.label_counts)
-        total, step = torch.zeros(0, dtype=torch.int64), max(1, SCAN_BYTES // self._record.itemsize)
+        total = torch.zeros(0, dtype=torch.int64)
+        for records in self.last_readings():
+            counts = count_classes(torch.from_numpy(records["label"].copy()))
+            total = total if counts is None else add_counts(total, counts)
+        return total
+
+    def last_readings(self) -> Iterator[Records]:
+        """Of all rows, in order and in chunks. They hold a row's label, and its time and group if those are known."""
+        step = max(1, SCAN_BYTES // self._record.itemsize)
         for first, end in self._spans:
             for row in range(first, end, step):
-                counts = count_classes(self._labels(row, min(row + step, end)))
-                total = total if counts is None else add_counts(total, counts)
-        return total
+                yield from self._last_readings(row, min(row + step, end))
 
     def split(self, at: float | str | date = 0.1) -> tuple["FileRows", "FileRows"]:
         """The earlier rows and the later ones, such as for training and for holding out. No reading is in both.
@@ -136,13 +142,16 @@ class FileRows(Table):
             return row if field == "time" else 0
         return float(self._readings(self._first_reading(row) + reading, 1)[field][0])
 
-    def _labels(self, first: int, end: int) -> Tensor:
+    def _last_readings(self, first: int, end: int) -> Iterator[Records]:
         """Of consecutive rows, read in one go."""
         lasts = self._starts(first, end - first) if self.summary.window else np.arange(first, end)
         lasts = lasts + self._readings_a_row - 1
         if lasts[-1] - lasts[0] > 2 * len(lasts):  # few windows among many readings
-            return torch.cat([self._labels(first, middle := (first + end) // 2), self._labels(middle, end)])
-        return torch.from_numpy(self._readings(lasts[0], lasts[-1] - lasts[0] + 1)["label"][lasts - lasts[0]])
+            yield from self._last_readings(first, middle := (first + end) // 2)
+            yield from self._last_readings(middle, end)
+        else:
+            whole = self._readings(lasts[0], lasts[-1] - lasts[0] + 1)
+            yield whole if len(whole) == len(lasts) else whole[lasts - lasts[0]]
 
     def _in_copy(self, indexes: np.ndarray) -> list[int]:
         rows: list[int] = (indexes + self._shifts[self._ends.searchsorted(indexes, "right")]).tolist()

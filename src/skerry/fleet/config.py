@@ -81,6 +81,7 @@ class TrainingTable(Table):
     batch_size: int = Field(32, ge=1)
     init_from: Path | None = None
     least_rows: int | None = Field(None, ge=1)
+    withhold: Annotated[Literal["blocks", "groups", "rows"], _lower] | None = None
     standardize: bool = True
     loss: Annotated[Literal["classes", "flags", "quantities"], _lower] | None = None
     # Lets a true minority of sites train, such as a few at 60 Hz among many at 50. It is empty since one site in wrong

@@ -15,6 +15,7 @@ PLAN_VERSION = 3
 FIRST_STAMPED_VERSION = 3  # from which on a site's files name their plan and site
 OBSERVER = -1  # the observer's index; a site's is its place in `Plan.sites`
 
+Withhold = Literal["blocks", "groups", "rows"]  # how the rows that steer and judge are kept apart
 Kind = Literal["classes", "flags", "quantities"]  # of a task's targets
 
 
@@ -54,6 +55,7 @@ class TrainingPlan(Struct, frozen=True):
     loss: Kind | None = None  # None leaves it to the sites' votes
     standardize: bool = True
     keep_outliers: tuple[str, ...] = ()  # sites that train however far their readings are from the fleet's
+    withhold: Withhold | UnsetType = UNSET  # by default groups where a site has enough of them, and else blocks
 
     def hides(self, rows: int) -> bool:
         """Whether so many rows are enough to hide one. A site with fewer sends nothing that is computed from them."""

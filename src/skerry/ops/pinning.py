@@ -35,6 +35,7 @@ _KEYS = {
     "batch_size": "training.batch_size",
     "metric": "training.metric",
     "least_rows": "training.least_rows",
+    "withhold": "training.withhold",
     "standardize": "training.standardize",
     "loss": "training.loss",
     "keep_outliers": "training.keep_outliers",

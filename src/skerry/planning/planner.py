@@ -43,6 +43,7 @@ def plan_for(request: PlanRequest) -> Plan:
         updates=updates,
         metric=request.metric,
         least_rows=request.least_rows or LEAST_ROWS,
+        withhold=request.withhold or msgspec.UNSET,
         loss=request.loss,
         standardize=request.standardize,
         keep_outliers=request.keep_outliers,

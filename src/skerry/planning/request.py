@@ -9,7 +9,7 @@ from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Fleet, Precision
 from skerry.formats.gossip import Method
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Kind, SitePlan
+from skerry.formats.plan import Kind, SitePlan, Withhold
 from skerry.formats.score import Metric
 
 USUAL_BUDGET_MODELS = 5
@@ -53,6 +53,7 @@ class PlanRequest:
     batch_size: int = 32
     metric: Metric | None = None
     least_rows: int | None = None
+    withhold: Withhold | None = None
     standardize: bool = True
     loss: Kind | None = None
     keep_outliers: tuple[str, ...] = ()
@@ -103,6 +104,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         steps=fleet.training.steps,
         batch_size=fleet.training.batch_size,
         least_rows=fleet.training.least_rows,
+        withhold=fleet.training.withhold,
         standardize=fleet.training.standardize,
         loss=fleet.training.loss,
         keep_outliers=fleet.training.keep_outliers,
