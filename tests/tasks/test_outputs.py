@@ -106,8 +106,11 @@ def test_a_square_output_that_may_be_right_is_not(tmp_path, more):
     trained(task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3") + more), steps=1)
 
 
-@pytest.mark.xfail(strict=True, reason="the same model and shapes are right for targets that have their signals first")
-def test_a_square_output_that_is_transposed_beside_its_labels_is_refused(tmp_path):
-    labelled = "def site_data(site): return (x := torch.randn(400, 3, 3)), 2 * x"
-    with pytest.raises(BadInput):
-        trained(task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3") + labelled), steps=1)
+def test_nothing_can_show_that_a_square_output_is_transposed_beside_its_labels(tmp_path):
+    """One author meant targets by time and signal, and forgot to transpose back. The other meant them by signal."""
+    data = "x = torch.randn(400, 3, 3, generator=torch.Generator().manual_seed(0))\ndef site_data(site): return x, {}\n"
+    meanings = "2 * x", "torch.stack([2 * x[:, signal] for signal in range(3)], 1)"
+    mistaken, meant = (task_with(tmp_path, TRANSPOSED.replace("8, 3", "3, 3") + data.format(each)) for each in meanings)
+    torch.testing.assert_close(mistaken.site_data(SITE).labels, meant.site_data(SITE).labels, rtol=0, atol=0)
+    scores = trained(mistaken)[0]
+    assert scores == trained(meant)[0] and scores["r2"] < 50, "the score is that of the model that ships"

@@ -5,10 +5,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from skerry.data.batches import in_order
-from skerry.formats.score import pooled_scores, tally_in
+from skerry.formats.score import pooled_scores
 from skerry.formats.withheld import Scored, Withheld
-from skerry.tasks.scoring import predictions, score
+from skerry.tasks.scoring import score
 from skerry.verify.use import use_checks
 from tests.tasks.test_valid_pytorch import SITE, task_with
 
@@ -21,8 +20,9 @@ gaps = torch.rand(400, 5) < 0.4
 """
 
 
-def scores_of(folder, text):
+def scores_of(folder, text, has_metric=False):
     task = task_with(folder, PERFECT + text)
+    task.has_metric = has_metric
     return score(task, task.build_model(), task.site_data(SITE))
 
 
@@ -50,7 +50,7 @@ def loss(model, batch): return F.l1_loss(model(batch[0])[batch[1] > 0], batch[1]
 @pytest.mark.parametrize(
     "errors", ["errors", "errors.flatten().topk(9).values", "F.relu(errors - 3)", "errors.clamp(max=9)"]
 )
-def test_every_target_is_scored_if_the_loss_chooses_by_the_errors(tmp_path, errors):
+def test_no_target_is_left_out_if_the_loss_chooses_by_the_errors(tmp_path, errors):
     text = f"""
 Y = 50 + torch.randn(400, 5)
 X = Y + 1
@@ -58,7 +58,11 @@ def loss(model, batch):
     errors = (model(batch[0]) - batch[1]).abs()
     return {errors}.mean()
 """
-    assert scores_of(tmp_path, text)["tally"][1][0] == [400] * 5
+    assert_scores_all_or_by_the_loss(scores_of(tmp_path, text))
+
+
+def assert_scores_all_or_by_the_loss(scores):
+    assert scores.keys() == {"rows", "loss"} or scores["tally"][1][0] == [400] * 5
 
 
 @pytest.mark.parametrize(
@@ -71,7 +75,7 @@ def loss(model, batch):
     ],
     ids=["dead band", "cap", "both", "censored"],
 )
-def test_every_target_is_scored_if_the_loss_is_flat_for_some_errors(tmp_path, errors):
+def test_no_target_is_left_out_if_the_loss_is_flat_for_some_errors(tmp_path, errors):
     text = f"""
 Y = (1500 + 100 * torch.randn(400, 5)).masked_fill(gaps, 0)
 X = Y + 1
@@ -79,10 +83,7 @@ def loss(model, batch):
     errors = model(batch[0]) - batch[1]
     return {errors}.mean()
 """
-    task = task_with(tmp_path, PERFECT + text)
-    model, data = task.build_model(), task.site_data(SITE)
-    [scored] = predictions(task.objective(model, data), model, in_order(data, 400))
-    assert scored.targets.isfinite().all()
+    assert_scores_all_or_by_the_loss(scores_of(tmp_path, text))
 
 
 @pytest.mark.parametrize(
@@ -111,12 +112,12 @@ def loss(model, batch):
         ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets))", False),
         ("torch.maximum(0.1 * (targets - outputs), 0.9 * (outputs - targets))", False),
         ("(targets - outputs).abs()", True),
-        ("outputs - targets * outputs.log()", True),
-        ("targets / outputs + outputs.log()", True),
+        ("outputs - targets * outputs.log()", False),
+        ("targets / outputs + outputs.log()", False),
     ],
     ids=["high quantile", "low quantile", "median", "Poisson", "gamma"],
 )
-def test_squared_errors_do_not_judge_a_model_whose_loss_wants_it_to_err_on_one_side(tmp_path, loss, is_pooled):
+def test_squared_errors_judge_only_a_model_whose_loss_is_a_plain_error(tmp_path, loss, is_pooled):
     text = f"""
 Y = 1 + 50 * torch.rand(400, 5)
 X = Y + 1
@@ -125,32 +126,33 @@ def loss(model, batch):
     return ({loss}).mean()
 """
     assert ("tally" in scores_of(tmp_path, text)) == is_pooled
+    assert scores_of(tmp_path, text, has_metric=True)["rmse"] == pytest.approx(1)
 
 
 @pytest.mark.parametrize("quiet", [300, 400])
 @pytest.mark.parametrize(
-    ("errors", "is_scored", "is_pooled"),
+    ("errors", "is_scored"),
     [
-        ("(outputs - targets.log1p()).square()", False, False),
-        ("outputs.exp() - targets * outputs", False, False),
-        ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets))", True, False),
-        ("(outputs - targets).square()", True, True),
-        ("F.relu((outputs - targets).abs() - 0.5)", True, True),
+        ("(outputs - targets.log1p()).square()", False),
+        ("outputs.exp() - targets * outputs", False),
+        ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets))", False),
+        ("(outputs - targets).square()", True),
+        ("F.relu((outputs - targets).abs() - 0.5)", False),
     ],
     ids=["logarithm", "Poisson", "quantile", "squares", "dead band"],
 )
-def test_a_quiet_spell_at_the_start_does_not_change_what_is_scored(tmp_path, quiet, errors, is_scored, is_pooled):
+def test_a_quiet_spell_at_the_start_does_not_change_what_is_scored(tmp_path, quiet, errors, is_scored):
     text = f"""
-Y = (1 + 5 * torch.rand(400, 5)) * (torch.arange(400) >= {quiet})[:, None]
+Y = (1 + 5 * torch.rand(400, 5)) * (torch.arange(400) >= {{}})[:, None]
 X = Y + 1
 def loss(model, batch):
     outputs, targets = model(batch[0]), batch[1]
     return ({errors}).mean()
 """
-    task = task_with(tmp_path, PERFECT + text)
-    task.kind = "quantities"  # as the fleet has voted
-    scores = score(task, task.build_model(), task.site_data(SITE))
-    assert ("rmse" in scores, "tally" in scores) == (is_scored, is_pooled)
+    tasks = [task_with(tmp_path, PERFECT + text.format(each)) for each in (quiet, 0)]
+    tasks[0].kind = "quantities"  # as the fleet has voted
+    scores = pooled_scores([score(task, task.build_model(), task.site_data(SITE)) for task in tasks])
+    assert ("rmse" in scores, "tally" in scores, "loss" in scores) == (is_scored, is_scored, not is_scored)
 
 
 def test_r2_is_of_the_pooled_rows_also_where_the_loss_takes_a_side(tmp_path):
@@ -161,8 +163,55 @@ def loss(model, batch):
     errors = batch[1] - model(batch[0])
     return torch.maximum(0.95 * errors, -0.05 * errors).mean()
 """
-    pooled = pooled_scores([scores_of(tmp_path, text.format(centre)) for centre in (10, 30)])
-    assert pooled["r2"] == pytest.approx(99, abs=0.1) and not tally_in(pooled)
+    pooled = pooled_scores([scores_of(tmp_path, text.format(centre), has_metric=True) for centre in (10, 30)])
+    assert pooled["r2"] == pytest.approx(99, abs=0.1)
+
+
+NEXT_TOKEN = """
+Y = (torch.randint(4, (400, 1)) + torch.arange(5)) % 4
+X = 9 * F.one_hot((Y + 1) % 4).float()
+def loss(model, batch): return F.cross_entropy(model(batch[0])[:, :-1].flatten(0, 1), batch[1][:, 1:].flatten())
+"""
+MASKED_BY_HAND = """
+X = 50 + torch.randn(400, 5)
+Y = X.masked_fill(gaps, -9999)
+def loss(model, batch): return (F.l1_loss(model(batch[0]), batch[1], reduction="none") * (batch[1] > 0)).mean()
+"""
+
+
+@pytest.mark.parametrize("has_metric", [False, True])
+@pytest.mark.parametrize("text", [NEXT_TOKEN, MASKED_BY_HAND], ids=["next token", "masked by hand"])
+def test_a_loss_that_shifts_or_masks_its_targets_is_its_own_score(tmp_path, text, has_metric):
+    assert scores_of(tmp_path, text, has_metric) == {"rows": 400, "loss": pytest.approx(0, abs=0.001)}
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "F.nll_loss(outputs.log_softmax(-1).flatten(0, 1), targets.flatten())",
+        "F.cross_entropy((outputs + torch.arange(4)).mT, targets, label_smoothing=0.1) + model.bias.square().sum()",
+        "F.cross_entropy(outputs[targets > 0], targets[targets > 0])",
+    ],
+)
+def test_outputs_that_a_loss_of_torchs_compares_with_the_labels_get_the_usual_scores(tmp_path, loss):
+    text = f"""
+X = 9 * F.one_hot(Y := torch.randint(4, (400, 5))).float()
+def loss(model, batch):
+    outputs, targets = model(batch[0]), batch[1]
+    return {loss}
+"""
+    assert scores_of(tmp_path, text)["accuracy"] == 100
+
+
+@pytest.mark.parametrize(
+    ("text", "name"),
+    [
+        ("X, Y = 0.1 + 0.8 * gaps, gaps.float()\nloss = nn.MSELoss()", "accuracy"),
+        ("X = (Y := torch.rand(400, 5)).logit()\nloss = nn.BCEWithLogitsLoss()", "r2"),
+    ],
+)
+def test_outputs_are_logits_only_if_the_loss_takes_them_so(tmp_path, text, name):
+    assert scores_of(tmp_path, text)[name] == pytest.approx(100)
 
 
 def test_squared_errors_on_held_out_rows_do_not_fail_a_model_that_only_a_loops_loss_can_judge(tmp_path):

@@ -311,7 +311,7 @@ def mixed(model, features, targets):
     ("gain", "loss", "is_known"),
     [
         (1, lambda model, x, y: nn.functional.l1_loss(model(x), y), True),
-        (1, mixed, True),
+        (1, mixed, False),
         (10, lambda model, x, y: nn.functional.mse_loss(model(x / 10), y), True),
         (10, lambda model, x, y: mixed(model, x / 10, y), False),
         (0.1, lambda model, x, y: nn.functional.l1_loss(model(x), y / 10), False),
@@ -369,14 +369,14 @@ def pinball(errors):
         (lambda outputs, y: pinball(outputs - y), False),
         (lambda outputs, y: (y - outputs).relu().square().mean() + 0.1 * (y - outputs).square().mean(), False),
         (nn.functional.huber_loss, True),
-        (lambda outputs, y: ((y - outputs).abs() - 3).relu().mean(), True),
-        (lambda outputs, y: (outputs - y * outputs.log()).mean(), True),
-        (lambda outputs, y: (outputs.log() - y.log()).square().mean(), True),
-        (lambda outputs, y: ((outputs - y) / y).abs().mean(), True),
+        (lambda outputs, y: ((y - outputs).abs() - 3).relu().mean(), False),
+        (lambda outputs, y: (outputs - y * outputs.log()).mean(), False),
+        (lambda outputs, y: (outputs.log() - y.log()).square().mean(), False),
+        (lambda outputs, y: ((outputs - y) / y).abs().mean(), False),
     ],
     ids=["high", "low", "expectile", "huber", "tube", "poisson", "logarithms", "percent"],
 )
-def test_a_loop_gives_guesses_only_if_its_loss_wants_small_errors(loss, is_known, noise):
+def test_a_loop_gives_guesses_only_if_a_loss_of_torchs_compares_them(loss, is_known, noise):
     def body(model, optimizer, batch, _):
         loss(model(batch[0] + noise * torch.randn_like(batch[0])), batch[1]).backward()
         optimizer.step()

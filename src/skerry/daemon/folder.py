@@ -27,6 +27,7 @@ class StateFolder:
         self.rows = path / ROWS_FILE  # what each has been used for, by a key of its contents
         self.targets = path / "targets.json"  # what the fleet takes them for, where this site's own rows would mislead
         self.recount = path / "recount"  # exists once a trainer has found far fewer rows than it had counted
+        self.no_gpu = path / "no-gpu"  # exists once a batch has broken the GPU, as it would at every start
         self.trainer_lock = path / "trainer.lock"
         self.trainer_socket = path / "trainer.sock"
         self.joined = path / "joined"  # exists once a trainer has passed its checks here

@@ -10,8 +10,10 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import Dataset, IterableDataset, Subset, TensorDataset, default_collate
 
+from skerry.data.devices import device_of
 from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Collate, Guarded, GuardedStream, SkippedRows
+from skerry.data.types import typed_for
 from skerry.errors import BadInput
 
 Data = Dataset[Any]
@@ -128,7 +130,7 @@ def _as_tensor(given: object, place: str) -> Tensor:
         raise BadInput(f"{place} are not an array of numbers. Encode any text, and give all rows one shape.") from error
     if values.ndim == 0:
         raise BadInput(f"{place} are a single number. Give an array with one entry for each row.")
-    return values.float() if values.dtype == torch.float64 else values
+    return values
 
 
 def row_count(data: Data) -> int:
@@ -246,11 +248,6 @@ def label_counts(data: Data) -> Tensor | None:
 
 
 def for_model(batch: Any, model: nn.Module) -> Any:
-    """The batch on the model's device, with its floats in the type of the model's first parameter."""
-    first = next(model.parameters())
-
-    def moved(leaf: Any) -> Any:
-        is_tensor = isinstance(leaf, Tensor)
-        return leaf.to(first.device, first.dtype if leaf.is_floating_point() else None) if is_tensor else leaf
-
-    return with_leaves(batch, map(moved, leaves(batch)))
+    """The batch on the model's device, in types that it takes."""
+    batch, device = typed_for(batch, model), device_of(model)
+    return with_leaves(batch, (leaf.to(device) if isinstance(leaf, Tensor) else leaf for leaf in leaves(batch)))

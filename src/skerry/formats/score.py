@@ -16,7 +16,7 @@ Better = Literal["higher", "lower"]
 Scores = Mapping[str, Any]
 
 IN_POINTS = ("accuracy", "balanced_accuracy", "r2")  # up to 100; a fleet is held to within 2 of its baseline in each
-TALLY, TALLY_ASIDE = "tally", "tally_aside"  # the second for a loss that wants no small errors: it judges nothing
+TALLY, TALLY_ASIDE = "tally", "tally_aside"  # only release 0.7.0 wrote the second, which judges nothing
 _LABELS = {"accuracy": "Accuracy", "balanced_accuracy": "Balanced accuracy", "r2": "100 x R²", "f1": "F1"}
 _AN_ERROR = re.compile(r"loss|err|mse|mae|mape|nll|perplexity|brier|residual", re.IGNORECASE)
 
@@ -80,7 +80,11 @@ def tally_in(scores: Scores, key: str = TALLY) -> Tally | None:
 
 
 def pooled_scores(of_sites: Sequence[Scores]) -> dict[str, Any]:
-    """Of all these sites' rows together. A task's own metric has no sums, and is a mean weighted by rows."""
+    """Of all these sites' rows together. A task's own metric has no sums, and is a mean weighted by rows.
+
+    If some site found that the task's loss is its only score, that holds for all. Quiet rows may not show it.
+    """
+    of_sites = [scores for scores in of_sites if scores.keys() == {"rows", "loss"}] or of_sites
     pooled: dict[str, Any] = {"rows": sum(scores["rows"] for scores in of_sites)}
     for name in {name: None for scores in of_sites for name in numbers(scores)}:
         known = [(scores["rows"], scores[name]) for scores in of_sites if name in numbers(scores)]

@@ -12,7 +12,7 @@ from skerry.tensors.masks import masks_in
 
 
 def masks_of(values: Tensor) -> Tensor | None:
-    masks = masks_in(to_numpy(values.detach()))
+    masks = masks_in(to_numpy(values.detach())) if values.is_floating_point() else None
     return None if masks is None else torch.from_numpy(masks).to(values.device)
 
 
@@ -31,10 +31,11 @@ def masks_kept(masked: Iterable[tuple[Tensor, Tensor | None]]) -> Iterator[None]
 
 
 class Norm:
-    """Of some weights, without their masks. Unless those are given, they are the ones that the weights have now."""
+    """Of the floats among some weights, without their masks. By default those are the ones that they have now."""
 
     def __init__(self, weights: Collection[Tensor], masks: Iterable[Tensor | None] | None = None) -> None:
-        self._masked = list(zip(weights, map(masks_of, weights) if masks is None else masks, strict=True))
+        pairs = zip(weights, map(masks_of, weights) if masks is None else masks, strict=True)
+        self._masked = [(weight, masks) for weight, masks in pairs if weight.is_floating_point()]
 
     @torch.no_grad()
     def __call__(self) -> float:

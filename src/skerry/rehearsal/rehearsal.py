@@ -90,7 +90,9 @@ def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
     fleet = FleetInfo(len(run.sites), run.plan.seed)
     holder = run.finished[0] if run.finished else run.sites[0]
     score, average_score = (
-        score_model(task_ref, fleet, path, run.plan.training.loss) if path.is_file() else {}
+        score_model(task_ref, fleet, path, run.plan.training.loss, bool(run.plan.training.metric))
+        if path.is_file()
+        else {}
         for path in (holder.final_path, holder.average_path)
     )
     summary = summarise(run, score, average_score, peak_memory_bytes)
@@ -163,7 +165,9 @@ def _run_sites(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, 
 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
     info = FleetInfo(len(fleet.sites), fleet.run.seed)
-    if not numbers(score_model(fleet.run.task, info, out / record.INITIAL_FILE, fleet.training.loss)):
+    if not numbers(
+        score_model(fleet.run.task, info, out / record.INITIAL_FILE, fleet.training.loss, bool(fleet.training.metric))
+    ):
         raise BadInput(f"{fleet.run.task}: a baseline needs a score. Give the task heldout() rows.")
 
     def train() -> Baseline:

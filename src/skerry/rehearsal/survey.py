@@ -87,9 +87,11 @@ def survey(fleet: Fleet, *, own_loop: bool = False) -> Survey:
     return in_fork(lambda: _survey(fleet, cores, own_loop))
 
 
-def score_model(task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None = None) -> dict[str, Any]:
+def score_model(
+    task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None = None, has_metric: bool = False
+) -> dict[str, Any]:
     """On the fleet's held-out rows. Empty if the task has none. `kind` is the fleet file's `loss`."""
-    return in_fork(lambda: _score(task_ref, fleet, path, kind))
+    return in_fork(lambda: _score(task_ref, fleet, path, kind, has_metric))
 
 
 def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
@@ -112,9 +114,9 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows)
 
 
-def _score(task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None) -> dict[str, Any]:
+def _score(task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None, has_metric: bool) -> dict[str, Any]:
     task = load_task(task_ref)
-    task.kind = kind
+    task.kind, task.has_metric = kind, has_metric
     if (data := task.heldout(fleet)) is None:
         return {}
     model = task.build_model()

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from skerry.data.devices import is_device_error
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 
 LONGEST_CAUSE = 200  # it travels with every status
@@ -17,12 +18,14 @@ LONGEST_CAUSE = 200  # it travels with every status
 
 @contextmanager
 def blamed(doing: str, folder: Path) -> Iterator[None]:
-    """Turns any exception into `BadInput` that names the last line of code under `folder` that it passed."""
+    """Turns any error but a device's into `BadInput` that names the last line of code under `folder` that it passed."""
     try:
         yield
     except (BadInput, RunFailed):
         raise
     except (Exception, SystemExit) as error:
+        if is_device_error(error):
+            raise
         frames = [frame for frame in _own_frames(error) if Path(frame.filename).is_relative_to(folder)]
         opening = f"{doing} failed{f' at {_place(frames[-1])}' if frames else ''}: "
         text = str(error).strip().partition("\n")[0]

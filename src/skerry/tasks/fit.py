@@ -1,7 +1,7 @@
 """Whether a model can learn from some rows at all, found out before training begins."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import permutations
 from typing import Any
 
@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.batches import Data, Rows, for_model, label_counts, labels_of, shuffled
+from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
@@ -24,7 +25,7 @@ SHAPED_ROWS, MOST_RAGGED = 512, 2
 
 def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective:
     """Raises BadInput unless the model can learn from these rows. `place` names them, as in "the data of north-1"."""
-    with task.blamed(f"running the model on {place}"), _on_trial(model):
+    with task.blamed(f"running the model on {place}"), on_host(model), _on_trial(model := host_copy(model)):
         _check_shapes(data, f"{task.name}: {place}")
         objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
@@ -69,7 +70,7 @@ def _broadcasts(objective: Objective, model: nn.Module, batch: Any) -> bool:
         with model.register_forward_hook(lambda *_: outputs), random_state_kept():
             return objective.loss(model, [*batch[:-1], labels])
 
-    with suppress(Exception):
+    with tolerated():
         batch = for_model(batch, model)
         outputs, labels = model(*batch[:-1]), batch[-1]
         if outputs.shape != labels.shape and outputs.numel() == labels.numel() and labels.min() < labels.max():
@@ -117,7 +118,7 @@ def _transposes(model: nn.Module, features: Tensor) -> bool:
     for axis, other in permutations(range(1, features.ndim), 2):
         if features.shape[axis] == features.shape[other] > 1 and not features.equal(features.transpose(axis, other)):
             shorter = features.narrow(axis, 0, features.shape[axis] - 1)
-            with suppress(Exception):
+            with tolerated():
                 if model(shorter).shape == shorter.transpose(axis, other).shape:
                     return True
     return False

@@ -11,6 +11,7 @@ from typing import Any
 
 from torch import Tensor, nn
 
+from skerry.data.types import widened
 from skerry.errors import BadInput
 from skerry.tasks.objective import Loss, split
 from skerry.tasks.outputs import line_up
@@ -71,6 +72,7 @@ def as_loss(given: Callable[..., Tensor], task_name: str) -> Loss:
             if not line_up(outputs, targets):
                 shapes = f"{list(outputs.shape[1:])} for a row, whose targets have the shape {list(targets.shape[1:])}"
                 raise BadInput(f"{task_name}: the model returns {shapes}. Return the targets' shape.")
+            outputs = widened(outputs)  # half precision would round the targets
             targets = targets.reshape(outputs.shape).to(outputs.dtype)  # or a column would broadcast against a row
         return given(outputs, targets)
 

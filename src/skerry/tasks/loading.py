@@ -4,22 +4,25 @@ import importlib
 import importlib.util
 import inspect
 import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
+from operator import is_
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
 import torch
 from blake3 import blake3
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import TensorDataset
 
 from skerry.data import agreement
-from skerry.data.batches import Data, Rows, as_data, for_model, unguarded
+from skerry.data.batches import Data, Rows, as_data, shuffled, unguarded
+from skerry.data.devices import on_host, tolerated
+from skerry.data.types import BatchTypes, typed_for, types_in
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.plan import Kind
@@ -27,6 +30,7 @@ from skerry.tasks.conversion import within_standardized
 from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.undo import random_state_kept
 
 
 @dataclass(frozen=True)
@@ -63,6 +67,8 @@ class Task:
         loss = self._hook("loss")
         self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name), {})
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
+        self.has_metric = False  # whether the fleet file names one
+        self._types = BatchTypes(self._trial)
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
 
     def build_model(self) -> nn.Module:
@@ -70,10 +76,11 @@ class Task:
             model = self._module.build_model()
         if not isinstance(model, nn.Module):
             raise BadInput(f"{self.name}: build_model() returned {type(model).__name__}. Return a torch.nn.Module.")
+        self._types.attach(model)
         return model
 
     def objective(self, model: nn.Module, data: Data) -> Objective:
-        return Objective.of(self.loss, model, data, self.kind)
+        return replace(Objective.of(self.loss, model, data, self.kind), is_declared=self.has_metric)
 
     def site_data(self, site: SiteInfo) -> Data:
         with agreement.reading_for(site.name, site.data):
@@ -111,33 +118,47 @@ class Task:
         with self.blamed(doing):
             data = as_data(function(*arguments), f"{self.name}: {doing}", self._hook("collate"), self._takes_gaps)
         plain = unguarded(data)
-        pair = (
-            (data.features, data.labels)
-            if isinstance(data, Rows)
-            else plain.tensors
-            if type(plain) is TensorDataset
-            else ()
-        )
-        if self.kind == "classes" and len(pair) == 2 and pair[1].is_floating_point() and pair[1].equal(pair[1].round()):
-            return as_data((pair[0], pair[1].long()), doing, self._hook("collate"), self._takes_gaps)
-        return data
+        if not (isinstance(plain, Rows) or type(plain) is TensorDataset):
+            return data
+        given = (plain.features, plain.labels) if isinstance(plain, Rows) else plain.tensors
+        with self.blamed(doing):
+            arrays = self._narrowed(given, data) if torch.float64 in types_in(given) else list(given)
+        labels = arrays[-1]
+        if self.kind == "classes" and len(arrays) == 2 and labels.is_floating_point() and labels.equal(labels.round()):
+            arrays[1] = labels.long()
+        is_same = all(map(is_, arrays, given))
+        return data if is_same else as_data(tuple(arrays), doing, self._hook("collate"), self._takes_gaps)
+
+    def _narrowed(self, arrays: Sequence[Tensor], data: Data) -> list[Tensor]:
+        """NumPy's float64 becomes float32, for `metrics` too, unless the model takes its features as they are."""
+        with random_state_kept():
+            types = types_in(typed_for(next(shuffled(data, 2, [0])), self.build_model()))
+        is_needed = torch.float64 in (types[:-1] if len(arrays) > 1 and arrays[-1].is_floating_point() else types)
+        return [each.float() if each.dtype == torch.float64 and not is_needed else each for each in arrays]
 
     def _takes_gaps(self, batch: Any) -> bool:
-        """Whether a batch with NaN or infinity in it gives a finite gradient. It is tried on a model of its own."""
-        with torch.random.fork_rng(devices=[]), torch.enable_grad():
-            model = self.build_model()
-            try:
-                loss = Objective(None, self.loss).loss(model, for_model(batch, model))
+        """Whether a batch with NaN or infinity in it gives a finite gradient."""
+        return self._trial(finite=True)(batch)
+
+    def _trial(self, *, finite: bool = False) -> Callable[[Any], bool]:
+        """Whether a model of its own, on the CPU, gets a gradient from a batch."""
+        with random_state_kept():
+            model = self.build_model().cpu()
+
+        def trains(batch: Any) -> bool:
+            with tolerated(), random_state_kept(), torch.enable_grad(), on_host():
+                loss = Objective(None, self.loss).loss(model, typed_for(batch, model) if finite else batch)
                 torch.autograd.backward(loss)
-            except Exception:
-                return False
-        gradients = (p.grad.to_dense() for p in model.parameters() if p.grad is not None)
-        return bool(loss.isfinite()) and all(gradient.isfinite().all() for gradient in gradients)
+                gradients = (p.grad.to_dense() for p in model.parameters() if p.grad is not None)
+                return not finite or all(each.isfinite().all() for each in (loss, *gradients))
+            return False
+
+        return trains
 
 
 def fleets_task(fleet: Fleet) -> Task:
     task = load_task(fleet.run.task)
-    task.kind = fleet.training.loss
+    task.kind, task.has_metric = fleet.training.loss, fleet.training.headline is not None
     return task
 
 

@@ -8,8 +8,8 @@
 | no label, and an output shaped like the features | quantities | squared error        |
 """
 
+import math
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any
@@ -19,9 +19,13 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from skerry.data.batches import Data, Rows, for_model, labels_of, row_count, shuffled
+from skerry.data.devices import is_device_error, ranges_checked, tolerated
+from skerry.data.types import widened
 from skerry.formats.plan import Kind
+from skerry.tasks.comparisons import Compared, Comparisons
 from skerry.tasks.outputs import are_chances, class_axes, line_up
-from skerry.tasks.undo import modes_kept, random_state_kept
+from skerry.tasks.scaling.standardized import Standardized
+from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 Loss = Callable[[nn.Module, Any], Tensor]
 Adjust = Callable[[Tensor, Tensor], Tensor]  # changes the scores of classes, given the labels
@@ -48,16 +52,17 @@ class Objective:
     flags_vote: int = 0  # what these rows say: 1 for flags, -1 for quantities, and 0 if their labels never vary
     classes_first: bool = False  # their axis follows the rows', and is not the last
     doubt: str | None = None  # why the default loss cannot be used
+    is_declared: bool = False  # the fleet file names a metric, and so says that outputs are meant as usual
 
     @classmethod
     def of(cls, own_loss: Loss | None, model: nn.Module, data: Data, kind: Kind | None = None) -> "Objective":
         """Runs the model on a few rows, in eval mode. Unless it is told their `kind`, it goes by these rows."""
         try:
-            if (parts := split(for_model(next(shuffled(data, 2, [0])), model))) is None:
+            if (parts := split(batch := for_model(next(shuffled(data, 2, [0])), model))) is None:
                 return cls(None, own_loss)
             outputs = _outputs(model, parts[0])
-        except Exception:
-            if own_loss is None:
+        except Exception as error:
+            if own_loss is None or is_device_error(error):
                 raise
             return cls(None, own_loss)
         if axes := class_axes(outputs, parts[1]):
@@ -68,8 +73,10 @@ class Objective:
             return cls(None, own_loss)
         vote, chances = _flags_vote(data), are_chances(outputs)
         may_be_flags = kind == "flags" or (kind != "quantities" and vote >= (0 if own_loss else 1))
-        if chances is None and may_be_flags and (chances := _takes_chances(own_loss, model, data, outputs)) is None:
-            return cls(None, own_loss, doubt=_UNCLEAR_CHANCES)
+        if chances is None and may_be_flags:
+            if not (own_loss and (seen := compared(own_loss, model, batch)[1])):
+                return cls(None, own_loss, doubt=_UNCLEAR_CHANCES)
+            chances = not seen.are_logits
         kind = kind if kind in ("flags", "quantities") else "quantities" if vote < 0 else "flags"
         return cls(kind, own_loss, bool(chances), vote)
 
@@ -79,18 +86,19 @@ class Objective:
         return None if self.kind == "classes" and self.own_loss is None else self.loss
 
     def loss(self, model: nn.Module, batch: Any, adjust: Adjust | None = None) -> Tensor:
-        if self.own_loss is not None:
-            return self.own_loss(model, batch)
-        parts = split(batch)
-        assert parts is not None
-        return self.of_outputs(model(*parts[0]), parts[1], adjust)
+        with ranges_checked(model):
+            if self.own_loss is not None:
+                return self.own_loss(model, batch)
+            parts = split(batch)
+            assert parts is not None
+            return self.of_outputs(model(*parts[0]), parts[1], adjust)
 
     def of_outputs(self, outputs: Tensor, targets: Tensor, adjust: Adjust | None = None) -> Tensor:
-        outputs = outputs.float()
+        outputs = widened(outputs)
         if (axis := class_axis(outputs, targets, self.classes_first)) is not None:
             outputs, labels = outputs.movedim(axis, -1).flatten(0, -2), targets.flatten().long()
             return functional.cross_entropy(adjust(outputs, labels) if adjust else outputs, labels)
-        targets = targets.float().reshape(outputs.shape)
+        targets = targets.to(outputs.dtype).reshape(outputs.shape)
         if self.kind != "flags":
             return functional.mse_loss(outputs, targets)
         return functional.binary_cross_entropy_with_logits(self.logits(outputs), targets)
@@ -118,7 +126,7 @@ def class_axis(output: object, labels: Tensor, first: bool = False) -> int | Non
 
 def _outputs(model: nn.Module, arguments: Sequence[Any]) -> Any:
     """With a graph that shows each step, as that of a compiled model does not."""
-    with modes_kept(model), torch.enable_grad():
+    with modes_kept(model), torch.enable_grad(), ranges_checked(model):
         outputs = model.eval()(*arguments)
         if (last := getattr(outputs, "grad_fn", None)) is not None and last.name().startswith("Compiled"):
             with torch.compiler.set_stance("force_eager"):
@@ -127,39 +135,46 @@ def _outputs(model: nn.Module, arguments: Sequence[Any]) -> Any:
 
 
 def _proven_axes(own_loss: Loss | None, model: nn.Module, data: Data) -> list[int]:
-    """The axis of the classes, if other rows show it, or if the task's loss likes right answers best along it."""
-
-    def loss_along(axis: int) -> float:
-        assert own_loss is not None
-        right = functional.one_hot(labels.clamp(0), outputs.shape[axis]).movedim(-1, axis).to(outputs.dtype)
-        return loss_if(right, own_loss, model, batch).item()
-
-    with suppress(Exception):
+    """The axis of the classes, if other rows show it, or the task's loss."""
+    with tolerated():
         for rows in islice(shuffled(data, 2, [0]), SHAPED_BATCHES):
             arguments, labels = split(batch := for_model(rows, model))  # type: ignore[misc]
-            if len(axes := class_axes(outputs := _outputs(model, arguments), labels)) < 2:
+            if len(axes := class_axes(_outputs(model, arguments), labels)) < 2:
                 return axes
-            if own_loss is not None and (losses := list(map(loss_along, axes)))[0] != losses[1]:
-                return [axes[losses[1] < losses[0]]]
+            if own_loss and (seen := compared(own_loss, model, batch)[1]) and seen.axis:
+                return [seen.axis]
     return []
 
 
-def _takes_chances(own_loss: Loss | None, model: nn.Module, data: Data, outputs: Tensor) -> bool | None:
-    """Outputs that equal the flags are perfect as chances, and hardly better than the opposite as logits."""
-    if own_loss is not None:
-        with suppress(Exception):
-            batch = for_model(next(shuffled(data, 2, [0])), model)
-            flags = batch[-1].reshape(outputs.shape).to(outputs.dtype)
-            right, unsure, wrong = (
-                loss_if(each, own_loss, model, batch).item() for each in (flags, 0 * flags + 0.5, 1 - flags)
-            )
-            return True if 0 <= right < unsure / 10 else False if right < unsure < wrong < 4 * unsure else None
-    return None
+def compared(own_loss: Loss, model: nn.Module, batch: Any) -> tuple[Tensor, Compared | None]:
+    """The model's outputs in eval mode, and how the loss compares them with the batch's targets, if it does."""
+    arguments, targets = split(batch)  # type: ignore[misc]
+    with modes_kept(model), torch.no_grad():
+        with random_state_kept(), ranges_checked(model):
+            outputs = inner = model.eval()(*arguments)
+        slack = 0.0
+        if isinstance(model, Standardized) and (units := model.targets):  # whose loss gets standardised rows
+            offset, gain = (units(torch.full(units.shape, at, device=targets.device).double()) for at in (0, 1))
+            inner, targets, slack = (outputs - offset) / (gain - offset), (targets - offset) / (gain - offset), 0.01
+        with tolerated():
+            with random_state_kept(), (watch := Comparisons()):
+                value = evaluated(own_loss, model, batch)
+            if (seen := watch.of(inner, targets, slack)) or not line_up(inner, targets):
+                return outputs, seen
+            errors = inner.double() - targets.reshape(inner.shape)
+            if any(math.isclose(value, each.mean(), rel_tol=1e-5) for each in (errors.square(), errors.abs())):
+                return outputs, Compared()  # written by hand
+    return outputs, None
 
 
-def loss_if(outputs: Tensor, own_loss: Loss, model: nn.Module, batch: Any) -> Tensor:
-    with modes_kept(model), random_state_kept(), model.eval().register_forward_hook(lambda *_: outputs):
-        return own_loss(model, batch)
+def evaluated(own_loss: Loss, model: nn.Module, batch: Any) -> float:
+    """Some losses take gradients themselves, or exist only in training mode. The model's parts stay in eval mode."""
+    with ranges_checked(model):
+        with tolerated():
+            return own_loss(model, batch).item()
+        with modes_kept(model), buffers_kept(model), torch.enable_grad():
+            model.training = True
+            return own_loss(model, batch).item()
 
 
 def _flags_vote(data: Data) -> int:

@@ -1,8 +1,7 @@
 """How good a model is on some rows."""
 
-import copy
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import reduce
 from numbers import Real
 from operator import add
@@ -12,15 +11,18 @@ import torch
 from msgspec import to_builtins
 from torch import Tensor, nn
 
-from skerry.data.batches import IGNORED, Data, for_model, in_order, row_count, unguarded
+from skerry.data.batches import IGNORED, Data, for_model, row_count, unguarded
+from skerry.data.devices import host_copy, ranges_checked, tolerated
+from skerry.data.types import widened
 from skerry.data.usable import counted
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
-from skerry.formats.score import TALLY, TALLY_ASIDE, Metric, headline, numbers
+from skerry.formats.score import TALLY, Metric, headline, numbers
 from skerry.formats.tally import Tally
+from skerry.tasks.comparisons import Compared
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Objective, class_axis, split
-from skerry.tasks.own_losses import aims_at_targets, ignored_targets, is_quiet, takes_a_side
+from skerry.tasks.objective import Objective, class_axis, compared, evaluated, split
+from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import modes_kept
 
 BATCH_ROWS = 256
@@ -43,23 +45,13 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
     A task that has neither gets `loss`, the mean of its own.
     """
     with evaluating(model), task.blamed("scoring the model"):
-        objective = task.objective(model, data)
-        scores: Scores = {}
-        rows: list[int] = []  # that each batch had left
-
-        def batches() -> Iterator[Any]:
-            for count, batch in counted(data, BATCH_ROWS):
-                rows.append(count)
-                yield batch
-
-        if objective.kind is not None and aims_at_targets(objective, model, first := _telling_batch(data)):
-            tally = reduce(add, (tally_of(objective.kind, *each) for each in predictions(objective, model, batches())))
-            scores = tally.scores()
-            if len(tally.sums[0]) <= MOST_POOLED:
-                scores[TALLY if predicts_targets(objective, model, first) else TALLY_ASIDE] = to_builtins(tally)
-        if task.metrics is not None:
-            scores |= _numbers(task.metrics(_on_cpu(model), unguarded(data)), task)
-        return {"rows": sum(rows) or row_count(data), **(scores or _own_loss(task, model, data))}
+        tally, rows = _tally(task.objective(model, data), model, data)
+        scores = tally.scores() if tally else {}
+        if tally and len(tally.sums[0]) <= MOST_POOLED:
+            scores[TALLY] = to_builtins(tally)
+        if task.metrics is not None:  # they are written for rows on the CPU, and may never have met a GPU
+            scores |= _numbers(task.metrics(host_copy(model), unguarded(data)), task)
+        return {"rows": rows or row_count(data), **(scores or _own_loss(task, model, data))}
 
 
 def checked_headline(scores: Scores, chosen: Metric | None, task_name: str) -> Metric | None:
@@ -79,37 +71,57 @@ def evaluating(model: nn.Module) -> Iterator[None]:
 
 
 def predicts_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
-    """Not if the task's own loss likes the targets less than the outputs, as when it takes their logarithm."""
-    if objective.kind != "quantities" or objective.own_loss is None:
-        return True
-    if not aims_at_targets(objective, model, batch) or takes_a_side(objective.own_loss, model, batch):
-        return False
-    with suppress(Exception):
-        batch = for_model(batch, model)
-        plain, parts = objective.loss(model, batch), split(batch)
-        assert parts is not None
-        with model.register_forward_hook(lambda _, __, outputs: parts[1].to(outputs.dtype).reshape(outputs.shape)):
-            return not objective.loss(model, batch) > plain
-    return True
+    return _predicted(objective, model, batch) is not None
 
 
-def predictions(objective: Objective, model: nn.Module, batches: Iterable[Any]) -> Iterator[Prediction]:
-    for batch in batches:
-        parts = split(batch := for_model(batch, model))
-        assert parts is not None
-        outputs = model(*parts[0])
-        yield prediction(objective, outputs, parts[1], ignored_targets(objective, model, batch, outputs))
+def predictions(objective: Objective, model: nn.Module, batches: Iterable[Any]) -> list[Prediction]:
+    """Empty unless it is known for every batch what the outputs mean."""
+    found = [_predicted(objective, model, batch) for batch in batches]
+    return [*filter(None, found)] if all(found) else []
 
 
-def prediction(objective: Objective, outputs: Tensor, targets: Tensor, ignored: Tensor | None = None) -> Prediction:
-    outputs, targets, rows = outputs.detach().float().cpu(), targets.cpu(), len(targets)
-    gaps = torch.tensor(False) if ignored is None else ignored.cpu().reshape(rows, -1)
-    if (axis := class_axis(outputs, targets, objective.classes_first)) is not None:
+def prediction(objective: Objective, outputs: Tensor, targets: Tensor, seen: Compared) -> Prediction:
+    outputs, targets, rows = widened(outputs.detach().cpu()), targets.cpu(), len(targets)
+    gaps = torch.tensor(False) if seen.ignored is None else seen.ignored.reshape(rows, -1)
+    if (axis := seen.axis or class_axis(outputs, targets, objective.classes_first)) is not None:
         labels = targets.reshape(rows, -1).long().masked_fill(gaps, IGNORED)
         return Prediction(outputs.argmax(axis).reshape(rows, -1), labels, outputs.shape[axis])
-    guesses = objective.logits(outputs) > 0 if objective.kind == "flags" else outputs
+    if objective.kind == "flags":
+        outputs = outputs > (0 if seen.are_logits else 0.5)
+    elif seen.are_logits:
+        outputs = outputs.sigmoid()
     wanted = targets.reshape(rows, -1).double().masked_fill(gaps, torch.nan)
-    return Prediction(guesses.reshape(rows, -1).double(), wanted)
+    return Prediction(outputs.reshape(rows, -1).double(), wanted)
+
+
+def _predicted(objective: Objective, model: nn.Module, batch: Any) -> Prediction | None:
+    arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
+    usual = Compared(are_logits=objective.kind == "flags" and not objective.gives_chances)
+    if objective.own_loss is None:
+        with ranges_checked(model):
+            return prediction(objective, model(*arguments), targets, usual)
+    outputs, seen = compared(objective.own_loss, model, batch)
+    if seen or not objective.is_declared:
+        return seen and prediction(objective, outputs, targets, seen)
+    guessed = prediction(objective, outputs, targets, usual)
+    return None if _overlooks_errors(objective, model, batch, guessed) else guessed
+
+
+def _overlooks_errors(objective: Objective, model: nn.Module, batch: Any, guessed: Prediction) -> bool:
+    """Whether some wrong guess gets no gradient, as where the loss masks or shifts its targets."""
+    calls: list[Tensor] = []
+
+    def tapped(_: nn.Module, __: object, outputs: Tensor) -> Tensor:
+        calls.append(outputs.detach().requires_grad_())
+        return calls[-1].clone()
+
+    inner = model.model if isinstance(model, Standardized) else model
+    with tolerated(), torch.enable_grad(), inner.register_forward_hook(tapped):
+        is_used = torch.autograd.grad(objective.loss(model, batch), calls)[0].cpu() != 0
+        is_used = is_used.any(1 if objective.classes_first else -1) if guessed.classes else is_used
+        is_known = guessed.targets != IGNORED if guessed.classes else guessed.targets.isfinite()
+        return bool((is_known & (guessed.guesses != guessed.targets) & ~is_used.reshape(is_known.shape)).any())
+    return True
 
 
 def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> Tally:
@@ -126,25 +138,26 @@ def tally_of(kind: Kind, guesses: Tensor, targets: Tensor, classes: int = 0) -> 
     return Tally(kind, torch.stack(terms).sum(1).tolist())
 
 
-def _telling_batch(data: Data) -> Any:
-    """The first that is not quiet, or else the last."""
-    for batch in in_order(data, BATCH_ROWS):
-        if not is_quiet(batch):
-            break
-    return batch
+def _tally(objective: Objective, model: nn.Module, data: Data) -> tuple[Tally | None, int]:
+    """With the number of rows that could be used."""
+    tallies, rows = [], 0
+    for count, batch in counted(data, BATCH_ROWS):
+        if not (objective.kind and (guessed := _predicted(objective, model, batch))):
+            return None, 0
+        tallies.append(tally_of(objective.kind, *guessed))
+        rows += count
+    return reduce(add, tallies), rows
 
 
 def _own_loss(task: Task, model: nn.Module, data: Data) -> Scores:
-    """Empty if the loss exists only in training mode, or for rows of the training data's form."""
+    """Empty if the loss exists only for rows of the training data's form."""
     total, rows = 0.0, 0
-    try:
-        with torch.enable_grad():  # it may take gradients itself
-            for count, batch in counted(data, BATCH_ROWS):
-                total += count * float(Objective(None, task.loss).loss(model, for_model(batch, model)).detach())
-                rows += count
-    except Exception:
-        return {}
-    return {"rows": rows, "loss": total / rows}
+    with tolerated():
+        for count, batch in counted(data, BATCH_ROWS):
+            total += count * evaluated(Objective(None, task.loss).loss, model, for_model(batch, model))
+            rows += count
+        return {"rows": rows, "loss": total / rows}
+    return {}
 
 
 def _numbers(given: object, task: Task) -> Scores:
@@ -161,8 +174,3 @@ def _numbers(given: object, task: Task) -> Scores:
     if not isinstance(given, Mapping):
         raise BadInput(f"{task.name}: metrics() returned {type(given).__name__}. Return a dict of names and numbers.")
     return {name: value for name, value in plain(given).items() if value is not None}
-
-
-def _on_cpu(model: nn.Module) -> nn.Module:
-    """A task's metrics are written for rows on the CPU, and may never have met a GPU in a rehearsal."""
-    return copy.deepcopy(model).cpu() if next(model.parameters()).is_cuda else model

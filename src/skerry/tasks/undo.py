@@ -31,20 +31,23 @@ def buffers_kept(model: nn.Module) -> Iterator[None]:
                 buffer.data = buffers[name]
 
 
-def random_state() -> dict[str, Any]:
+def random_state(*, of_gpus: bool = True) -> dict[str, Any]:
     return {
         "python": random.getstate(),
         "numpy": np.random.get_state(),
         "torch": torch.get_rng_state(),
-        "cuda": torch.cuda.get_rng_state_all() if torch.cuda.is_initialized() else [],  # type: ignore[no-untyped-call]
+        "cuda": torch.cuda.get_rng_state_all() if of_gpus and torch.cuda.is_initialized() else [],  # type: ignore[no-untyped-call]
     }
 
 
 def set_random_state(state: dict[str, Any]) -> None:
+    """A GPU's is set only if it has changed, since cuDNN then rebuilds the dropout of each recurrent layer."""
     random.setstate(state["python"])
     np.random.set_state(state["numpy"])
     torch.set_rng_state(state["torch"])
-    torch.cuda.set_rng_state_all(state["cuda"][: torch.cuda.device_count()])
+    for index, wanted in enumerate(state["cuda"] and state["cuda"][: torch.cuda.device_count()]):
+        if not torch.cuda.get_rng_state(index).equal(wanted):
+            torch.cuda.set_rng_state(wanted, index)
 
 
 @contextmanager

@@ -28,6 +28,7 @@ def site_task(bundle: Bundle) -> Task:
     task = load_task(bundle.task, check_names=False)
     decided = Record(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets, bundle.trained_stamp).read()
     task.kind = bundle.plan.training.loss or (decided or {}).get("kind")
+    task.has_metric = bundle.plan.training.metric is not None
     return task
 
 

@@ -5,12 +5,14 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from pathlib import Path
 
 import torch
 
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
+from skerry.data.devices import FAILED_ASSERTION
 from skerry.data.usable import RowsGone, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
@@ -31,6 +33,8 @@ from skerry.trainer.stepper import Stepper
 from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
 
+LEFT_GPU = "a batch failed an assertion on the GPU, so it trains on the CPU. Delete state/no-gpu to go back"
+
 
 class UnreadableData(QuotingError):
     pass
@@ -43,7 +47,8 @@ def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | Non
         if job == "initial":
             build_model(bundle, site_task(bundle))
         elif job == "train":
-            train(bundle, training_device() if use_gpu else "cpu")
+            with _leaving_broken_gpu(no_gpu := StateFolder(bundle.state_dir).no_gpu):
+                train(bundle, training_device() if use_gpu and not no_gpu.exists() else "cpu")
         else:
             score_final_model(bundle, judges=job == "score" and not bundle.plan.align)
     except Stopped:
@@ -87,6 +92,7 @@ def train(bundle: Bundle, device: str) -> None:
         if run.await_rows(partial(_count_rows, task, bundle)):
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
+        run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
         run.intake.take_task(objective, unscaled=unscaled)
         loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
         for indexes, batch in run.batches(loader):
@@ -122,6 +128,17 @@ def _recounting(bundle: Bundle) -> Iterator[None]:
     except RowsGone:
         with suppress(OSError):
             StateFolder(bundle.state_dir).recount.touch()
+        raise
+
+
+@contextmanager
+def _leaving_broken_gpu(marker: Path) -> Iterator[None]:
+    """A CPU can skip the row that did it."""
+    try:
+        yield
+    except RuntimeError as error:
+        if FAILED_ASSERTION in str(error):
+            marker.touch()
         raise
 
 

@@ -10,7 +10,6 @@ import itertools
 import math
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import cached_property
 from typing import Any
 
@@ -20,6 +19,7 @@ from torch import Tensor, nn
 
 from skerry.data import nested
 from skerry.data.batches import Data, for_model, shuffled
+from skerry.data.devices import host_copy, on_host, tolerated
 from skerry.errors import BadInput
 from skerry.formats.plan import Plan
 from skerry.learning.recipe import Recipe
@@ -67,9 +67,16 @@ def is_better_unscaled(
     `in_loop` is its twin, which a user's loop has been running in its own way.
     A model that fails on standardised rows, such as one that reads a category from a column, has no measure to miss.
     """
+    with on_host(model, in_loop):  # the trials make up values
+        return _is_better_unscaled(task, host_copy(model), objective, batches, most_s, in_loop)
+
+
+def _is_better_unscaled(
+    task: Task, model: nn.Module, objective: Objective, batches: Sequence[Any], most_s: float, in_loop: nn.Module | None
+) -> bool:
     screen, trials = Screen(), None
     screen.measuring, screen.passes_codes = True, False  # no scales by hand would suit a code
-    with suppress(Exception), random_state_kept(), torch.enable_grad():
+    with tolerated(), random_state_kept(), torch.enable_grad():
         raw = [screen(for_model(batch, model)) for batch in batches]
         if screen.first_wild:  # which may have passed for tame in the first batches
             screen.measuring = False
@@ -86,7 +93,7 @@ def is_better_unscaled(
         problem = "and autocast keeps too few of their digits for the final model to read them"
     else:
         way, wanted, best = "scaled", 0.0, 0.0
-        with suppress(Exception), random_state_kept(), torch.enable_grad():
+        with tolerated(), random_state_kept(), torch.enable_grad():
             way, wanted, best = trials.best_way(most_s)
         if way:
             return way == "raw"
@@ -187,7 +194,7 @@ class _Trials:
         for batch in self._batches["scaled"][: self._judging]:
             *others, targets = nested.leaves(batch)
             shift, slopes = nn.Parameter(torch.zeros(targets.shape).to(targets.device, targets.dtype)), None
-            with suppress(Exception), random_state_kept():
+            with tolerated(), random_state_kept():
                 loss = self._objective.loss(model, nested.with_leaves(batch, iter([*others, targets + shift])))
                 slopes = torch.autograd.grad(loss, shift)[0]
             found.append(torch.ones_like(shift, dtype=torch.bool) if slopes is None else slopes != 0)

@@ -7,6 +7,7 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
+from skerry.data.devices import is_device_error
 from skerry.data.skipping import without_locals
 from skerry.errors import RunFailed
 from skerry.learning.recipe import Recipe
@@ -80,6 +81,8 @@ class Stepper:
             if loss.isfinite() and mean.add():
                 outcome = loss.item()
         except Exception as error:
+            if is_device_error(error):
+                raise
             outcome = without_locals(error)
         if mean is not self.mean or not isinstance(outcome, float):
             self._model.zero_grad()

@@ -22,7 +22,7 @@ class DataGone(Exception):
 
 
 class OwnRandom:
-    """A random state that only the reading of data draws on, so that reading again draws the same."""
+    """A random state of the CPU that only the reading of data draws on, so that reading again draws the same."""
 
     def __init__(self, state: dict[str, Any] | None = None) -> None:
         """By default it is seeded by one draw on the program's."""
@@ -36,13 +36,13 @@ class OwnRandom:
     def read(self, items: Iterator[Item]) -> Iterator[Item]:
         while True:
             with random_state_kept():
-                set_random_state(self.state)
+                set_random_state(self.state | {"cuda": []})
                 try:
                     item = next(items)
                 except StopIteration:
                     return
                 finally:
-                    self.state = random_state()
+                    self.state = random_state(of_gpus=False)
             yield item
 
 

@@ -2,6 +2,7 @@
 
 import statistics
 import time
+from functools import cache
 
 import torch
 from torch import nn
@@ -17,8 +18,14 @@ from skerry.trainer.tree import flatten
 TIMED_BATCHES, MOST_TIMING_S = 20, 2.0
 
 
+@cache
 def training_device() -> str:
-    return "cuda" if torch.cuda.is_available() else "cpu"
+    """The GPU with the most free memory, which becomes the one that "cuda" names. Else the CPU."""
+    if not torch.cuda.is_available():
+        return "cpu"
+    if (count := torch.cuda.device_count()) > 1:
+        torch.cuda.set_device(max(range(count), key=lambda index: torch.cuda.mem_get_info(index)[0]))
+    return "cuda"
 
 
 def time_batch_s(task: Task, model: nn.Module, data: Data, objective: Objective, batch_size: int) -> float:

@@ -15,6 +15,7 @@ from torch import Tensor, nn
 from torch.nn import functional as F
 from torch.overrides import TorchFunctionMode
 
+from skerry.data.devices import is_device_error
 from skerry.formats.structure import PROBE_TOLERANCE, Example, Probe
 from skerry.tasks.objective import Loss
 from skerry.tasks.portable import PortableArithmetic
@@ -34,7 +35,7 @@ def make_probe(model: nn.Module, loss: Loss | None, example: Example, integers: 
         if name.startswith("loss") and results:  # a site's own loop may have another loss
             break
         with suppress(Exception):
-            values, again = (_results(model, call, training, example, integers, seed) for seed in (0, 1))
+            values, again = (_results(model, call, training, example, integers, seed)[0] for seed in (0, 1))
             if len(values) and np.isfinite(values).all() and np.array_equal(values, again):
                 results[name] = tuple(float(f"{value:.5g}") for value in values)
     return Probe(example, tuple(integers), results) if results else None
@@ -42,15 +43,15 @@ def make_probe(model: nn.Module, loss: Loss | None, example: Example, integers: 
 
 def difference(model: nn.Module, loss: Loss | None, probe: Probe) -> str | None:
     """How the model, which must hold the run's initial weights, departs from the planned one."""
-    weight = first_weight(model)
-    is_exact = weight.is_cpu and weight.element_size() >= 4 and not torch.is_autocast_enabled("cpu")
     for name, call, training in _ways(loss):
         if name not in probe.results:
             continue
         mode = name.split()[-1]
         try:
-            values = _results(model, call, training, probe.example, probe.integers, 0)
+            values, is_exact = _results(model, call, training, probe.example, probe.integers, 0)
         except Exception as error:
+            if is_device_error(error):
+                raise
             return f"while {mode}, it raises {type(error).__name__} on a made-up batch that the planned model takes"
         if (gap := probe.gap(name, values.tolist())) > (PROBE_TOLERANCE if is_exact else ROUGH_TOLERANCE):
             return f"while {mode}, its results on a made-up batch are off by {min(gap, 1):.1%}"
@@ -65,8 +66,11 @@ def _ways(loss: Loss | None) -> list[tuple[str, Call, bool]]:
 
 def _results(
     model: nn.Module, call: Call, training: bool, example: Example, integers: Sequence[int], seed: int
-) -> np.typing.NDArray[np.float64]:
-    """Values of the call's first result. A loss is too blunt, so there they are of all that layers computed."""
+) -> tuple[np.typing.NDArray[np.float64], bool]:
+    """Values of the call's first result. A loss is too blunt, so there they are of all that layers computed.
+
+    Also whether they were computed in full precision, which a model that turns on autocast by itself does not do.
+    """
     batch, steady = made_up(example, integers, first_weight(model)), _Steady()
     with random_state_kept(), trial_pass(model, training=training), torch.no_grad():
         random.seed(seed)
@@ -76,7 +80,9 @@ def _results(
             returned = floats_in(call(model, batch))
     tensors = returned[:1] if returned and returned[0].numel() > 1 else steady.computed[1:]
     values = torch.cat([tensor.detach().flatten().cpu().double() for tensor in tensors]).numpy()
-    return values[np.random.Generator(np.random.PCG64(0)).permutation(len(values))[:VALUES]]
+    is_exact = all(each.is_cpu and each.element_size() >= 4 for each in (first_weight(model), *steady.computed))
+    is_exact &= not torch.is_autocast_enabled("cpu")
+    return values[np.random.Generator(np.random.PCG64(0)).permutation(len(values))[:VALUES]], is_exact
 
 
 class _Steady(TorchFunctionMode):
