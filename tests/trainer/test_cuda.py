@@ -8,17 +8,25 @@ import numpy as np
 import pytest
 import torch
 
+import skerry
 from skerry.data.batches import as_data, for_model, label_counts, shuffled
+from skerry.errors import BadInput
 from skerry.learning.gossip.mixer import Mixer
 from skerry.learning.recipe import Recipe
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import initial_model, state_of
 from skerry.tasks.scoring import score
+from skerry.trainer import jobs
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.initial import site_task
+from skerry.trainer.streams import OwnRandom
 from skerry.trainer.tree import flatten, unflatten
 from tests.learning.fleet import Site, mlp, plan_for, play_round
+from tests.tasks.test_valid_pytorch import task_with
 from tests.trainer import own_loop
+from tests.trainer.lone_site import LoneSite
 
-STEPS = 240
+STEPS, DEVICE = 240, "cuda"
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="no GPU")
 
@@ -122,3 +130,95 @@ def test_rows_that_a_task_put_on_the_gpu_can_be_batched():
     data = as_data((torch.randn(10, 3).cuda(), torch.arange(10).cuda()), "the task")
     assert next(shuffled(data, 4, [0]))[0].shape == (4, 3)
     assert label_counts(data).tolist() == [1] * 10
+
+
+BOUNDED = """
+X = (X @ torch.randn(4, 12, generator=torch.Generator().manual_seed(1))).sigmoid()
+def build_model(): return nn.Sequential(nn.Linear(12, 32), nn.ReLU(), nn.Linear(32, 12), nn.Sigmoid())
+def site_data(site): return (X,)
+loss = nn.BCELoss()
+"""
+UNSCALABLE = """
+class Net(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.mix, self.last = nn.Parameter(torch.randn(4, 64) / 2), nn.Linear(64, 1)
+    def forward(self, x): return self.last(torch.einsum("bi,ih->bh", x, self.mix).tanh())
+def build_model(): return Net()
+def site_data(site): return 1400 + 200 * X, 60 + 5 * X[:, :1]
+"""
+CODES = """
+X = torch.randint(20, (400, 4), generator=torch.Generator().manual_seed(0))
+Y = X[:, 0] % 3
+def build_model(): return nn.Sequential(nn.Embedding(20, 8), nn.Flatten(), nn.Linear(32, 3))
+def heldout(): return X.clamp(0, 19), Y.clamp(0, 2)
+"""
+
+
+def lone_site(folder, monkeypatch, text, stop_at):
+    task_with(folder, text)
+    site = LoneSite(folder, monkeypatch, folder / "task.py", steps=400)
+    site.stop_at = stop_at
+    return site
+
+
+def test_no_trial_gives_the_gpu_a_chance_out_of_range(tmp_path, monkeypatch):
+    site = lone_site(tmp_path, monkeypatch, BOUNDED, 60)
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, DEVICE)
+    last = site.statuses[-1]
+    assert (last.steps, last.problem, last.metric.name) == (60, None, "r2")
+    assert torch.ones(1, device=DEVICE).item() == 1
+
+
+def test_raw_units_are_checked_although_a_loops_loss_moves_its_batch(tmp_path, monkeypatch):
+    def loss(model, batch):
+        return torch.nn.functional.mse_loss(model(batch[0].to(DEVICE)), batch[1].to(device=torch.device(DEVICE)))
+
+    site = lone_site(tmp_path, monkeypatch, UNSCALABLE, 60)
+    task = site_task(site.bundle)
+    model, rows = task._module.build_model().to(DEVICE), task._module.site_data(None)
+    optimizer, batches = torch.optim.AdamW(model.parameters()), list(zip(*(p.split(16) for p in rows), strict=True))
+    with (
+        pytest.raises(BadInput, match="the readings are in raw units"),
+        skerry.join(site.bundle, model, optimizer, rows=400, loss=loss) as run,
+    ):
+        for batch in run.batches(batches):
+            optimizer.zero_grad()
+            loss(model, batch).backward()
+            optimizer.step()
+
+
+@pytest.mark.parametrize("damage", ["X[7::100, 2] = 20", "Y[7::100] = 3\nloss = nn.CrossEntropyLoss()"])
+def test_a_row_out_of_range_is_skipped_and_counted(tmp_path, monkeypatch, damage):
+    site = lone_site(tmp_path, monkeypatch, CODES + damage, 120)
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, DEVICE)
+    last = site.statuses[-1]
+    assert last.steps == 120 and 0 < last.skipped_rows <= 4 and last.accuracy > 95
+    assert torch.ones(1, device=DEVICE).item() == 1
+
+
+def test_reading_a_batch_does_not_set_the_gpus_random_state(monkeypatch):
+    torch.rand(1, device="cuda")
+    reading = OwnRandom()
+    monkeypatch.setattr(torch.cuda, "set_rng_state", lambda *_: pytest.fail("cuDNN would rebuild its dropout"))
+    assert len({torch.rand(1, device="cuda").item() for _ in reading.read(iter(range(4)))}) == 4
+
+
+def test_a_recurrent_model_with_dropout_trains_and_is_scored(tmp_path, monkeypatch):
+    text = """
+        X = torch.randn(400, 6, 4, generator=torch.Generator().manual_seed(0))
+        Y = (X[:, -1, 0] > 0).long()
+        class Net(nn.Module):
+            def __init__(self):
+                super().__init__()
+                self.rnn, self.last = nn.LSTM(4, 16, 2, batch_first=True, dropout=0.1), nn.Linear(16, 2)
+            def forward(self, x): return self.last(self.rnn(x)[0][:, -1])
+        def build_model(): return Net()
+        def loss(model, batch): return F.cross_entropy(model(batch[0]), batch[1])
+    """
+    site = lone_site(tmp_path, monkeypatch, text, 100)
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, DEVICE)
+    assert site.statuses[-1].accuracy > 85 and not site.statuses[-1].skipped_batches
