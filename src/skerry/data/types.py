@@ -6,21 +6,17 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from skerry.data.attached import Attached
 from skerry.data.nested import leaves, with_leaves
 
 Types = tuple[torch.dtype, ...]  # of a batch's floats, in their order
 
-_ATTRIBUTE = "_skerry_types"
 
-
-class BatchTypes:
-    """Shared by a task's models and their copies. `trial()` gives a test of whether the task can train on a batch."""
+class BatchTypes(Attached):
+    """`trial()` gives a test of whether the task can train on a batch."""
 
     def __init__(self, trial: Callable[[], Callable[[Any], bool]]) -> None:
         self._trial, self._found = trial, dict[tuple[Types, Types], Types]()
-
-    def attach(self, model: nn.Module) -> None:
-        vars(model)[_ATTRIBUTE] = self
 
     def of(self, batch: Any, weights: Types) -> Types | None:
         """None if no types will do, as for a batch with a bad row."""
@@ -37,20 +33,13 @@ class BatchTypes:
             types = spared if types not in (given, spared) and works(cast_to(batch, spared)) else types
         return self._found.setdefault((given, weights), types)
 
-    def __deepcopy__(self, _: object) -> "BatchTypes":
-        return self
-
-    def __reduce__(self) -> tuple[type[None], tuple[()]]:
-        """A model that is pickled takes nothing of its task along."""
-        return type(None), ()
-
 
 def typed_for(batch: Any, model: nn.Module) -> Any:
     """Without a task to try it on, a type that no weight has gives way to the weights' widest."""
     given, weights = types_in(batch), _weight_types(model)
     if len({*given, *weights}) < 2 or not weights:
         return batch
-    known: BatchTypes | None = vars(model).get(_ATTRIBUTE)
+    known = BatchTypes.on(model)
     types = known.of(batch, weights) if known else None
     return cast_to(batch, types or [each if each in weights else weights[0] for each in given])
 

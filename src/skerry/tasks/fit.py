@@ -16,6 +16,7 @@ from skerry.errors import BadInput, QuotingError
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, split
 from skerry.tasks.outputs import line_up
+from skerry.tasks.projection import breach
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 TRIED_ROWS, TRIED_BATCHES, COMPARED_ROWS = 2, 64, 32
@@ -27,6 +28,8 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
     """Raises BadInput unless the model can learn from these rows. `place` names them, as in "the data of north-1"."""
     with task.blamed(f"running the model on {place}"), on_host(model), _on_trial(model := host_copy(model)):
         _check_shapes(data, f"{task.name}: {place}")
+        with task.blamed("project(model)"):
+            breach(model)
         objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)

@@ -25,6 +25,7 @@ HOOKS = {  # and what people call each, once `_stem` has dropped the words that 
     "loss": ("loss", "losses", "criterion", "trainingstep"),
     "metrics": ("metrics", "evaluate", "scores"),
     "collate": ("collate", "collator"),
+    "project": ("project", "projectweights", "constrain", "constraints"),
 }
 ALIASES = {"collate": "collate_fn"}  # PyTorch's own name for it
 _FILLERS = re.compile(

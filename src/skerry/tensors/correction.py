@@ -6,7 +6,7 @@ from a coarse ladder, so two sites whose weights differ in their last bits write
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -42,13 +42,16 @@ def correction_bytes(layout: Layout, bits: float) -> int:
     return math.ceil(values_bits / 8) + _STRETCH_BYTES * sum(map(len, _chunks(layout)))
 
 
-def encode(model: State, average: State, layout: Layout, bits: float) -> list[bytes]:
+def encode(model: State, average: State, layout: Layout, bits: float, bounded: Container[str] = ()) -> list[bytes]:
     """On the finest grid that fits. No value is rounded past its tensor's least or greatest, so clamps still hold.
 
-    Raises ValueError if a value has changed and is not finite.
+    Tensors that are `bounded` in other units are rounded towards the average, which keeps each value within any bounds
+    that both models keep. Raises ValueError if a value has changed and is not finite.
     """
     largest = max((tensor.size for tensor in _tensors(layout) if tensor.trainable), default=1)
     grids = {t.name: _Grid(t, model[t.name], average[t.name], largest) for t in _tensors(layout)}
+    for name in (name for name in grids if name in bounded):
+        grids[name].round = np.trunc
     chunks, room_bytes = list(_chunks(layout)), correction_bytes(layout, bits)
 
     def coded(some: Sequence[list[Stretch]], level: int) -> list[bytes]:
@@ -83,6 +86,8 @@ def apply(average: State, chunks: Sequence[bytes], layout: Layout) -> State:
 class _Grid:
     """A tensor is rounded in proportion to its change, with a bit more for each factor of four fewer values."""
 
+    round: np.ufunc = np.rint
+
     def __init__(self, tensor: TensorSpec, now: NDArray[Any], before: NDArray[Any], largest: int) -> None:
         self._now, self._before = undecayed(now, before).reshape(-1), before.reshape(-1)
         changes = difference(self._now, self._before, np.float32)
@@ -106,7 +111,7 @@ class _Grid:
 
     def multiples(self, part: slice, spacing: float) -> rice.Integers:
         changes = difference(self._now[part], self._before[part])
-        multiples: NDArray[np.float64] = np.rint(changes / (spacing or 1))
+        multiples: NDArray[np.float64] = self.round(changes / (spacing or 1))
         rounded, (least, greatest) = self._before[part] + multiples * spacing, self._bounds
         multiples += (changes != 0) * ((rounded < least).astype(int) - (rounded > greatest))
         return multiples.astype(np.int64)

@@ -4,7 +4,7 @@ Such a weight cannot be cut, since a contribution has no room for changes outsid
 into it, since the bound would then act on other values. A bound may not be reached yet, so every write counts.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -13,7 +13,27 @@ from torch import Tensor, nn
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from skerry.data.attached import Attached
 from skerry.tasks.tracing.passes import Call, trial_pass
+
+
+class Projection(Attached):
+    """The `project` of a task or a loop."""
+
+    def __init__(self, project: Callable[[nn.Module], object]) -> None:
+        self._project = project
+
+    def __call__(self, model: nn.Module) -> None:
+        with torch.no_grad():
+            self._project(model)
+
+
+def projected_weights(model: nn.Module) -> set[str]:
+    """The names of those that its `project` writes to, even if they are within their bounds."""
+    if (project := Projection.on(model)) is None:
+        return set()
+    found = rewritten_weights(model, [lambda model, _: project(model)], None)
+    return {name for name, weight in model.named_parameters() if weight in found}
 
 
 def rewritten_weights(model: nn.Module, calls: Iterable[Call], batch: Any) -> set[nn.Parameter]:

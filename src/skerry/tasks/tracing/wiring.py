@@ -15,6 +15,7 @@ from torch import Tensor, nn
 
 from skerry.formats.structure import Cut, Feed
 from skerry.tasks.tracing.recorder import Port, Recorder
+from skerry.tasks.tracing.rewrites import projected_weights
 from skerry.tensors.masks import has_huge_masks
 
 
@@ -46,7 +47,8 @@ class Wiring:
         layers = {write.weight for write in self.writes if not write.table}
         # Outside a core, a contribution has room only for a decay that is even, and such masks leave it none.
         masked = {weight for weight in self._trained if has_huge_masks(weight.detach().float().cpu().numpy())}
-        free = set(self._trained) - self.reused - masked - (tables & layers)
+        projected = set(map(self._model.get_parameter, projected_weights(self._model)))
+        free = set(self._trained) - self.reused - masked - projected - (tables & layers)
         hidden = {write.weight for sources in self.reads.values() for write in sources.writes} & free - ends
         narrow = self._alike(hidden - tables)
         feeds = defaultdict(list)
