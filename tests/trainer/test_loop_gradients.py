@@ -405,4 +405,4 @@ def test_a_constraint_is_found_although_it_leaves_the_norm_as_it_is(kind, constr
 
     model = new_model()
     model[0].weight.data.abs_()[:, 1] = 0
-    assert bool(trained(model, kind(model.parameters(), 1e-4), body).constraints) == is_found
+    assert bool(trained(model, kind(model.parameters(), 1e-4), body).constraints.changes) == is_found

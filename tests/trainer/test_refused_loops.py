@@ -10,7 +10,6 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 
 import skerry
 from skerry.errors import BadInput
-from skerry.learning.gossip.mixer import Mixer
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
 from skerry.trainer.projections import overwrites
@@ -22,7 +21,7 @@ TASK = """
 import torch
 
 def build_model():
-    return torch.nn.Linear(4, 1, bias={bias})
+    return torch.nn.Linear(4, 1)
 
 def site_data(site):
     x = torch.randn(640, 4, generator=torch.Generator().manual_seed(0))
@@ -30,18 +29,24 @@ def site_data(site):
 """
 
 
-def train(folder, monkeypatch, *, kind=torch.optim.Adam, after=lambda _: None, bias=True, spread=300):
-    (folder / "task.py").write_text(TASK.format(bias=bias, spread=spread))
+def train(folder, monkeypatch, *, kind=torch.optim.Adam, after=lambda _: None, spread=300, project=None, statuses=None):
+    (folder / "task.py").write_text(TASK.format(spread=spread))
     site = LoneSite(folder, monkeypatch, folder / "task.py", steps=400)
+    site.statuses = [] if statuses is None else statuses
     task, site.stop_at = site_task(site.bundle), 40
     model, rows = task.build_model(), task._module.site_data(None)
     optimizer, batches = kind(model.parameters()), list(zip(*(part.split(16) for part in rows), strict=True))
-    with skerry.join(site.bundle, model, optimizer, rows=640) as run:
+    with skerry.join(site.bundle, model, optimizer, rows=640, project=project) as run:
         for features, targets in run.batches(batches):
             optimizer.zero_grad()
             nn.functional.mse_loss(model(features), targets).backward()
             optimizer.step()
             after(model.weight.data)
+
+
+class Unbounded(Projected):
+    def moved(self, weight, values):
+        return values
 
 
 class Master(Projected):
@@ -103,7 +108,7 @@ def test_trying_an_optimizer_leaves_no_trace_in_its_hooks_or_attributes():
 
 
 @pytest.mark.parametrize(
-    "kind", [Following, Projected, Averaging, partial(Wrapper, rate=0.01), partial(Lookahead, rate=0.01)]
+    "kind", [Following, Unbounded, Averaging, partial(Wrapper, rate=0.01), partial(Lookahead, rate=0.01)]
 )
 def test_an_optimizer_that_goes_on_from_the_weights_is_not(tmp_path, monkeypatch, kind):
     with pytest.raises(Stopped):
@@ -121,23 +126,22 @@ HABITS = {
 }
 
 
-@pytest.mark.parametrize(
-    ("habit", "bias"), [("a sum of 1", True), ("a clamp", True), ("a length", True), ("a mask", False)]
-)
-def test_a_bound_that_standardising_would_break_is_refused(tmp_path, monkeypatch, habit, bias):
-    with pytest.raises(BadInput, match=r"holds weight to a bound.*standardize = false"):
-        train(tmp_path, monkeypatch, after=HABITS[habit], bias=bias)
-
-
-def test_a_bound_is_not_refused_in_mid_run_at_a_site_that_has_fetched_the_model(tmp_path, monkeypatch):
-    monkeypatch.setattr(Mixer, "has_fetched", True)
-    with pytest.raises(Stopped):
-        train(tmp_path, monkeypatch, after=HABITS["a clamp"])
-
-
-@pytest.mark.parametrize(
-    ("habit", "spread"), [("signs", 300), ("a mask", 300), ("decay", 300), ("noise", 300), ("a clamp", 1)]
-)
-def test_a_habit_that_outlasts_standardising_is_not(tmp_path, monkeypatch, habit, spread):
-    with pytest.raises(Stopped):
+@pytest.mark.parametrize("spread", [1, 300])
+@pytest.mark.parametrize("habit", ["a sum of 1", "a clamp", "a length", "signs", "a mask"])
+def test_a_constraint_without_a_project_is_refused_with_the_line_to_add(tmp_path, monkeypatch, habit, spread):
+    with pytest.raises(BadInput, match=r"holds weight to a bound.*project\(model\)"):
         train(tmp_path, monkeypatch, after=HABITS[habit], spread=spread)
+
+
+@pytest.mark.parametrize("habit", ["decay", "noise"])
+def test_another_habit_is_named_in_the_status(tmp_path, monkeypatch, habit):
+    with pytest.raises(Stopped):
+        train(tmp_path, monkeypatch, after=HABITS[habit], statuses=(statuses := []))
+    assert "writes to weight by hand" in statuses[-1].problem
+
+
+@pytest.mark.parametrize("habit", HABITS)
+def test_with_a_project_nothing_is_inferred(tmp_path, monkeypatch, habit):
+    with pytest.raises(Stopped):
+        train(tmp_path, monkeypatch, after=HABITS[habit], project=lambda _: None, statuses=(statuses := []))
+    assert statuses[-1].problem is None

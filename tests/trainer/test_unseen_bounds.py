@@ -1,4 +1,4 @@
-"""A bound on a standardised layer must be refused, or hold for the weights that users get."""
+"""A bound on a weight must be refused, or be stated by `project` and hold for the weights that users get."""
 
 import pytest
 import torch
@@ -39,11 +39,11 @@ def by_the_task(bundle):
     jobs.train(bundle, "cpu")
 
 
-def by_a_loop_that_reaches_it_after_fifty_batches(bundle, is_due=lambda _: True):
+def by_a_loop_that_reaches_it_after_fifty_batches(bundle, is_due=lambda _: True, project=None):
     task = site_task(bundle)
     model, rows = task.build_model(), task._module.site_data(None)
     optimizer, batches = torch.optim.Adam(model.parameters()), list(zip(*(p.split(16) for p in rows), strict=True))
-    with skerry.join(bundle, model, optimizer, rows=640) as run:
+    with skerry.join(bundle, model, optimizer, rows=640, project=project) as run:
         for features, targets in run.batches(batches):
             optimizer.zero_grad()
             torch.nn.functional.mse_loss(model(features), targets).backward()
@@ -56,11 +56,14 @@ def by_a_loop_that_looks_first(bundle):
     by_a_loop_that_reaches_it_after_fifty_batches(bundle, lambda weight: weight.abs().max() > BOUND)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clamp does not run in the first 31 batches")
-SEEN = [by_the_task, by_a_loop_that_reaches_it_after_fifty_batches]
+def by_a_loop_that_states_it(bundle):
+    by_a_loop_that_reaches_it_after_fifty_batches(bundle, lambda _: False, lambda m: m.weight.clamp_(-BOUND, BOUND))
 
 
-@pytest.mark.parametrize("train", [*SEEN, pytest.param(by_a_loop_that_looks_first, marks=UNSEEN)])
+@pytest.mark.parametrize(
+    "train",
+    [by_the_task, by_a_loop_that_reaches_it_after_fifty_batches, by_a_loop_that_looks_first, by_a_loop_that_states_it],
+)
 def test_a_bound_on_a_standardised_layer_is_refused_or_holds_in_raw_units(tmp_path, monkeypatch, train):
     (tmp_path / "task.py").write_text(TASK)
     monkeypatch.setattr(torch, "set_flush_denormal", bool)
@@ -68,9 +71,10 @@ def test_a_bound_on_a_standardised_layer_is_refused_or_holds_in_raw_units(tmp_pa
     site.stop_at = 120
     with pytest.raises((BadInput, Stopped)) as ending:
         train(site.bundle)
-    if "to a bound" not in str(ending.value):
-        shipped, _ = fold(site.bundle.plan.layout, site.last().weights)
-        assert abs(shipped["weight"]).max() <= 1.01 * BOUND
+    assert ("to a bound" in str(ending.value)) == (train is not by_a_loop_that_states_it)
+    if train is by_a_loop_that_states_it:
+        shipped, scales = fold(site.bundle.plan.layout, site.last().weights)
+        assert scales and abs(shipped["weight"]).max() == pytest.approx(BOUND)
 
 
 def is_refused(after, optimizer=torch.optim.AdamW, **settings):
@@ -81,10 +85,10 @@ def is_refused(after, optimizer=torch.optim.AdamW, **settings):
         model = torch.nn.Linear(4, 3)
         scalers_of(convert(model, traced(layout_of(model), model)))[0].values.fill_(3)
         bounds, stepped, kept = Bounds(model), optimizer(model.parameters(), **settings), model.weight.detach().clone()
-        bounds.is_watching = is_watching
         for _ in range(3):
             model(torch.randn(8, 4)).square().mean().backward()
-            bounds.before_step(stepped)
+            if is_watching:
+                bounds.before_step(stepped)
             stepped.step()
             with torch.no_grad():
                 after(model.weight, kept)
@@ -105,6 +109,8 @@ def max_norm(weight, _):
 
 FAR_BOUNDS = {
     "one side": lambda weight, _: weight.clamp_(max=50),
+    "signs": lambda weight, _: weight.clamp_(min=0),
+    "a rotation": lambda weight, _: weight.copy_(torch.linalg.qr(weight.T)[0].T),
     "a length": lambda weight, _: weight.renorm_(2, 0, 50),
     "a length by hand": max_norm,
     "new data": lambda weight, _: setattr(weight, "data", weight.data.clamp(-50, 50)),
@@ -114,9 +120,7 @@ FAR_BOUNDS = {
 NO_BOUNDS = {
     "a moving average": lambda weight, kept: kept.lerp_(weight, 0.01),
     "a return to it": lambda weight, kept: weight.copy_(kept.lerp_(weight, 0.001)),
-    "a reload": lambda weight, kept: weight.copy_(kept),
     "shrinking": lambda weight, _: weight.copy_(weight.sign() * (weight.abs() - 0.01).relu()),
-    "signs": lambda weight, _: weight.clamp_(min=0),
     "noise": lambda weight, _: weight.add_(torch.randn_like(weight)),
     "a guard": lambda weight, _: weight.nan_to_num_().clamp_(-1e6, 1e6),
     "fewer digits": lambda weight, _: weight.copy_(weight.half()),
@@ -142,9 +146,9 @@ def test_a_frozen_copy_that_follows_halfway_is_no_bound():
     scaler = scalers_of(convert(model, traced(layout_of(model), model)))[0]
     scaler.values.fill_(3)
     bounds = Bounds(model)
-    bounds.is_watching = True
-    bounds.before_step(torch.optim.SGD(model.student.parameters()))
-    model.teacher.bias.lerp_(model.student.bias.detach(), 0.5)
-    bounds.end_batch()
+    for _ in range(3):
+        bounds.before_step(torch.optim.SGD(model.student.parameters()))
+        model.teacher.bias.lerp_(model.student.bias.detach(), 0.5)
+        bounds.end_batch()
     assert "teacher" in scaler.scaling.modules
     bounds.check()

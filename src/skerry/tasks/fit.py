@@ -14,9 +14,10 @@ from skerry.data.nested import leaves, with_leaves
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput, QuotingError
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.objective import Loss, Objective, class_axis, split
 from skerry.tasks.outputs import line_up
-from skerry.tasks.projection import breach
+from skerry.tasks.projection import breach, unstated_constraint
+from skerry.tasks.tracing.rewrites import Projection, rewritten_weights, self_bounding
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
 TRIED_ROWS, TRIED_BATCHES, COMPARED_ROWS = 2, 64, 32
@@ -45,12 +46,21 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
                     f"{task.name}: loss() compares each output with the labels of all rows, since one is a column and "
                     "the other is not. Give them one shape, as with outputs.view_as(labels)."
                 )
+            if task.loss and not (tried or Projection.on(model)):
+                _check_writes(task.loss, model, batch)
             loss = objective.loss(model, batch)
             if not isinstance(loss, Tensor) or loss.numel() != 1:
                 raise BadInput(f"{task.name}: loss() must return a tensor with one value. Take the batch's mean.")
             if loss.isfinite() or objective.loss(model, with_leaves(batch, map(_squashed, leaves(batch)))).isfinite():
                 return objective
     raise BadInput(f"{task.name}: the rows of {place} give NaN or infinity. Drop or fill such values.")
+
+
+def _check_writes(loss: Loss, model: nn.Module, batch: Any) -> None:
+    written = rewritten_weights(model, [loss], batch)
+    if names := [name for name, weight in model.named_parameters() if weight in written]:
+        for name in sorted({*names} - self_bounding(model, batch)):
+            raise unstated_constraint(name)
 
 
 def _squashed(values: Any) -> Any:

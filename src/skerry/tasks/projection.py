@@ -1,11 +1,10 @@
 """Keeps a model within the constraints that its `project` states. Those are meant for its weights in raw units."""
 
-import copy
-
 import numpy as np
 import torch
 from torch import nn
 
+from skerry.errors import BadInput
 from skerry.tasks.conversion import is_scaled
 from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
@@ -46,11 +45,22 @@ def breach(model: nn.Module) -> float | None:
     """The largest share of its norm by which `project` would move a tensor, if that is more than rounding leaves."""
     if Projection.on(model) is None:
         return None
-    constrain(twin := copy.deepcopy(model))
-    pairs = ((old.data.double(), new.data) for old, new in zip(model.parameters(), twin.parameters(), strict=True))
+    before = {weight: weight.detach().clone() for weight in model.parameters()}
+    constrain(model)
+    pairs = [(old.double(), weight.detach().clone()) for weight, old in before.items() if not weight.equal(old)]
+    for weight, old in before.items():
+        weight.data.copy_(old)
     moves = ((new - old).nan_to_num().norm() / (old.nan_to_num(0, 0, 0).norm() + 1e-9) for old, new in pairs)
-    largest = max(map(float, moves))
+    largest = max(map(float, moves), default=0.0)
     return largest if largest > LARGEST_BREACH else None
+
+
+def unstated_constraint(name: str) -> BadInput:
+    return BadInput(
+        f"Training holds {name} to a bound, which the final model would break. Move that code into a function "
+        "project(model) of the task, or give it to skerry.join as project=. If it is no constraint, one that does "
+        "nothing says so: def project(model): pass"
+    )
 
 
 def _scaled_names(model: nn.Module) -> set[str]:

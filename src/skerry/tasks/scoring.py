@@ -17,11 +17,12 @@ from skerry.data.types import widened
 from skerry.data.usable import counted
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
-from skerry.formats.score import TALLY, Metric, headline, numbers
+from skerry.formats.score import BREACH, TALLY, Metric, headline, numbers
 from skerry.formats.tally import Tally
 from skerry.tasks.comparisons import Compared
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, compared, evaluated, split
+from skerry.tasks.projection import breach
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import modes_kept
 
@@ -51,7 +52,8 @@ def score(task: Task, model: nn.Module, data: Data) -> Scores:
             scores[TALLY] = to_builtins(tally)
         if task.metrics is not None:  # they are written for rows on the CPU, and may never have met a GPU
             scores |= _numbers(task.metrics(host_copy(model), unguarded(data)), task)
-        return {"rows": rows or row_count(data), **(scores or _own_loss(task, model, data))}
+        scores = (scores or _own_loss(task, model, data)) | ({BREACH: share} if (share := breach(model)) else {})
+        return {"rows": rows or row_count(data), **scores}
 
 
 def checked_headline(scores: Scores, chosen: Metric | None, task_name: str) -> Metric | None:

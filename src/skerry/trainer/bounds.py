@@ -1,10 +1,11 @@
-"""The bounds that a loop or an optimizer holds its weights to, and whether those outlast standardising.
+"""Finds and refuses a constraint that training puts on the weights without a `project`. The passes would break it.
 
-Both act on the standardised weights, and the final model has others. A bound shows as a measure of a tensor, such as
-its largest value or its sum, that the loop keeps changing to the same value. Decay does not do that. One that is set
-inside a step, or has not been reached, shows in what becomes of huge `Shadows` from the step to the end of its batch.
+One that acts in or after a step shows in what becomes of huge `Shadows`, long before it is reached. One that acts
+rarely, or behind an `if`, shows as a measure of a tensor that the loop keeps changing to the same value.
 """
 
+from collections import Counter
+from collections.abc import Mapping
 from contextlib import ExitStack
 
 import torch
@@ -12,73 +13,56 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils._python_dispatch import _get_current_dispatch_mode
 
-from skerry.errors import BadInput
-from skerry.formats.structure import Scaling
 from skerry.learning.optimizer import FleetSGD
-from skerry.tasks.conversion import scalers_of
-from skerry.tasks.scaling.standardized import Standardized
-from skerry.tensors.scales import is_identity
+from skerry.tasks.projection import unstated_constraint
+from skerry.tasks.tracing.rewrites import Projection
 from skerry.trainer.shadows import Shadows
 
+SHADOWED_BATCHES = 31
 SAME, REPEATS = 1e-6, 3  # of a measure, which rounding may leave; and how often in a row it must come again
 WIDEST = 1e4  # a wider bound only guards against an explosion
 
 
 class Bounds:
     def __init__(self, model: nn.Module) -> None:
-        self._scalers = [] if isinstance(model, Standardized) else scalers_of(model)
-        scaled = {name for scaler in self._scalers for pair in scaler.scaling.weights for name in pair}
+        self.found: str | None = None  # the name of a weight that is held to one
+        self.is_lenient = False  # in a run that began while constraints were still inferred
         trained = ((name, weight) for name, weight in model.named_parameters() if weight.requires_grad)
-        self._names: dict[Tensor, str] = {weight: name for name, weight in trained if name in scaled}
-        self._seen: dict[str, tuple[Tensor, Tensor]] = {}  # what the loop last made of each measure, and how often
-        self._found: dict[str, bool] = {}  # whether more is held than signs and zeros
-        self.is_watching = False
+        self.names: dict[Tensor, str] = {} if Projection.on(model) else {weight: name for name, weight in trained}
+        self._seen: dict[Tensor, tuple[Tensor, Tensor]] = {}  # what the loop last made of each measure, and how often
+        self._batches, self._shrunk = 0, Counter[Tensor]()
         self._shadows: Shadows | None = None
         self._open, self._random = ExitStack(), torch.Generator()
 
     def before_step(self, optimizer: Optimizer) -> None:
-        if not (self.is_watching and self._scalings) or isinstance(optimizer, FleetSGD):
-            return
-        if _get_current_dispatch_mode() is None:  # the user's own would be left out of turn
-            self._shadows = self._open.enter_context(Shadows(self._names, self._random))
+        is_due = self.names and self._batches < SHADOWED_BATCHES and not isinstance(optimizer, FleetSGD)
+        if is_due and _get_current_dispatch_mode() is None:  # the user's own would be left out of turn
+            self._shadows = self._open.enter_context(Shadows(self.names, self._random))
 
     def end_batch(self) -> None:
-        """Values that were copied in from elsewhere are the same in a weight and its shadow."""
+        """Once is no habit: a loop may load some weights."""
         self._open.close()
-        shadows, self._shadows = self._shadows, None
-        if shadows is None:
-            return
-        for weight, name in self._names.items():
-            shadow = shadows.of(values := weight.detach())
-            if (is_held := (shadow.abs() < WIDEST) & ((shadow != values) | (shadow == 0))).any():
-                self._found[name] = self._found.get(name, False) or bool(shadow[is_held].any())
+        shadows, self._shadows, self._batches = self._shadows, None, self._batches + 1
+        if shadows:
+            self._shrunk.update(each for each in self.names if (shadows.of(each.detach()).abs() < WIDEST).any())
+            self.found = next((self.names[each] for each, times in self._shrunk.items() if times > 1), self.found)
 
-    @property
-    def _scalings(self) -> list[Scaling]:
-        return [each.scaling for each in self._scalers if not is_identity(each.values.numpy())]
-
-    def note(self, weight: Tensor, before: Tensor) -> None:
-        if (name := self._names.get(weight)) is None:
-            return
-        now, then = _measures(weight.detach()), _measures(before)
-        last, repeats = self._seen.get(name, (now * torch.nan, torch.zeros_like(now)))
-        is_moved = ~now.isclose(then, 100 * SAME, 0)
-        repeats = torch.where(is_moved, (repeats + 1) * now.isclose(last, SAME, 0), repeats)
-        self._seen[name] = torch.where(is_moved, now, last), repeats
-        if (is_held := is_moved & (repeats >= REPEATS)).any():
-            self._found[name] = self._found.get(name, False) or bool((is_held & (now != 0))[1:].any())
+    def note(self, before: Mapping[Tensor, Tensor]) -> None:
+        """Takes the earlier values of the weights that the loop has just changed."""
+        held, is_reloaded = [], False
+        for weight, old in before.items():
+            now, then = _measures(weight.detach()), _measures(old)
+            last, repeats = self._seen.get(weight, (now * torch.nan, torch.zeros_like(now)))
+            is_moved, is_same = ~now.isclose(then, 100 * SAME, 0), now.isclose(last, SAME, 0)
+            repeats = torch.where(is_moved, (repeats + 1) * is_same, repeats)
+            self._seen[weight] = torch.where(is_moved | last.isnan(), now, last), repeats
+            held += [weight] * bool((is_moved & (repeats >= REPEATS)).any())
+            is_reloaded |= bool(is_same.all()) and bool(((weight > weight.min()) & (weight < weight.max())).any())
+        self.found = self.names[held[0]] if held and not is_reloaded else self.found
 
     def check(self) -> None:
-        """Signs and zeros outlast a factor for each column or row. They do not outlast a shift, or a mix of columns."""
-        for scaling in self._scalings:
-            for weight, bias in scaling.weights:
-                keeps_signs = (scaling.shifts or scaling.outputs) and not self._found.get(weight)
-                if name := bias if bias in self._found else weight if weight in self._found and not keeps_signs else "":
-                    raise BadInput(
-                        f"Training holds {name} to a bound, but skerry standardises that layer, so the final model "
-                        "would break it. If the bound is meant for raw units, set standardize = false under "
-                        "[training]. Otherwise wrap the model in skerry.Standardized, and bound the one inside."
-                    )
+        if self.found and not self.is_lenient:
+            raise unstated_constraint(self.found)
 
 
 def _measures(values: Tensor) -> Tensor:

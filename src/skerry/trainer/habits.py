@@ -1,18 +1,22 @@
 """Two things that a user's loop may do besides descending a loss. See journal/own-loops.md."""
 
-import math
 from collections.abc import Iterable
+from functools import cached_property
 
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
-from skerry.trainer.bounds import Bounds
+from skerry.data.devices import host_copy
+from skerry.tasks.model import layout_of
+from skerry.tasks.tracing.passes import first_weight, made_up
+from skerry.tasks.tracing.rewrites import self_bounding
+from skerry.trainer.bounds import REPEATS, Bounds
 
 WATCHED_STEPS = 256  # after each new optimizer
 ROUNDING = 1e-6  # of a tensor's largest value: what moving it away and back may leave
-USUAL_PERIOD, LONGEST_PERIOD = 4, 16  # in batches: of a constraint that has not been seen twice, and of any
-MEASURED_BATCHES = 64  # the first so many, and then one in so many
+MOST_CHANGES = 256  # that are looked at; so many are a habit, which the site's status names
 
 
 class Rivalry:
@@ -58,45 +62,55 @@ class Rivalry:
 
 
 class Constraints:
-    """Whether the loop has been seen to change trained weights outside of an optimizer's step, as a clamp does."""
+    """Watches for changes to trained weights outside of an optimizer's step, as a clamp makes, or an update by hand.
+
+    Until the first, it only compares their sums. Those that a forward pass writes to look after themselves.
+    """
+
+    period = 4
 
     def __init__(self, model: nn.Module) -> None:
-        self.weights = [parameter for parameter in model.parameters() if parameter.requires_grad]
-        self.bounds = Bounds(model)
-        self.batches = 0  # since this program started
-        self._is_found = self._is_measured = False
-        self._before: list[Tensor] = []
-        self._changed_at, self._gap = -math.inf, math.inf
+        self.weights: list[Tensor] = [parameter for parameter in model.parameters() if parameter.requires_grad]
+        self.bounds, self.batches = Bounds(model), 0  # since this program started
+        self.habit: str | None = None  # the name of a weight that has been changed again and again
+        self._model, self._is_found, self.changes = model, False, 0
+        self._sums, self._before = torch.empty(0), list[Tensor]()
 
     def __bool__(self) -> bool:
         return self._is_found
-
-    @property
-    def period(self) -> int:
-        """In how many batches the loop acts once."""
-        return int(self._gap) if self._gap <= LONGEST_PERIOD else USUAL_PERIOD
 
     def note_found(self) -> None:
         self._is_found = True
 
     def begin_batch(self) -> None:
-        is_first = self.batches < MEASURED_BATCHES
-        self._is_measured = is_first or not (self or self.batches % MEASURED_BATCHES)
         self.batches += 1
         self.measure()
 
     def measure(self) -> None:
-        self._before = [weight.detach().clone() for weight in self.weights] if self._is_measured else []
+        if not self:
+            self._sums = _sums(self.weights)
+        elif self.bounds.names and self.changes < MOST_CHANGES:
+            self._before = [weight.detach().clone() for weight in self.weights]
 
     def compare(self) -> None:
         """With the weights as they were last measured, which it then lets go."""
         before, self._before = self._before, []
-        changed = [pair for pair in zip(self.weights, before, strict=False) if _has_changed(*pair)]
-        for weight, old in changed if self.batches <= MEASURED_BATCHES else ():
-            self.bounds.note(weight, old)
-        if self._changed_at < self.batches and changed:
-            self._is_found, self._gap = True, min(self._gap, self.batches - self._changed_at)
-            self._changed_at = self.batches
+        self._is_found = self._is_found or not _sums(self.weights).equal(self._sums)
+        changed = {now: old for now, old in zip(self.weights, before, strict=False) if _has_changed(now, old)}
+        self.changes += bool(changed)
+        if changed := {now: old for now, old in changed.items() if self.bounds.names[now] not in self._self_bounding}:
+            self.bounds.note(changed)
+            self.habit = self.bounds.names[next(iter(changed))] if self.changes > REPEATS else None
+
+    @cached_property
+    def _self_bounding(self) -> set[str]:
+        model, probe = host_copy(self._model), layout_of(self._model).probe
+        return self_bounding(model, probe and made_up(probe.example, probe.integers, first_weight(model)))
+
+
+def _sums(weights: list[Tensor]) -> Tensor:
+    sums = [weight.detach().sum(dtype=torch.float32) for weight in weights]
+    return torch.stack([each.to(sums[0].device) for each in sums]).nan_to_num() if sums else torch.empty(0)
 
 
 def _has_changed(now: Tensor, then: Tensor) -> bool:

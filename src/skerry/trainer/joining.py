@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from numbers import Integral
@@ -23,9 +23,11 @@ from skerry.data import agreement
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
+from skerry.tasks.conversion import converted_for
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import restore
 from skerry.tasks.objective import Loss
+from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights
 from skerry.trainer.reporter import printable
@@ -33,6 +35,7 @@ from skerry.trainer.run import Run
 from skerry.trainer.signals import on_sigterm
 from skerry.trainer.trainee import Stateful, Trainee
 from skerry.trainer.tree import unflatten
+from skerry.trainer.unplanned import thawed
 
 LOOK_EVERY_S = 2.0
 REHEARSED_BUNDLE = "SKERRY_REHEARSED_BUNDLE"  # set by `skerry local --loop`, so that a program runs there unchanged
@@ -47,6 +50,7 @@ def join(
     rows: int,
     extra: Mapping[str, Stateful] | None = None,
     loss: Loss | None = None,
+    project: Callable[[nn.Module], object] | None = None,
 ) -> Iterator[Run]:
     """Take part in the bundle's run with this model, from the run's initial weights or from the last checkpoint.
 
@@ -55,18 +59,23 @@ def join(
     this program. SIGTERM writes a checkpoint and exits with status 0, or raises `RunFailed` if it cannot.
 
     With `loss(model, batch)`, the run aligns the model by itself. Without it, the loop gets more batches for that.
+    `project(model)` puts the weights, in raw units, back within their constraints. The default is the task's, if any.
     """
     is_supervised = isinstance(bundle, Bundle) or REHEARSED_BUNDLE in os.environ  # so its daemon came first
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
     with ExitStack() as held:
-        with _failure_reported(bundle, held):
+        with _failure_reported(bundle, held), ExitStack() as planned:
             model = _named_as_planned(model, bundle.plan.layout)
             _check_arguments(model, optimizer, rows, loss)
             agreement.check_reads(bundle.name, bundle.settings.columns)
             while lacks_parent(bundle):  # the daemon gets it from its neighbours, and says in its status if it cannot
                 DaemonLink(bundle, starts=not is_supervised).close()
                 time.sleep(LOOK_EVERY_S)
+            planned.enter_context(thawed(model, bundle.plan.layout))
+            is_tasks = converted_for(model) == bundle.plan.layout
             adopt(bundle, model)
+            if project or not is_tasks:
+                _adopt_projection(bundle, model, project, held)
             link = held.enter_context(closing(DaemonLink(bundle, starts=not is_supervised)))
             held.enter_context(link.attached())
             held.enter_context(on_sigterm(link.interrupt))
@@ -109,6 +118,20 @@ def _failure_reported(bundle: Bundle, held: ExitStack) -> Iterator[None]:
             if last.state != "done":
                 link.send(Report(replace(last, state="failed", problem=printable(describe_error(error)))))
         raise
+
+
+def _adopt_projection(
+    bundle: Bundle, model: nn.Module, given: Callable[[nn.Module], object] | None, held: ExitStack
+) -> None:
+    if project := given:
+        Projection(project).attach(model)
+        held.callback(Projection.detach, model)
+    written = projected_weights(model)
+    for spec in (spec for spec in bundle.plan.layout.tensors if spec.core and spec.name in written):
+        raise BadInput(
+            f"skerry.join's project writes to {spec.name}, of which the plan trains only a part. "
+            "Define project(model) in the task too, and provision the run again."
+        )
 
 
 def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:

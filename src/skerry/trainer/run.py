@@ -10,6 +10,7 @@ that always has a forward pass open is not waited for: weights are written throu
 import math
 import os
 import time
+import warnings
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
@@ -26,11 +27,12 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.manifest import Manifest
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.statistics.scales import LEAST_BATCHES, MEND_SHARE
+from skerry.learning.statistics.scales import MEND_SHARE
 from skerry.tasks.conversion import release
 from skerry.tasks.failures import describe_error
 from skerry.tasks.model import load_state
 from skerry.tasks.objective import Loss
+from skerry.tasks.projection import breach, constrain
 from skerry.tensors.files import read_manifest, read_state
 from skerry.trainer.aligning.follower import Follower
 from skerry.trainer.aligning.source import GradientSource
@@ -50,6 +52,7 @@ from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import Schedules
 from skerry.trainer.scoring import score_final_model
 from skerry.trainer.trainee import Trainee
+from skerry.trainer.unplanned import thawed
 
 _END = object()
 LONG_UPDATE = 1024  # batches
@@ -124,7 +127,8 @@ class Run(Recording):
             self._trainee.begin_batch()
             if (batch := self._next(batches)) is _END:
                 break
-            self._watch_bounds()
+            if not self._is_mid_step:
+                constrain(self._trainee.model)
             self._step_began_s = began_s
             updates, last_s = self._trainee.feed.updates, self._reporter.step_s
             self.ends_update = self._effort.ends_update(batch, updates, self._elapsed_s(), last_s)
@@ -183,6 +187,8 @@ class Run(Recording):
         release(self._trainee.model)
         load_state(self._trainee.model, read_state(self._bundle.final_path))
         self.manifest = read_manifest(self._bundle.final_path)
+        if share := breach(self._trainee.model):
+            warnings.warn(f"`project` would move a tensor of the final model by {share:.1%} of its norm.", stacklevel=2)
         try:
             score_final_model(self._bundle)
         except (BadInput, OSError) as error:
@@ -229,12 +235,13 @@ class Run(Recording):
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
 
-    def _watch_bounds(self) -> None:
-        """Only a site that begins with the run looks. A loop is checked by `Intake`, once it has voted."""
-        bounds, mixer = self._optimizers.constraints.bounds, self._trainee.mixer
-        bounds.is_watching = not (mixer.scales.own.batches or mixer.has_fetched)
-        if bounds.is_watching and not self._source.loop and self.steps == LEAST_BATCHES - 1:
-            bounds.check()
+    def _check_constraints(self) -> None:
+        constraints = self._optimizers.constraints
+        if constraints.bounds.found and not self._checkpointer.durable_steps:  # starting again would not help
+            StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)
+        constraints.bounds.check()
+        if name := constraints.bounds.found or constraints.habit:
+            self.record_problem(f"training writes to {name} by hand. If that is a constraint, it needs a `project`")
 
     def _give_up_on_rows(self) -> None:
         """A loop that has trained here must be run again once its rows are back."""
@@ -289,6 +296,7 @@ class Run(Recording):
             return
         self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
         self._optimizers.end_batch()
+        self._check_constraints()
         if self._optimizers.skipped:
             self.skip("its gradient is NaN or infinite")
         if not self._is_skipped and self._buffers.has_spoiled:
@@ -377,6 +385,7 @@ class Run(Recording):
 
     def _checkpoint(self, *, at_cutoff: bool = False) -> None:
         if self._ensure_sound():
+            constrain(self._trainee.model)
             self._checkpointer.start(partial(self._trainee.capture, self._clock_progress(), at_cutoff=at_cutoff))
 
     def _ensure_sound(self) -> bool:
@@ -391,7 +400,8 @@ class Run(Recording):
     def _roll_back(self) -> None:
         bad_steps, reporter = self.steps, self._reporter
         self._exchanges.drop_all()
-        self._trainee.roll_back(self._checkpointer.last(), self._optimizers.optimizers)
+        with thawed(self._trainee.model, self._plan.layout):
+            self._trainee.roll_back(self._checkpointer.last(), self._optimizers.optimizers)
         self._optimizers.forget_gradients()
         self._optimizers.screens = True  # a site that has met one bad batch is likely to meet more
         self._trainee.mixer.resume(self.progress, self._clock_progress())

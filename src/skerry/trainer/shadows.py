@@ -5,7 +5,6 @@ nothing that the user's code computes or keeps is changed.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -14,6 +13,7 @@ from torch import Tensor, UntypedStorage
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from skerry.data.devices import tolerated
 from skerry.tasks.tracing.rewrites import written_by
 
 HUGE = 1e9
@@ -43,7 +43,7 @@ class Shadows(TorchDispatchMode):
         self, func: Any, types: Sequence[type], args: Sequence[Any] = (), kwargs: Mapping[str, Any] | None = None
     ) -> Any:
         kwargs, shadows = dict(kwargs or {}), []
-        with suppress(Exception):
+        with tolerated():
             if _is_followed(func) and any(map(self._covers, tree_leaves((args, kwargs)))):
                 for values in written_by(func, args, kwargs):
                     self._cover(values)

@@ -14,7 +14,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from skerry.data.attached import Attached
-from skerry.tasks.tracing.passes import Call, trial_pass
+from skerry.tasks.tracing.passes import Call, calls_of, trial_pass
+
+_TABLES = (nn.Embedding, nn.EmbeddingBag)
 
 
 class Projection(Attached):
@@ -34,6 +36,14 @@ def projected_weights(model: nn.Module) -> set[str]:
         return set()
     found = rewritten_weights(model, [lambda model, _: project(model)], None)
     return {name for name, weight in model.named_parameters() if weight in found}
+
+
+def self_bounding(model: nn.Module, batch: Any) -> set[str]:
+    """The names of the weights that the model itself writes to, in any use of it."""
+    with torch.no_grad():
+        found = rewritten_weights(model, calls_of(None).values(), batch)
+    tables = {each.weight for each in model.modules() if isinstance(each, _TABLES) and each.max_norm}
+    return {name for name, weight in model.named_parameters() if weight in found or weight in tables}
 
 
 def rewritten_weights(model: nn.Module, calls: Iterable[Call], batch: Any) -> set[nn.Parameter]:
