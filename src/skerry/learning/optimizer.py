@@ -6,6 +6,7 @@ the fleet, in a few hundred bytes of each exchange. Each rule is one of the `tra
 """
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -20,7 +21,7 @@ from skerry.learning.structure import followed_by, tables_of
 from skerry.learning.transforms.clip import Clip
 from skerry.learning.transforms.decay import EarlyDecay, SmallFleetDecay
 from skerry.learning.transforms.momentum import Momentum
-from skerry.learning.transforms.normalise import Normalise
+from skerry.learning.transforms.normalise import Normalise, Trust
 from skerry.learning.transforms.preconditioner import Preconditioner
 from skerry.learning.transforms.scale import Scale, initial_scales
 from skerry.learning.transforms.step import Step, Transform, Update
@@ -45,6 +46,7 @@ class FleetSGD(torch.optim.Optimizer):
         self._normalised = [layer.weight for layer, _ in followed_by(model, NORMS)]
         self._scales = initial_scales(self._weights, len(self._matrices), settings.vector_scale)
         self._masked = [(weight, masks_of(weight)) for weight in self._weights]
+        self.trust: Callable[[], Trust] = lambda: "sound"
         self.confine(Core(model))
 
     def confine(self, core: Core) -> None:
@@ -95,7 +97,7 @@ class FleetSGD(torch.optim.Optimizer):
                 settings.damped_directions,
                 Preconditioner(inputs, state_of, settings.damped_directions, settings.damping),
             ),
-            (True, Normalise(self._weights, state_of)),
+            (True, Normalise(self._weights, state_of, lambda: self.trust())),
             (settings.longest_step, Clip(settings.longest_step)),
             (settings.step_momentum, Momentum(state_of, settings.step_momentum)),
             (True, Scale(self._scales)),

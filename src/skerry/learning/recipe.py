@@ -12,10 +12,13 @@ import torch
 from torch import Tensor, nn
 
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
+from skerry.learning.influence.gauge import LEAST_PEERS
+from skerry.learning.influence.readings import GossipGauge
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
+from skerry.learning.transforms.normalise import Trust
 from skerry.tasks.objective import Loss, Objective
 
 CLIP_MEMORY_STEPS = 50
@@ -42,7 +45,8 @@ class Recipe:
         self._model, self._sites, self._settings = model, sites, settings
         self._label_counts = label_counts if settings.class_prior else None
         self._loss = loss or self._default_loss
-        self._parameters = [p for p in model.parameters() if p.requires_grad]
+        self._named = {name: p for name, p in model.named_parameters() if p.requires_grad}
+        self._parameters = list(self._named.values())
         self.optimizer = (
             build_optimizer(self._parameters)
             if build_optimizer
@@ -52,6 +56,11 @@ class Recipe:
         self._steps, self._typical_norm = 0, 0.0
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
+        self.gauge, self._was_correcting = GossipGauge(self._named), False
+        self.before_step: Callable[[], None] = lambda: None  # may add to the gradients
+        self._losses: list[Tensor] = []  # since the last update
+        if isinstance(self.optimizer, FleetSGD):
+            self.optimizer.trust = self._trust
 
     def step(self, batch: Any, progress: float) -> float:
         """Train on one batch, and return its loss."""
@@ -61,11 +70,14 @@ class Recipe:
         return loss.item()
 
     def loss(self, batch: Any) -> Tensor:
-        return self._loss(self._model, batch)
+        self._losses.append((loss := self._loss(self._model, batch)).detach())
+        return loss
 
     def update(self, progress: float) -> bool:
         """Step by the gradients, and clear them. Returns False, with the weights unchanged, unless all are finite."""
         self._steps += 1
+        self._hold_gradients()
+        self.before_step()
         share = self._rate_share(progress)
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share
@@ -87,6 +99,7 @@ class Recipe:
         means, meetings = (self._prior.means, self._prior.meetings) if self._prior else (None, None)
         return {
             "numbers": [self._steps, self._typical_norm],
+            "gauge": self.gauge.state_dict(),
             "means": means,
             "meetings": meetings,
             "norms": self._norms.state_dict() if self._norms else [],
@@ -94,11 +107,31 @@ class Recipe:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._steps, *_, self._typical_norm = state["numbers"]  # version 1 has a third number between them
+        if "gauge" in state:
+            self.gauge.load_state_dict(state["gauge"])
+            self._was_correcting = self.gauge.is_correcting
+        elif self._steps:
+            self.gauge.forgo_first_loss()
         if self._norms:
             self._norms.load_state_dict(state["norms"])
         if state["means"] is not None and self._label_counts is not None:
             self._prior = self._new_prior(self._label_counts, len(state["means"]) - 2)
             self._prior.means, self._prior.meetings = state["means"], state["meetings"]
+
+    def _hold_gradients(self) -> None:
+        losses, self._losses = [each for each in map(float, self._losses) if math.isfinite(each)], []
+        if not losses:
+            return
+        self.gauge.note_loss(loss := sum(losses) / len(losses))
+        self.gauge.hold({name: p.grad for name, p in self._named.items() if p.grad is not None}, loss)
+        if self._was_correcting != self.gauge.is_correcting and not isinstance(self.optimizer, FleetSGD):
+            self.optimizer.state.clear()  # its moments are of gradients of another size
+        self._was_correcting = self.gauge.is_correcting
+
+    def _trust(self) -> Trust:
+        if self.gauge.is_correcting:
+            return "faulty"
+        return "sound" if self.gauge.is_compared or self._sites <= LEAST_PEERS else "unproven"
 
     def _new_prior(self, label_counts: Tensor, classes: int) -> ClassPrior:
         return ClassPrior(label_counts, classes, self._sites, self._settings)

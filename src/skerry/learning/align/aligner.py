@@ -18,13 +18,17 @@ from skerry.formats.align import AlignPlan, Turn, TurnReport
 from skerry.learning.align.class_mix import NO_EVIDENCE, ClassMix
 from skerry.learning.align.judge import Losses
 from skerry.learning.align.remainders import Remainders
-from skerry.learning.align.shared import AVERAGE, Handover, SharedModel, size_of
+from skerry.learning.align.shared import AVERAGE, START, Handover, SharedModel, size_of
 from skerry.learning.align.slices import deal, gather
+from skerry.learning.influence.gauge import FIRST_LOSS, logarithm
+from skerry.learning.influence.readings import PassGauge
+from skerry.tensors.addends import Values, decode
 from skerry.tensors.state import State
 
 WithheldLoss = Callable[[], tuple[float, int]]  # the summed loss of the site's withheld rows, and their number
 
 LEAST_ROWS, MOST_ROWS = 16, 2048  # of one site in one pass
+ROWS_POWER = 0.25  # a batch's gradient falls with the root of its rows if it is all noise, and not at all if none is
 LARGEST = 1e20
 WILD = 1000.0  # times the average's loss: a site abstains from judging such a pass, and if all do, it is not kept
 
@@ -61,11 +65,18 @@ class Aligner:
         self._shared = shared or SharedModel(plan, model, average, initial, seed, sites=sites, pretrained=pretrained)
         self._remainders: Remainders | None = None
         self._sent: list[bytes] = []
+        self._has_sent_gradients = self._has_sent_reading = False
         self._gradients: dict[str, Tensor] = {}
         self._gradient_rows, self._loss_sum = 0, 0.0
         self.class_mix: ClassMix | None = None  # for the glue to set, if the loss could be adjusted
         self._withheld_losses: dict[int, float] = {}  # by pass of this turn
         self._earlier_losses: tuple[float, float] | None = None
+        self._gauge = PassGauge(self._shared.parameters)
+
+    @property
+    def suspicion(self) -> str | None:
+        """Why the site has had to hold its gradients to those of the other members."""
+        return self._gauge.suspicion
 
     @property
     def turn(self) -> Turn:
@@ -95,7 +106,8 @@ class Aligner:
         losses, self._remainders, self._sent = self._withheld_losses, None, []
         if 0 in losses and self.round:
             self._earlier_losses = losses[0], losses[max(losses)]
-        self._withheld_losses = {AVERAGE: losses[AVERAGE]} if AVERAGE in losses else {}
+        self._withheld_losses = {each: losses[each] for each in (AVERAGE, START) if each in losses}
+        self._gauge.forget()
         if not self._is_sharing:
             self._shared.begin(turn, correction, state)
         self._remainders = Remainders(self._shared.descent, self._plan.settings.kept)
@@ -110,6 +122,9 @@ class Aligner:
                 gradients[name], parameter.grad = parameter.grad.to_dense().float().contiguous(), None
         if not gradients or not math.isfinite(size_of(gradients.values())) or self._shared.has_exploded:
             return False
+        was_correcting = self._gauge.is_correcting
+        self._gauge.hold(gradients, loss, rows**ROWS_POWER)
+        self._forget_if_new(was_correcting)
         for name, gradient in gradients.items():
             earlier = self._gradients.get(name)
             self._gradients[name] = gradient.mul_(rows) if earlier is None else earlier.add_(gradient, alpha=rows)
@@ -119,7 +134,7 @@ class Aligner:
     def unscored_passes(self) -> Iterator[int]:
         """Those whose withheld loss this pass still needs. The model holds each in turn, in eval mode."""
         shared = self._shared
-        for each in (AVERAGE, shared.judge.best_pass, self.round) if shared.is_judged else ():
+        for each in (START, AVERAGE, shared.judge.best_pass, self.round) if shared.is_judged else ():
             if each not in self._withheld_losses:
                 with shared.evaluating(each):
                     yield each
@@ -127,6 +142,8 @@ class Aligner:
     def add_withheld_loss(self, of_pass: int, total: float, rows: int) -> None:
         if rows and not self._shared.has_exploded:
             self._withheld_losses[of_pass] = total / rows
+            if of_pass == START:
+                self._gauge.reading[FIRST_LOSS] = logarithm(total / rows)
 
     @_plain_arithmetic()
     def addends(self, withheld_loss: WithheldLoss | None = None) -> list[bytes] | None:
@@ -134,17 +151,15 @@ class Aligner:
         if self._remainders is None or not self._gradient_rows:
             return None
         shared, size = self._shared, self._plan.each_pass
+        self._has_sent_gradients, self._has_sent_reading = not shared.notes.is_surveying, False
         if shared.notes.is_surveying:
             evidence = self.class_mix.evidence(self._rows) if self.class_mix else NO_EVIDENCE
-            return deal(
-                [evidence] if shared.notes.adjusts is None else [],
-                shared.norms.take(),
-                self._rows,
-                size,
-            )
+            exact = [self._with_reading(evidence)] if shared.notes.adjusts is None else []
+            self._sent = deal(exact, shared.norms.take(), self._rows, size)
+            return self._sent
         values = self._remainders.values(self._gradients, self._gradient_rows)
         self._gradients = {}
-        losses = [np.array(self._losses(withheld_loss), np.float32)] if shared.is_judged else []
+        losses = [self._with_reading(np.array(self._losses(withheld_loss), np.float32))] if shared.is_judged else []
         addends = self._sent = deal(losses, values, self._rows, size)
         self._remainders.remove(gather(addends, len(values)).rounded)
         return addends
@@ -156,9 +171,13 @@ class Aligner:
         The site's addends for the `missed` slices are not in the totals, and go back into its remainders.
         """
         shared, sent, self._sent = self._shared, self._sent, []
-        if self._remainders and sent and missed:
+        if self._remainders and sent and missed and self._has_sent_gradients:
             unsent = [addend if number in missed else b"" for number, addend in enumerate(sent)]
             self._remainders.remove(-gather(unsent, len(shared.descent.units)).rounded)
+        if sent and self._has_sent_reading and (total := decode(totals[0])):
+            was_correcting = self._gauge.is_correcting
+            self._gauge.take(total.exact[-self._gauge.size :], holds_own=0 not in missed)
+            self._forget_if_new(was_correcting)
         if shared.round == self.round:
             shared.apply(totals, progress)
         self.round, self._gradients, self._gradient_rows, self._loss_sum = shared.round, {}, 0, 0.0
@@ -182,11 +201,26 @@ class Aligner:
         """Of this turn so far."""
         return self._shared.report()
 
+    def _with_reading(self, exact: Values) -> Values:
+        """Each site's reading counts alike, whatever its weight."""
+        size, reading = self._plan.each_pass, self._gauge.addend() / self._rows
+        self._has_sent_reading = (
+            exact.nbytes + reading.nbytes < min(size.addend_bytes, size.total_bytes) / size.slices / 2
+        )
+        return np.concatenate([exact, reading]) if self._has_sent_reading else exact
+
+    def _forget_if_new(self, was_correcting: bool) -> None:
+        """What a fault has left in the remainders could fill a hundred passes."""
+        if self._remainders and self._gauge.is_correcting and not was_correcting:
+            self._remainders = Remainders(self._shared.descent, self._plan.settings.kept)
+
     def _losses(self, withheld_loss: WithheldLoss | None) -> Losses:
         shared, losses = self._shared, Losses(sites=1 / self._rows)
         if withheld_loss:
             for each in self.unscored_passes():
                 self.add_withheld_loss(each, *withheld_loss())
+        if self._gauge.has_other_units and self._gauge.is_correcting:
+            return losses
         judged = shared.judge.best_pass, self.round, AVERAGE
         best, now, average = (self._withheld_losses.get(each, math.nan) for each in judged)
         known = [abs(each) for each in (average, shared.judge.average_loss) if each and abs(each) < LARGEST]

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from skerry.formats.align import AlignPlan, Turn, TurnReport
 from skerry.learning.align.batchnorm import NormSurvey
-from skerry.learning.align.class_mix import wants_adjustment
+from skerry.learning.align.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.learning.align.descent import Descent
 from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
@@ -22,7 +22,7 @@ from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
 
-AVERAGE = -1  # stands for the fleet's average among the passes
+AVERAGE, START = -1, -2  # stand among the passes for the fleet's average, and for the run's initial weights
 WARM_UP_STEPS = 8
 BLIND_PASSES = 6000  # where no withheld rows can stop the passes, rates stay as low as in a run of this many
 MOST_GROWTH = 10.0  # of the weights' norm, by what a task's code writes into them
@@ -81,6 +81,7 @@ class SharedModel:
     ) -> None:
         self._is_pretrained, self._sites, self._lacks_a_site = pretrained, sites, False
         self.model, self.settings, self._plan, self._seed, self._average = model, plan.settings, plan, seed, average
+        self._initial = initial
         self._layout, self._tensors = layout_of(model), tensors_of(model) | model.state_dict(keep_vars=True)
         self.parameters = {t.name: self._tensors[t.name] for t in self._layout.tensors if t.trainable and t.size}
         self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
@@ -192,9 +193,10 @@ class SharedModel:
 
     @contextmanager
     def evaluating(self, of_pass: int) -> Iterator[None]:
-        """The model in eval mode, at the present pass, the best one, or the `AVERAGE`."""
-        if of_pass == AVERAGE:
-            self._load({name: to_torch(self._average[name]) for name in self._weights if name in self._average})
+        """The model in eval mode, at the present pass, the best one, the `AVERAGE` or the `START`."""
+        if of_pass in (AVERAGE, START):
+            state = self._average if of_pass == AVERAGE else self._initial
+            self._load({name: to_torch(state[name]) for name in self._weights if name in state})
         elif of_pass != self.round:
             self._load(self._best)
         self.model.eval()
@@ -219,7 +221,7 @@ class SharedModel:
         means, notes = gather(totals, self.norms.size), self.notes
         self._weigh(means.weights)
         if notes.adjusts is None and means.weights[0]:
-            notes.adjusts = wants_adjustment(means.exact[0], means.weights[0])
+            notes.adjusts = wants_adjustment(means.exact[0][: len(NO_EVIDENCE)], means.weights[0])
         has_news = self.norms.correct(means.rounded) or not all(means.weights)
         notes.surveys += 1
         notes.is_surveying = has_news and notes.surveys < SURVEY_SHARE * self._plan.site_passes
@@ -227,7 +229,7 @@ class SharedModel:
     def _step(self, totals: Sequence[bytes], progress: float) -> None:
         means, turn = gather(totals, len(self.descent.units)), self.turn
         self._weigh(means.weights)
-        losses = Losses(*means.exact[0].tolist())
+        losses = Losses(*means.exact[0][: len(Losses._fields)].tolist())
         if turn.is_closing or self.judge.loss_in is None:
             self.judge.measure(losses)
         if losses.sites and turn.is_closing:

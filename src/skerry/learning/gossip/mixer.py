@@ -30,6 +30,8 @@ from skerry.learning.gossip.methods import METHODS
 from skerry.learning.gossip.methods.protocol import Turns
 from skerry.learning.gossip.model_parts import ModelParts
 from skerry.learning.gossip.outer_step import OuterStep
+from skerry.learning.gossip.strides import Stride, Strides
+from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.buffers import FleetBuffers
 from skerry.learning.statistics.scales import FleetScales
 from skerry.learning.statistics.shared import SharedStatistic
@@ -52,8 +54,10 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     statistics: list[bytes]
     body: bytes = b""
     scales: bytes = b""
-    site: int = 0  # only in the answer to a site that asks for a part
+    site: int = 0
     classes: bytes = b""  # the site's own, for a seal from which it may be missing
+    stride: Stride = Stride()
+    gradients: bytes = b""  # the reading of its gauge
 
 
 class Tally(Struct):
@@ -94,6 +98,7 @@ class Mixer:
         self._plan, self._seed, self._optimizer, self._rows = gossip, seed, optimizer, rows
         self._inertia, self._site = settings.inertia, site
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
+        self._gauge = next((each.gauge for each in self._statistics if isinstance(each, Recipe)), None)
         self._buffers = FleetBuffers(model, gossip, rows)
         self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
         self.scales = FleetScales(model, gossip)
@@ -105,6 +110,8 @@ class Mixer:
         self._model_parts = ModelParts(model, self.core, self._drift.initial)
         self._catch_up = CatchUp(self._model_parts, gossip.rounds, is_quorum)
         self._outer_step = OuterStep(self._blocks, gossip.rounds, settings)
+        self.strides = Strides(self._blocks, bounds_length=self._gauge is None)
+        self._outer_step.on_correction = self.strides.excuse
         self._tally, self._progress = Tally(float(rows)), 0.0
         self.on_mix: Callable[[int, Greeting], None] = lambda round, peer: None
         self.classes: Callable[[], bytes] = bytes
@@ -139,6 +146,15 @@ class Mixer:
     def typical_weight(self) -> float:
         return self._tally.mean_rows
 
+    @property
+    def suspicion(self) -> str | None:
+        """Why the site has had to hold itself to its peers."""
+        return (self._gauge.suspicion if self._gauge else None) or self.strides.suspicion
+
+    def share(self, statistic: SharedStatistic) -> None:
+        """One that every site of the run has, whether it trains a task or a loop."""
+        self._statistics.insert(1, statistic)
+
     def report(self) -> GossipReport:
         drift, warning = self._drift.overall(), None
         if self._drift.is_alarming(self._progress):
@@ -154,6 +170,7 @@ class Mixer:
         The two differ where progress is counted in steps.
         """
         self.scales.before_step(progress)
+        self.strides.restart()
         rounds_gone = int(progress * self._plan.rounds)
         self._tally.sent_bytes = max(self._tally.sent_bytes, rounds_gone * self._plan.round_bytes)
         self._catch_up.resume(progress, progress if clock_progress is None else clock_progress)
@@ -161,6 +178,7 @@ class Mixer:
     def after_step(self, progress: float, *, momentum: bool = True) -> None:
         self._progress = progress
         self.core.after_step()
+        self.strides.after_step()
         self.scales.after_step(progress)
         self._buffers.after_step(progress)
         silence = progress * self._plan.rounds - self._tally.last_round
@@ -186,10 +204,10 @@ class Mixer:
     def follow(self, round: int, opening: bytes) -> Turns:
         peer = self._meet(opening)
         scales, peer_lags = self.scales.answer(peer.scales), self._catch_up.lags(peer.age / AGE_TICKS, self._age)
-        declines = self.behind or self.scales.holds_back
+        declines = not self._compare(peer) or self.behind or self.scales.holds_back
         if peer.part is not None:  # which goes before the site's own rounds, as long as its meter allows
             body = self._charge(self._model_parts.give(peer.part)) if peer_lags and not declines else b""
-            yield encode(replace(self._greeting(), body=body, scales=scales, site=self._site))
+            yield encode(replace(self._greeting(), body=body, scales=scales))
         elif declines or peer_lags or not peer.body or self._left_bytes() < self._plan.round_bytes:
             yield self._send(self._greeting(), scales=scales)
         else:
@@ -201,6 +219,7 @@ class Mixer:
             "tally": msgspec.to_builtins(self._tally),
             "scales": self.scales.state_dict(),
             "buffers": self._buffers.state_dict(),
+            "strides": self.strides.state_dict(),
             **parts,
             **self._method.state_dict(),
         }
@@ -215,16 +234,19 @@ class Mixer:
         self._method.load_state_dict(state)
         self.scales.load_state_dict(state["scales"])
         self._buffers.load_state_dict(state["buffers"])
+        if "strides" in state:
+            self.strides.load_state_dict(state["strides"])
         for name, part in self._parts().items():
             part.load_state_dict(state[name])
 
     def _lead_round(self, round: int) -> Turns:
+        self.strides.hold()
         self._drift.look(self._tally.exchanges)
         room_bytes = min(self._left_bytes() / max(1.5, self._plan.rounds - round), 2 * self._plan.round_bytes)
         turns = self._method.lead(self._round_seed(round), room_bytes, lambda found: self._mix(round, peer, found))
         if (opening := next(turns, None)) is not None:
             peer: Greeting = self._meet((yield self._send(self._greeting(round), opening, self.scales.offer())), True)
-            if peer.body and not (self.behind or self.scales.holds_back):
+            if self._compare(peer) and peer.body and not (self.behind or self.scales.holds_back):
                 yield from self._carry_on(turns, peer.body)
 
     def _follow_round(self, round: int, peer: Greeting, scales: bytes) -> Turns:
@@ -245,6 +267,9 @@ class Mixer:
             self._tally.has_fetched = True
             self._buffers.restart()
             self._outer_step.restart()
+            self.strides.restart()
+            if self._gauge:
+                self._gauge.forgo_first_loss()
             self._drift.look()
 
     def _mix(self, round: int, peer: Greeting, differences: Sequence[Difference]) -> None:
@@ -256,8 +281,9 @@ class Mixer:
         pull = 1 / (1 + (self._rows / peer.rows) ** self._inertia)
         for statistic, encoded in zip(self._statistics, peer.statistics, strict=False):
             statistic.merge(encoded, pull)
-        for difference in differences:
-            self._outer_step.move(difference, pull)
+        with self.strides.gossiping():
+            for difference in differences:
+                self._outer_step.move(difference, pull)
         self._catch_up.age = max(self._catch_up.age, peer.age / AGE_TICKS)
         self.on_mix(round, peer)
         tally = self._tally
@@ -270,7 +296,14 @@ class Mixer:
         if round is not None:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
-        return Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, classes=classes)
+        greeting = Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
+        return replace(greeting, stride=self.strides.own, gradients=self._gauge.encode() if self._gauge else b"")
+
+    def _compare(self, peer: Greeting) -> bool:
+        """Whether neither site's weights have gone astray."""
+        if self._gauge:
+            self._gauge.meet(peer.site, peer.gradients)
+        return self.strides.meet(peer.stride)
 
     @property
     def _age(self) -> float:

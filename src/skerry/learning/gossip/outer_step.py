@@ -13,7 +13,7 @@ is *regular*, which both sites work out alike from the sketch. Both pushes also 
 momentum fades out when exchanges stop or find the sites far apart.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -36,6 +36,7 @@ class OuterStep:
         self._corrections = {block: torch.zeros_like(block.matrix()) for block in blocks}
         self._anchors = {block: block.matrix().clone() for block in blocks}  # trailing averages of the weights
         self._steps, self._progress, self._peak_rate = 0, 0.0, 0.0
+        self.on_correction: Callable[[Block, torch.Tensor, float], None] = lambda block, move, times: None
 
     def move(self, difference: Difference, pull: float) -> None:
         block, left, right, regularity = difference
@@ -63,6 +64,7 @@ class OuterStep:
             self._anchors[block].add_(movement, alpha=rounds / self._span_rounds)
             push = movement.mul_(trust * self._momentum / self._span_rounds).add_(correction, alpha=self._share)
             block.add(push, rounds * fade)
+            self.on_correction(block, correction, self._share * rounds * fade)
             correction.mul_(1 - CORRECTION_LEAK * self._share * rounds)
 
     def state_dict(self) -> dict[str, Any]:

@@ -52,6 +52,7 @@ class Site:
             for step in range(first, self._step):
                 self.recipe.step(for_model(next(self._batches), self.model), step / self._steps)
                 self.mixer.after_step(step / self._steps)
+        self.mixer.strides.hold()
 
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
         """Returns what reaches the peer."""
@@ -74,8 +75,9 @@ class Site:
             counts = label_counts(self.data) if self.objective.kind == "classes" else None
             loss = self.objective.recipe_loss
             self.recipe = Recipe(self.model, counts, build_optimizer, loss, trial.sites, settings=trial.learning)
+        optimizer, others = self.recipe.optimizer, [self.recipe]
         self.mixer = Mixer(
-            self.setup.gossip, trial.seed, self.model, self.recipe.optimizer, self.rows, [self.recipe], trial.learning
+            self.setup.gossip, trial.seed, self.model, optimizer, self.rows, others, trial.learning, site=self.index
         )
         self.mixer.resume(progress)
 
