@@ -18,8 +18,8 @@ from blake3 import blake3
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.formats.withheld import Paired, Scored, Withheld
-from skerry.merge.learner import Gossiped, Inherited, NothingToContribute, Trained
+from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
+from skerry.merge.learner import Gossiped, NothingToContribute, Trained
 from skerry.planning.gossip import MESSAGES
 from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
@@ -173,6 +173,10 @@ class StandInLearner:
         self._is_scoring = False
         self.has_trainer, self.has_average = asyncio.Event(), asyncio.Event()
 
+    @property
+    def is_trainer_working(self) -> bool:
+        return self.has_trainer.is_set()
+
     async def start_trainer(self, delay_s: float) -> None:
         """A broken one never gets that far."""
         await (asyncio.sleep(delay_s) if self._steps else asyncio.Future())
@@ -197,8 +201,8 @@ class StandInLearner:
     async def gossiped(self, share: float) -> Gossiped:
         return Gossiped()
 
-    async def inherited(self) -> Inherited:
-        return Inherited()
+    async def inherited(self) -> dict[int, int]:
+        return {}
 
     async def initial(self) -> State:
         return weights_after(self._layout, self._site, 0)
@@ -219,7 +223,8 @@ class StandInLearner:
             self._is_scoring = False
         weight, loss = weight_of(self._site), self.loss(passes_in(correction)) if correction else 1
         lead = Paired(weight * (1 - loss), weight * (1 - loss) ** 2)  # the same on every row
-        return Withheld(weight, 1, weight, 0, weight, weight, Scored(loss * weight), Scored(weight), lead=lead)
+        models, own = (Scored(loss * weight), Scored(weight)), (SiteError(self._site, weight, loss, 1),)
+        return Withheld(weight, 1, weight, 0, weight, weight, *models, by_site=own, lead=lead)
 
     async def publish(self, state: State, manifest: Manifest) -> None:
         await asyncio.sleep(0.01)

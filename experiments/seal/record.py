@@ -58,7 +58,7 @@ def record(settings):
         pooled = judged(fleet, correction, adjusts=adjusts)
         if "shares" not in found:
             average, final = fleet.corrected([]), fleet.corrected(correction)
-            found.update(adjusts=adjusts, improves=pooled.improves, shares={})
+            found.update(adjusts=adjusts, improves=fleet.verdict(pooled).ships, shares={})
             for share in SHARES:
                 weights = {
                     name: torch.lerp(each.double(), final[name].double(), share) for name, each in average.items()

@@ -17,8 +17,9 @@ import numpy as np
 from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored, Withheld
 from skerry.learning.align.judge import Judge, Losses
-from skerry.learning.align.withheld import BLOCK
+from skerry.merge.seal.verdict import Standing, verdict
 
+BLOCK = 25  # of so many rows, one steered in the recorded runs
 DRAWS = 200
 HARM, LARGE = 0.6, 5  # in points. The first is about two standard errors of the held-out gain
 
@@ -81,7 +82,8 @@ def five_rules(s):
 def shipped(s):
     lead, wanted = Paired(s.loss if s.adjusts else s.errors, 1.0), Tally("classes", []) if s.adjusts else None
     sums = {"final": Scored(1 - s.saved), "average": Scored(1.0), "lead": lead, "wanted": wanted}
-    return Withheld(weight=s.rows, sites=s.count, rows=s.rows, squared_weights=s.rows, **sums).improves
+    pooled = Withheld(weight=s.rows, sites=s.count, rows=s.rows, squared_weights=s.rows, **sums)
+    return verdict(pooled, None, [Standing(1, has_scored=True, has_finished=True)]).ships
 
 
 def bar(s, doubt, most):

@@ -151,7 +151,7 @@ def test_a_sites_scores_go_by_its_place_in_the_salvage(project):
         model, data, state = build_model(west, task), task.site_data(site), initial_weights(west)
         with pytest.raises(StopIteration) as judged:
             next(judge(west, model, 1000, TaskGradients(task, model, data, site, 64), state, state))
-    assert [each.site for each in judged.value.value.worst] == [west.index] != [site.index]
+    assert [each.site for each in judged.value.value.by_site] == [west.index] != [site.index]
 
 
 @pytest.mark.parametrize(("budget", "aligns"), [("3 models", True), ("3 models", False), ("5 models", False)])
@@ -274,7 +274,7 @@ def test_a_salvage_knows_the_share_of_the_parent_of_a_site_that_it_goes_without(
     monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: parent)
     with (west := project.bundle("west")).occupy():
         monkeypatch.setattr(type(west), "find_parent", lambda _: Path("parent"))
-        weights = asyncio.run(FolderLearner(west, None, unheard).inherited()).weights
+        weights = asyncio.run(FolderLearner(west, None, unheard).inherited())
     names = [*(site.name for site in west.plan.sites), "east"]
     assert {names[site]: weight for site, weight in weights.items()} == {"east": 4, "north": 5}
 

@@ -10,12 +10,11 @@ from msgspec.structs import replace
 
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner, weight_of
-from skerry.daemon.learner import weights_in
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
-from skerry.merge.learner import Gossiped, Inherited
-from skerry.merge.seal.proposer import RETIRED, UNCOVERED
+from skerry.merge.learner import Gossiped
+from skerry.merge.seal.verdict import UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning, run_to_pass, run_to_turn
@@ -36,6 +35,12 @@ def test_other_regions_do_not_vouch_for_one_that_is_wholly_away(away, ships):
         assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
 
 
+def with_recalls(sums, rows, final, average):
+    final, average = (Tally("classes", [(each * rows).tolist(), rows.tolist()]) for each in (final, average))
+    sums = replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
+    return replace(sums, class_rows=Tally("classes", [rows.tolist()]))
+
+
 def give_a_class_to(monkeypatch, owner, lone=2):
     """The other sites have classes 0 and 1, and gain three points on them."""
 
@@ -46,8 +51,7 @@ def give_a_class_to(monkeypatch, owner, lone=2):
 
     async def score(self, correction, *, adjusts, original=StandInLearner.score):
         sums, unseen = await original(self, correction, adjusts=adjusts), [0] * (lone - 1)
-        final, average = (Tally("classes", [[right, right, *unseen], [100, 100, *unseen]]) for right in (93, 90))
-        return replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
+        return with_recalls(sums, sums.weight * np.array([0.5, 0.5, *unseen]), 0.93, 0.9)
 
     monkeypatch.setattr(StandInLearner, "_trained", trained)
     monkeypatch.setattr(StandInLearner, "score", score)
@@ -94,7 +98,7 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
         contributors(fleet)
     manifest = fleet.finals[0].manifest
     assert bool(manifest.corrections) == ships
-    assert manifest.absent == {"site-7": round(weight_of(7) * (1 if owner == 7 else age**2))}
+    assert manifest.absent == {"site-7": round(weight_of(7) * age**2)}
 
 
 def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
@@ -108,9 +112,7 @@ def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
 
     async def score(self, correction, *, adjusts, original=StandInLearner.score):
         sums = await original(self, correction, adjusts=adjusts)
-        rows = sums.weight * np.array(mix)
-        final, average = (Tally("classes", [(each * rows).tolist(), rows.tolist()]) for each in (recalls, 0.8))
-        return replace(sums, final=replace(sums.final, tally=final), average=replace(sums.average, tally=average))
+        return with_recalls(sums, sums.weight * np.array(mix), recalls, 0.8)
 
     for name, function in {"_trained": trained, "gossiped": gossiped, "score": score}.items():
         monkeypatch.setattr(StandInLearner, name, function)
@@ -133,7 +135,6 @@ def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
 def test_the_judges_own_rows_show_whether_an_early_leavers_class_is_kept(monkeypatch, sites, others, recall, ships):
     manifest = sealed_without_an_early_leaver(monkeypatch, sites, [0.02, 0.98], [1 - others, others], [0.9, recall])
     assert (bool(manifest.corrections), manifest.cut_short == UNCOVERED) == (ships, not ships)
-    assert (manifest.absent["site-0"] < 100) if ships else (manifest.absent["site-0"] > 1000), "for the next run"
 
 
 def test_a_few_rows_of_an_early_leavers_own_class_do_not_put_its_other_classes_at_risk(monkeypatch):
@@ -141,88 +142,36 @@ def test_a_few_rows_of_an_early_leavers_own_class_do_not_put_its_other_classes_a
     assert manifest.corrections, manifest.cut_short
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not tell a site's classes")
-def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):
+def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_listed_as_unjudged_with_that_site(monkeypatch):
     async def inherited(self):
-        return Inherited({site: weight_of(site) for site in range(SITES)})
+        return {site: weight_of(site) for site in range(SITES)}
 
     give_a_class_to(monkeypatch, 7)
     monkeypatch.setattr(StandInLearner, "inherited", inherited)
     with aligning(SITES, cell_size=SITES, linger_s=600) as (fleet, trouble):
         trouble.crash(7)
         contributors(fleet)
-    assert not fleet.finals[0].manifest.corrections
+    unjudged = fleet.finals[0].manifest.scorecard.unjudged
+    assert (unjudged.classes, unjudged.sites) == (("2",), ("site-7",))
 
 
-@pytest.mark.parametrize(
-    ("owner", "retired", "ships"),
-    [
-        pytest.param(None, 100, False, id="no site has the class"),
-        pytest.param(3, 100, True, id="another site has it"),
-        pytest.param(None, 5, True, id="the retired site was small"),
-        pytest.param(None, 5000, True, id="the parent is another fleet's"),
-    ],
-)
-def test_the_next_run_guards_what_a_retired_site_has_put_into_its_parent(monkeypatch, owner, retired, ships):
+@pytest.mark.parametrize("owner", [None, 3])
+def test_a_class_that_no_judge_has_rows_of_costs_no_gain_while_all_sites_score(monkeypatch, owner):
+    """It may be a spare output, or a retired site's. Training keeps what the parent knew of it."""
     give_a_class_to(monkeypatch, owner)
-    manifest = sealed_after(monkeypatch, Inherited(dict.fromkeys(range(5), 100), retired))
-    assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else RETIRED)
-    assert len(weights_in(manifest)) == 5, "it costs no later run its gain"
-
-
-def sealed_after(monkeypatch, parent, **setting):
-    async def inherited(self):
-        return parent
-
-    monkeypatch.setattr(StandInLearner, "inherited", inherited)
-    with aligning(5, **setting) as (fleet, trouble):
-        trouble.crash(4)()  # the simulator accepts no reason for keeping the average in a run without any fault
+    with aligning(5) as (fleet, _):
         contributors(fleet)
-    return fleet.finals[0].manifest
+    manifest = fleet.finals[0].manifest
+    assert manifest.corrections and manifest.scorecard.unjudged.classes == ("2",)
 
 
-@pytest.mark.parametrize(
-    ("owner", "setting", "ships"),
-    [
-        pytest.param(None, {}, True, id="a spare output"),
-        pytest.param(3, {}, False, id="the retired site's class"),
-        pytest.param(
-            None,
-            {"passes": 0},
-            True,
-            id="a spare output of a parent that did not align",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a seal lists untaught classes"),
-        ),
-    ],
-)
-def test_a_retirement_costs_no_gain_for_a_class_that_the_parent_was_never_taught(monkeypatch, owner, setting, ships):
-    give_a_class_to(monkeypatch, owner)
-    last = sealed_after(monkeypatch, Inherited(), **setting)
-    monkeypatch.undo()
-    give_a_class_to(monkeypatch, None)
-    manifest = sealed_after(monkeypatch, Inherited(dict.fromkeys(range(5), 100), 100, last.untaught))
-    assert (bool(manifest.corrections), manifest.cut_short) == (ships, None if ships else RETIRED)
-
-
-@pytest.mark.parametrize("untaught", [(), (2,)])
-def test_a_site_that_is_down_for_a_whole_run_may_have_any_class_that_the_parent_was_taught(monkeypatch, untaught):
-    async def inherited(self):
-        return Inherited(dict.fromkeys(range(5), 100), 0, untaught)
-
-    give_a_class_to(monkeypatch, None)
-    monkeypatch.setattr(StandInLearner, "inherited", inherited)
-    with aligning(5, linger_s=600) as (fleet, trouble):
-        trouble.crash(0)
-        contributors(fleet)
-    assert fleet.finals[1].manifest.untaught == untaught
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain does not cover what the dark cell could lose")
-def test_two_cells_of_three_seal_a_moderate_gain_without_the_third():
+def test_two_cells_of_three_keep_the_average_for_a_moderate_gain_and_name_the_third():
+    """Two fleets that differ only in the dark cell's rows look the same to the others, and one of them would lose."""
     with aligning(12, cell_size=4) as (fleet, trouble):
         fleet.loss = lambda passes: 0.8
-        heal = trouble.isolate(run_to_turn(fleet, 2))
+        heal = trouble.isolate(dark := run_to_turn(fleet, 2))
         run_to(fleet, "finished", site=0)
         heal()
     manifest = fleet.finals[0].manifest
-    assert manifest.corrections, manifest.cut_short
+    assert (manifest.corrections, manifest.cut_short) == ((), UNCOVERED)
+    assert set(manifest.scorecard.unjudged.sites) == {f"site-{site}" for site in dark}

@@ -6,8 +6,8 @@ from simulator.orders import give_order
 from simulator.stand_ins import StandInLearner
 from skerry.daemon.learner import weights_in
 from skerry.formats.traces import Meeting
-from skerry.merge.learner import Gossiped, Inherited, NothingToContribute
-from skerry.merge.seal.proposer import UNCOVERED
+from skerry.merge.learner import Gossiped, NothingToContribute
+from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning
 
@@ -70,7 +70,7 @@ def test_after_an_early_finish_an_excluded_site_counts_by_the_training_that_took
 )
 def test_a_site_that_is_down_for_a_whole_run_counts_with_its_share_of_the_parent(monkeypatch, before, ships):
     async def inherited(self):
-        return Inherited(before)
+        return before
 
     monkeypatch.setattr(StandInLearner, "inherited", inherited)
     with aligning(5, linger_s=600) as (fleet, trouble):
@@ -99,7 +99,7 @@ def sealed_without_site_0(monkeypatch, gossiped=lambda site: Gossiped(), inherit
         return gossiped(self._site)
 
     async def inherit(self):
-        return inherited or Inherited()
+        return inherited or {}
 
     monkeypatch.setattr(StandInLearner, "gossiped", gossip)
     monkeypatch.setattr(StandInLearner, "inherited", inherit)
@@ -148,16 +148,14 @@ def test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align(mo
     assert "site-0" in weights_in(manifest)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retired site counts only for a class that all lack")
-def test_the_next_run_guards_a_retired_site_that_had_no_class_of_its_own(monkeypatch):
-    """It guards the same share of the parent if the site is only down."""
+def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch):
     weights = dict.fromkeys(range(1, 5), 100)
-    if sealed_without_site_0(monkeypatch, inherited=Inherited(weights | {0: 100})).corrections:
-        pytest.fail("the gain covers that share")
-    assert not sealed_without_site_0(monkeypatch, inherited=Inherited(weights, retired=100)).corrections
+    down = sealed_without_site_0(monkeypatch, inherited=weights | {0: 100})
+    assert down.cut_short == UNCOVERED and down.scorecard.unjudged.sites == ("site-0",)
+    assert sealed_without_site_0(monkeypatch, inherited=weights).corrections
 
 
 @pytest.mark.parametrize(("before", "is_handed_on"), [({0: 9, 1: 9}, True), ({0: 1, 1: 50}, False)])
 def test_a_share_of_the_parent_is_handed_on_until_a_gain_has_outweighed_it(monkeypatch, before, is_handed_on):
-    manifest = sealed_without_site_0(monkeypatch, inherited=Inherited(before))
+    manifest = sealed_without_site_0(monkeypatch, inherited=before)
     assert ("site-0" in weights_in(manifest), not manifest.corrections) == (is_handed_on, is_handed_on)

@@ -1,7 +1,8 @@
 """After an order to seal, sites that are down are waited for once, and not for each candidate."""
 
 from simulator.orders import give_order
-from skerry.merge.seal.proposer import ABSENT_GRACES, UNCOVERED
+from skerry.merge.seal.proposer import ABSENT_GRACES
+from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors
 from tests.simulator.turns import aligning, run_to_turn
 

@@ -1,6 +1,6 @@
 """Which sites the seal takes to have shaped the last passes."""
 
-from skerry.merge.seal.proposer import UNCOVERED
+from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import run_to
 from tests.simulator.turns import aligning, log_of, run_to_pass
 

@@ -2,7 +2,8 @@
 
 import pytest
 
-from skerry.merge.seal.proposer import LEAST_TRAINERS_S, UNCOVERED
+from skerry.merge.seal.proposer import LEAST_TRAINERS_S
+from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors, run_to
 from tests.simulator.turns import aligning
 

@@ -16,13 +16,12 @@ from skerry.cell.memory import CellMemory
 from skerry.cell.tally import Tally
 from skerry.cell.voter import Voter
 from skerry.formats.manifest import Exclusion, Seal
-from skerry.formats.withheld import Withheld
 from skerry.merge import decide
 from skerry.merge.commit import Commit
 from skerry.merge.keeping import placement
 from skerry.merge.pieces import routes
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.seal import canvass, proposer
+from skerry.merge.seal import canvass, proposer, verdict
 from skerry.merge.seal.assessor import Assessor
 from skerry.merge.seal.proposer import Proposer
 from skerry.merge.seal.stage import Sealing
@@ -133,7 +132,7 @@ def seal_on_one_cells_word(patch):
 
 
 def ship_what_lost(patch):
-    patch.setattr(Withheld, "improves", True)
+    patch.setattr(verdict, "_gains", lambda *_: (True, True))
 
 
 def name_no_reason(patch):

@@ -10,7 +10,8 @@ from simulator.plans import HOUR_S
 from skerry.budget.meter import Purpose
 from skerry.formats.align import Candidate
 from skerry.formats.withheld import Withheld
-from skerry.merge.seal.proposer import LEAST_TRAINERS_S, OUT_OF_REACH, UNSCORED
+from skerry.merge.seal.proposer import LEAST_TRAINERS_S, OUT_OF_REACH
+from skerry.merge.seal.verdict import UNSCORED
 from skerry.tensors.correction import correction_bytes
 from tests.simulator.given import ALIGNING_S, sealing
 from tests.simulator.telling import DAY_S, contributors, run_to, status

@@ -11,7 +11,7 @@ from skerry.formats.chunks import CHUNKS_PREFIX
 from skerry.merge.align.log import LOGS_PREFIX
 from skerry.merge.align.steering import ORDERED, SHORT_OF_BYTES
 from skerry.merge.align.trainer_port import TrainerPort
-from skerry.merge.seal.proposer import UNCOVERED
+from skerry.merge.seal.verdict import UNCOVERED
 from tests.simulator.telling import contributors, run_to, status
 from tests.simulator.turns import (
     align_of,

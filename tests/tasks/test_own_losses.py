@@ -9,6 +9,7 @@ from skerry.formats.score import pooled_scores
 from skerry.formats.withheld import Scored, Withheld
 from skerry.tasks.scoring import score
 from skerry.verify.use import use_checks
+from tests.merge.verdicts import report
 from tests.tasks.test_valid_pytorch import SITE, task_with
 
 PERFECT = """
@@ -216,7 +217,7 @@ def test_outputs_are_logits_only_if_the_loss_takes_them_so(tmp_path, text, name)
 
 def test_squared_errors_on_held_out_rows_do_not_fail_a_model_that_only_a_loops_loss_can_judge(tmp_path):
     heldout = scores_of(tmp_path, "Y = torch.rand(400, 5)\nX = Y + 1")
-    by_loss = Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)).scores(None, [])
+    by_loss = report(Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)))
     for withheld, fails in ((by_loss, False), (None, True)):
         (check,) = use_checks(SimpleNamespace(parent=None), withheld, heldout, None, trusted=True)
         assert (check.status == "failed") == fails
@@ -225,7 +226,7 @@ def test_squared_errors_on_held_out_rows_do_not_fail_a_model_that_only_a_loops_l
 @pytest.mark.parametrize(("miss", "status"), [(0.3, "passed"), (9, "failed")])
 def test_withheld_rows_do_not_clear_a_model_that_is_ruined_on_held_out_ones(tmp_path, miss, status):
     heldout = scores_of(tmp_path, f"Y = torch.linspace(0, 1, 2000).view(400, 5)\nX = Y + {miss}")
-    by_loss = Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)).scores(None, [])
+    by_loss = report(Withheld(100, 1, 100, loss_weight=100, final=Scored(1.0), average=Scored(2.0)))
     withheld = replace(by_loss, metric="r2", final=98.0, average=97.0, constant=0.0, beats_constant=True)
     (check,) = use_checks(SimpleNamespace(parent=None), withheld, heldout, None, trusted=False)
     assert check.status == status

@@ -14,6 +14,7 @@ from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
 from skerry.trainer.tree import flatten, unflatten
+from tests.merge import verdicts
 
 LOSSES = {
     "squared": lambda model, batch: F.mse_loss(model(batch[0]), batch[1]),
@@ -76,7 +77,7 @@ def test_the_seal_sees_a_small_target_beside_a_large_one(slope, improves, is_res
     site = SiteInfo(0, 4, "a", "", 0)
     gradients = TaskGradients(load_task("skerry.tasks.tiny"), model, Rows(*batch), site)
     withheld = Judging(site, 4000, TrainingPlan(1, 32, 1.0, least_rows=16), model, states).by_task(gradients)
-    assert withheld.improves == improves and (withheld.gain > 0.05 if improves else withheld.gain < -0.05)
+    assert verdicts.improves(withheld) == improves and (withheld.saving > 0.05 if improves else withheld.saving < -0.05)
 
 
 def test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units():

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.daemon.folder import StateFolder
-from skerry.formats.class_shares import forgettable
+from skerry.formats.class_shares import decode_shares
 from skerry.tensors.files import read_manifest, read_state
 from tests.trainer import own_loop
 from tests.trainer.sites import running_fleet, wait_until
@@ -72,4 +72,4 @@ def test_the_average_is_that_of_the_sites_own_models_and_passes_are_no_steps(sit
 def test_a_task_and_a_loop_and_a_restarted_site_all_tell_their_classes(sites):
     for site in sites[:3]:
         shares = site.last_checkpoint().label.classes
-        assert forgettable({0: (1, shares)}, [0], evenly=True) == 1 and len(shares) == 2
+        assert decode_shares(shares, 4).sum() > 0.7 and len(shares) == 2

@@ -12,20 +12,22 @@ from torch.utils.data import IterableDataset
 
 from skerry.data.batches import Rows, in_order
 from skerry.data.skipping import GuardedStream
-from skerry.formats.class_shares import encode_shares, forgettable
+from skerry.formats.class_shares import decode_shares
 from skerry.formats.plan import TrainingPlan
-from skerry.formats.tally import Tally
-from skerry.formats.traces import Meeting, Trace, Traces
-from skerry.formats.withheld import Paired, Scored, Withheld, pool
+from skerry.formats.reporting import scorecard
+from skerry.formats.score import Metric
+from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.align.withheld import withheld_rows
+from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning import judging
 from skerry.trainer.class_counter import ClassCounter
-
-NAMES = ["a", "b", "c", "d"]
+from skerry.verify.wording import seal_rows
+from tests.merge import verdicts
+from tests.merge.verdicts import NAMES, improves, report
 
 
 def linear(weight, bias=0.0):
@@ -39,14 +41,18 @@ def linear(weight, bias=0.0):
 def judge(monkeypatch):
     """Takes each site's rows and the models, and returns what the sites would send."""
 
-    def judged(sites, average, final, parent=None, loss=None):
+    def judged(sites, average, final, parent=None, loss=None, metric=None, **hooks):
         monkeypatch.setattr(judging, "initial_weights", lambda _: state_of(parent))
         monkeypatch.setattr("skerry.trainer.scoring.recall_of", lambda _: Recall())
         plan = SimpleNamespace(
-            training=TrainingPlan(1, 32, 1.0, least_rows=16), seed=0, parent=parent and "last", sites=sites
+            training=TrainingPlan(1, 32, 1.0, metric=metric, least_rows=16),
+            seed=0,
+            parent=parent and "last",
+            sites=sites,
         )
         task, model, found = load_task("skerry.tasks.tiny"), linear(average.weight.tolist()), []
-        task.loss = loss
+        task.loss, task.metrics = loss, hooks.get("metrics")
+        task._module = SimpleNamespace(**hooks)
         for index, data in enumerate(sites):
             gradients = TaskGradients(task, model, data, SiteInfo(index, len(sites), NAMES[index], "", 0))
             for batch in in_order(data, 32) if isinstance(data, IterableDataset) else ():
@@ -85,33 +91,44 @@ class Stream(IterableDataset):
 def test_r2_is_of_the_pooled_rows_and_names_the_worst_site(judge):
     sites = [climate(0), climate(1), climate(2, noise=2), climate(3)]
     pooled = pool(judge(sites, linear([[8]]), linear([[10]], 0.5)))
-    scores = pooled.scores(None, NAMES)
-    assert (scores.metric, scores.constant, scores.beats_constant, pooled.improves) == ("r2", 0, True, True)
+    scores = report(pooled)
+    assert (scores.metric, scores.constant, scores.beats_constant, improves(pooled)) == ("r2", 0, True, True)
     assert (scores.final, scores.average) == pytest.approx((99.0, 88.0), abs=1)
     assert (scores.worst[0].site, scores.worst[0].score) == ("c", pytest.approx(2, rel=0.2))
-    assert pooled.without_candidate().scores(None, NAMES).final == scores.average
+    assert report(pooled.without_candidate()).final == scores.average
 
 
-def test_a_site_that_judged_by_few_rows_is_ranked_without_its_score(judge):
-    pooled = pool(judge([climate(0), climate(1, 200, noise=2)], linear([[8]]), linear([[10]])))
-    few, many = pooled.scores(None, NAMES, 48).worst
-    assert (few.site, few.score) == ("b", None) and few.rows < 48 <= many.rows and many.score > 0
-    assert pooled.scores(None, NAMES, few.rows).worst[0].score > many.score
+def test_a_site_that_judged_by_few_rows_has_no_score_and_is_named(judge):
+    sites = [climate(0), climate(1, 100, noise=2), climate(2), climate(3)]
+    scores = report(pool(judge(sites, linear([[8]]), linear([[10]]))), least_rows=16)
+    assert {each.site for each in scores.worst} == {"a", "c", "d"} and scores.unjudged.sites == ("b",)
+    assert not scores.sampled_rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without them, small sites could seal nothing")
 def test_a_site_sends_no_sums_of_fewer_withheld_rows_than_least_rows(judge):
-    for sent in judge([climate(centre, 100) for centre in range(4)], linear([[8]]), linear([[10]])):
-        assert not sent.final or sent.rows >= 16
+    found = judge([climate(centre, 100) for centre in range(1, 5)], linear([[8]]), linear([[10]]))
+    for sent in found:
+        assert sent.rows >= 16 > sent.vote.rows > 0 and not sent.by_site
+        assert (2 * sent.vote.lead.standard_errors).is_integer() and np.log2(sent.vote.lead.error).is_integer()
+    assert verdicts.judged(pool(found)).is_clear and report(pool(found)).sampled_rows
+
+
+def test_small_sites_vote_down_a_model_that_knows_their_training_rows_by_heart(judge):
+    sites = [climate(centre, 100) for centre in range(1, 5)]
+    for index, rows in enumerate(sites):
+        trained = np.setdiff1d(range(100), withheld_rows(rows, site=index, sites=4, seed=0).judging)
+        rows.labels[trained] *= 1.2
+    pooled = pool(judge(sites, linear([[10]]), linear([[12]])))
+    assert report(pooled).final > report(pooled).average and not improves(pooled)
 
 
 def test_the_constant_is_the_fleets_and_rows_count_by_their_sites_size(judge):
     sites = [one_class(0, 60_000), one_class(1, 120_000), one_class(2, 20_000)]
     good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [0, 1.0, 0])
-    scores = pool(judge(sites, lazy, good)).scores(None, NAMES)
+    scores = report(pool(judge(sites, lazy, good)))
     assert (scores.constant, scores.average, scores.beats_constant) == (pytest.approx(60), pytest.approx(60), True)
     worse = pool(judge(sites, good, lazy))
-    assert not worse.improves and worse.scores(None, NAMES).beats_constant is False
+    assert not improves(worse) and report(worse).beats_constant is False
 
 
 def test_a_surer_model_that_makes_fewer_errors_wins_although_its_loss_is_higher(judge):
@@ -119,7 +136,7 @@ def test_a_surer_model_that_makes_fewer_errors_wins_although_its_loss_is_higher(
         Rows(rows.features, torch.where(torch.rand(2000) < 0.1, 0, rows.labels)) for rows in map(one_class, range(3))
     ]
     pooled = pool(judge(sites, linear((2 * torch.eye(3)).tolist(), [1.5, 0, 0]), linear((90 * torch.eye(3)).tolist())))
-    assert pooled.final.loss > pooled.average.loss and pooled.improves
+    assert pooled.final.loss > pooled.average.loss and improves(pooled)
 
 
 def test_outputs_that_mean_something_else_to_the_loss_are_judged_by_it_alone(judge):
@@ -131,41 +148,16 @@ def test_outputs_that_mean_something_else_to_the_loss_are_judged_by_it_alone(jud
 
     sites = [climate(centre) for centre in range(1, 5)]
     pooled = pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=in_tens))
-    scores = pooled.scores(None, NAMES)
-    assert pooled.improves and (scores.metric, scores.beats_constant) == ("loss", None)
-    assert pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=plain)).scores(None, NAMES).beats_constant is False
-
-
-def leading(standard_errors, rows, loss=0.5, **others):
-    sums = {"final": Scored(loss), "average": Scored(1.0), "lead": Paired(standard_errors, 1.0)}
-    return Withheld(weight=rows, rows=rows, squared_weights=rows, **sums, **others)
-
-
-@pytest.mark.parametrize(
-    ("rows", "loss", "too_little", "enough"),
-    [
-        (24, 0.5, 1.8, 2.1),
-        (24, 1.5, 3.9, 4.1),
-        (144, 0.5, 0.0, 0.5),
-        (400, 0.5, -0.3, -0.1),
-        (8192, 0.5, -1.0, 0.0),
-        (8192, 1.5, 1.0, 2.0),
-    ],
-)
-def test_the_fewer_the_rows_the_clearer_a_lead_must_be(rows, loss, too_little, enough):
-    assert not leading(too_little, rows, loss).improves and leading(enough, rows, loss).improves
-
-
-@pytest.mark.parametrize(("sites", "lead", "ships"), [(8, 1.5, False), (8, 2.5, True), (600, 0.5, True)])
-def test_a_small_fleet_doubts_a_small_gain_in_a_loss_that_is_adjusted_for_each_sites_classes(sites, lead, ships):
-    assert leading(lead, 8192, sites=sites, wanted=Tally("classes", [[1, 1], [1, 1]])).improves is ships
+    scores = report(pooled)
+    assert improves(pooled) and (scores.metric, scores.beats_constant) == ("loss", None)
+    assert report(pool(judge(sites, linear([[1.5]]), linear([[1]]), loss=plain))).beats_constant is False
 
 
 @pytest.mark.parametrize(("rows", "ships"), [(150, False), (20_000, True)])
 def test_a_model_that_is_only_surer_of_the_same_guesses_needs_many_rows(judge, rows, ships):
     sites = [one_class(label, rows) for label in range(3)]
     pooled = pool(judge(sites, linear(torch.eye(3).tolist()), linear((4 * torch.eye(3)).tolist())))
-    assert pooled.gain > 0.5 and pooled.improves is ships
+    assert pooled.saving > 0.5 and improves(pooled) is ships
 
 
 @pytest.mark.parametrize(("slope", "ships"), [(1.0, True), (1.5, False), (2.0, False)])
@@ -174,36 +166,36 @@ def test_two_small_sites_can_prove_a_gain_by_their_own_loss_alone(judge, slope, 
         return (model(batch[0]) - batch[1] / 10).square().mean()
 
     pooled = pool(judge([climate(1, 130), climate(2, 130)], linear([[1.5]]), linear([[slope]]), loss=in_tens))
-    assert pooled.final.tally is None and pooled.rows < 40 and pooled.improves is ships
+    assert pooled.final.tally is None and pooled.rows < 40 and improves(pooled) is ships
 
 
 def test_a_model_that_suits_only_the_rows_that_picked_it_does_not_ship(judge):
     sites = [climate(centre) for centre in range(1, 5)]
     for index, rows in enumerate(sites):
         rows.labels[withheld_rows(rows, site=index, sites=4, seed=0)[0]] *= 1.2
-    assert not pool(judge(sites, linear([[10]]), linear([[12]]))).improves
+    assert not improves(pool(judge(sites, linear([[10]]), linear([[12]]))))
 
 
 def test_a_fleet_of_700_rows_does_not_throw_away_a_gain_of_14_points(judge):
     def ships():
         features = (torch.randn(rows, 4) for rows in (100, 150, 200, 250))
         rough, exact = linear(torch.eye(4).tolist(), [0.57, 0, 0, 0]), linear(torch.eye(4).tolist())
-        return pool(judge([Rows(each, each.argmax(1)) for each in features], rough, exact)).improves
+        return improves(pool(judge([Rows(each, each.argmax(1)) for each in features], rough, exact)))
 
     assert all(ships() for _ in range(20))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="74 rows can favour the worse of two models by chance")
-def test_a_fleet_of_622_rows_does_not_ship_a_loss_of_two_points(judge):
+def test_a_fleet_of_622_rows_seldom_ships_a_loss_of_two_points_and_does_not_call_it_a_gain(judge):
     """Each model is misled by other features. On fresh rows the average scores 74.4, and the candidate 72.4."""
 
-    def ships():
+    def found():
         features = (torch.randn(rows, 12) for rows in (100, 137, 174, 211))
         average, worse = (torch.kron(torch.tensor([each]), 2 * torch.eye(4)) for each in ([1, 0.5, 0], [1, 0.3, 0.46]))
         sites = [Rows(each, each[:, :4].argmax(1)) for each in features]
-        return pool(judge(sites, linear(average.tolist()), linear(worse.tolist()))).improves
+        return verdicts.judged(pool(judge(sites, linear(average.tolist()), linear(worse.tolist()))))
 
-    assert not any(ships() for _ in range(100))
+    draws = [found() for _ in range(100)]
+    assert sum(each.ships for each in draws) <= 10 and sum(each.is_clear for each in draws) <= 2
 
 
 def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
@@ -211,29 +203,10 @@ def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch)
         parts = [], copies * [0, 1, 2, 3], []
         monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: parts)
         (sums,) = judge([Rows(torch.eye(3)[[0, 0, 0, 1] * 25], torch.tensor([0, 0, 0, 1] * 25))], lazy, good)
-        return sums.rows, sums.lead.standard_errors
+        return sums.vote.rows, sums.vote.lead.standard_errors
 
     good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [1.0, 0, 0])
     assert found(8) == found(1) == (4, 1)
-
-
-@pytest.mark.parametrize(
-    ("sites", "unseen", "covers"), [(3, 0.25, False), (3, 0, True), (15, 0.06, True), (570, 0.05, True)]
-)
-def test_a_gain_of_four_points_does_not_make_up_for_one_unseen_site_of_four(sites, unseen, covers):
-    final, average = (Scored(1.0, Tally("classes", [[right] * 4, [100] * 4])) for right in (95, 91))
-    assert Withheld(sites=sites, final=final, average=average).covers(unseen) is covers
-
-
-def test_healthy_judges_cannot_vouch_for_an_unseen_site_that_may_have_all_the_faults():
-    final, average = (Scored(1.0, Tally("classes", [[950, *[right] * 5], [950, *[10] * 5]])) for right in (7, 0))
-    assert not Withheld(sites=3, final=final, average=average).covers(0.25)
-
-
-@pytest.mark.parametrize(("faults_found", "ships"), [(93, True), (86, False)])
-def test_a_gain_on_rare_faults_can_make_up_for_one_dead_site_of_twenty(faults_found, ships):
-    final, average = (Scored(1.0, Tally("classes", [[9900, right], [9900, 100]])) for right in (faults_found, 85))
-    assert Withheld(sites=19, final=final, average=average).covers(0.05) == ships
 
 
 def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
@@ -246,38 +219,28 @@ def test_a_site_whose_own_code_blows_up_the_weights_abstains(judge):
 
 
 def test_a_model_that_is_not_finite_loses(judge):
-    assert not pool(judge([climate(0), climate(1)], linear([[8]]), linear([[float("nan")]]))).improves
+    assert not improves(pool(judge([climate(0), climate(1)], linear([[8]]), linear([[float("nan")]]))))
 
 
 @pytest.mark.parametrize("column", ["features", "labels"])
-def test_a_wild_reading_among_the_withheld_rows_moves_no_score(judge, column):
+def test_a_wild_reading_among_the_withheld_rows_counts_in_the_score_and_does_not_turn_the_verdict(judge, column):
     sites = [climate(centre, noise=1) for centre in range(4)]
     getattr(sites[1], column)[withheld_rows(sites[1], site=1, sites=4, seed=0).judging[0]] = 999_999
     pooled = pool(parts := judge(sites, linear([[8]]), linear([[10]])))
     assert parts[1].average.loss > 1e9
-    assert pooled.improves and pooled.scores(None, NAMES).final > 98
+    assert improves(pooled) and report(pooled).final < 1 and report(pooled).worst[0].site == "b"
 
 
 @pytest.mark.parametrize(("slope", "trails"), [(9.9, False), (7, True)])
 def test_only_a_clearly_worse_model_trails_its_parent(judge, slope, trails):
     sites, model = [climate(centre) for centre in range(4)], linear([[slope]])
-    scores = pool(judge(sites, model, model, parent=linear([[10]]))).scores(None, NAMES)
+    scores = report(pool(judge(sites, model, model, parent=linear([[10]]))))
     assert scores.parent > scores.final and scores.trails_parent is trails
-
-
-def test_the_sums_of_one_withheld_row_do_not_give_its_target_away(judge, monkeypatch):
-    monkeypatch.setattr("skerry.learning.align.withheld.FEW_FLEET_ROWS", 0)
-    sites = [Rows(torch.zeros(25, 1), torch.randn(25, 1))]
-    (found,) = judge(sites, linear([[1]]), linear([[2]]))
-    count, _, _, total, squares = (row[0] for row in found.final.tally.sums)
-    assert found.rows == 1 and squares / count - (total / count) ** 2 > 0.3
 
 
 def test_a_stream_is_judged_on_sampled_rows_and_says_so(judge):
     good = linear(torch.eye(3).tolist())
-    scores = pool(judge([GuardedStream(Stream(one_class(0, 640)), "", None, False), one_class(1)], good, good)).scores(
-        None, NAMES
-    )
+    scores = report(pool(judge([GuardedStream(Stream(one_class(0, 640)), "", None, False), one_class(1)], good, good)))
     assert 0 < scores.sampled_rows < scores.rows and scores.final > 90
 
 
@@ -287,35 +250,9 @@ def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch)
     withheld = judge(sites, good, lazy)
     monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: ([], [], []))
     sampled = judge(sites, good, lazy)
-    assert pool(sampled).sampled_rows == pool(sampled).rows > 0 and not pool(sampled).improves
+    assert pool(sampled).sampled_rows == pool(sampled).rows > 0 and not improves(pool(sampled))
     mixed = pool([sampled[0], withheld[1], sampled[2]])
     assert (mixed.rows, mixed.sampled_rows, mixed.weight) == (withheld[1].rows, 0, 6000)
-
-
-def test_a_gain_of_one_point_does_not_make_up_for_an_unseen_quarter_of_a_large_fleet():
-    final, average = (Scored(1.0, Tally("classes", [[right] * 4, [100] * 4])) for right in (92, 91))
-    assert not Withheld(sites=450, final=final, average=average).covers(0.25)
-
-
-@pytest.mark.parametrize("wanted", [None, Tally("classes", [[1, 1, 1, 0]] * 2)])
-@pytest.mark.parametrize(("unseen", "before", "after"), [(0.45, 15, 60), (0.3, 26, 56)])
-def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen_site(unseen, before, after, wanted):
-    final, average = (
-        Scored(loss, Tally("classes", [[right] * 3 + [0], [100] * 3 + [0]]))
-        for loss, right in ((0.1, after), (2, before))
-    )
-    assert not Withheld(sites=3, final=final, average=average, wanted=wanted).covers(unseen)
-
-
-@pytest.mark.parametrize(
-    ("unseen", "judged_rows", "covers"), [(0.05, 100, True), (0.05, 0, True), (0.2, 100, True), (0.2, 0, False)]
-)
-def test_a_large_fleet_seals_a_gain_unless_many_are_away_and_no_judge_has_some_class(unseen, judged_rows, covers):
-    final, average = (
-        Scored(1.0, Tally("classes", [[right] * 3 + [right * judged_rows / 100], [100] * 3 + [judged_rows]]))
-        for right in (90, 80)
-    )
-    assert Withheld(sites=round(600 * (1 - unseen)), final=final, average=average).covers(unseen) is covers
 
 
 def test_a_large_fleet_does_not_seal_a_model_that_has_forgotten_the_class_of_its_few_absent_sites(judge):
@@ -324,34 +261,16 @@ def test_a_large_fleet_does_not_seal_a_model_that_has_forgotten_the_class_of_its
     *present, absent = judge(sites, average, final)
     judges = pool(273 * present)
     everybody = pool([judges, *54 * [absent]])
-    scores = everybody.scores(None, NAMES)
+    scores = report(everybody)
     shares = [shares_of(in_order(each, 500)) for each in sites]
-    fleet = dict(enumerate((2000, each) for each in 273 * shares[:2] + 54 * shares[2:]))
+    mixes = 273 * shares[:2] + 54 * shares[2:]
 
     def ships(away):
-        at_risk = forgettable(fleet, away, evenly=judges.is_balanced(None))
-        return judges.improves and judges.covers(1 - judges.weight / everybody.weight, 0, at_risk)
+        sites = [Standing(2000, site not in away, site not in away, mix) for site, mix in enumerate(mixes)]
+        return verdict(judges, None, sites).ships
 
     assert scores.final < scores.average and not ships(range(546, 600))
     assert ships(range(54)), "as many sites with ordinary classes may be away"
-
-
-@pytest.mark.parametrize("evenly", [False, True])
-@pytest.mark.parametrize(("classes", "alike"), [(10, 0.1), (10, 0.01), (100, 0.05), (1000, 0.002)])
-def test_600_sites_with_skewed_classes_seal_40_points_though_30_have_died(classes, alike, evenly):
-    random = np.random.default_rng(0)
-    mixes = random.dirichlet([alike] * classes, 600)
-    sites = {site: (3200, encode_shares(mix)) for site, mix in enumerate(mixes)}
-    rows, weight = sum(random.multinomial(32, mix) for mix in mixes[30:]), 570 * 3200
-    final, average = (
-        Scored(1 - recall, Tally("classes", [random.binomial(rows, recall).tolist(), rows.tolist()]).times(100))
-        for recall in (0.9, 0.5)
-    )
-    judges = Withheld(weight, 570, 570 * 32, 0, weight, 100 * weight, final, average)
-    traces = Traces({site: Trace(0, Meeting(3200, random.random(), sites[site][1])) for site in range(30)})
-    lost = sum(traces.weights({site: sites[site] for site in range(30, 600)}, judges).values())
-    at_risk = forgettable(sites, range(30), evenly=evenly, judged=judges.tally, recalls=judges.recalls)
-    assert judges.covers(lost / (lost + weight), 0, at_risk)
 
 
 def shares_of(batches):
@@ -362,44 +281,90 @@ def shares_of(batches):
 
 
 @pytest.mark.parametrize(
-    ("form", "at_risk"),
+    ("form", "shares"),
     [
-        (lambda labels: labels, 1 / 3),
-        (lambda labels: labels.float(), 1 / 2),
-        (lambda labels: labels[:, None].repeat(1, 5), 1 / 3),
-        (lambda labels: torch.eye(3)[labels], 1 / 3),
-        (lambda labels: torch.eye(3)[labels].bool(), 1 / 3),
-        (lambda labels: (labels == 2).float(), 1),
-        (lambda labels: labels + 0.5, 0),
+        (lambda labels: labels, [0.5, 0, 0.5]),
+        (lambda labels: labels.float(), [0.5, 0, 0.5]),
+        (lambda labels: labels[:, None].repeat(1, 5), [0.5, 0, 0.5]),
+        (lambda labels: torch.eye(3)[labels], [0.5, 0, 0.5]),
+        (lambda labels: torch.eye(3)[labels].bool(), [0.5, 0, 0.5]),
+        (lambda labels: (labels == 2).float(), [0.5, 0, 0]),
+        (lambda labels: labels + 0.5, [0, 0, 0]),
     ],
     ids=["classes", "as floats", "sequences", "flags", "booleans", "one flag", "quantities"],
 )
-def test_a_class_or_flag_of_one_site_is_at_risk_and_one_that_all_have_hardly_is(form, at_risk):
-    usual, lone = (shares_of([(torch.ones(8, 2), form(torch.tensor(4 * each)))]) for each in ([0, 1], [0, 2]))
-    fleet = {site: (100, usual if site else lone) for site in range(100)}
-    assert forgettable(fleet, [0], evenly=True) == pytest.approx(at_risk, abs=0.001)
-    assert forgettable(fleet, [1], evenly=True) < 0.001
+def test_a_site_counts_its_classes_or_flags_in_any_form(form, shares):
+    assert decode_shares(shares_of([(torch.ones(8, 2), form(torch.tensor(4 * [0, 2])))]), 3).tolist() == shares
 
 
-@pytest.mark.parametrize(("rows", "right", "ships"), [(500, 85, True), (500, 55, False), (24, 85, False)])
-def test_the_adjusted_loss_of_one_forgotten_class_does_not_outvote_a_far_higher_accuracy(rows, right, ships):
-    final = Scored(0.6, Tally("classes", [[right] * 7 + [0], [100] * 8]))
-    average, wanted = Scored(0.58, Tally("classes", [[42] * 8, [100] * 8])), Tally("classes", [[1] * 8] * 2)
-    sums = {"final": final, "average": average, "wanted": wanted, "lead": Paired(-0.1, 1.0)}
-    assert Withheld(weight=rows, sites=7, rows=rows, squared_weights=rows, **sums).improves is ships
-
-
-MAY_MASK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop's loss may mask such rows unseen")
-
-
-@pytest.mark.parametrize("is_loop", [False, pytest.param(True, marks=MAY_MASK)])
-def test_rare_rows_that_every_model_misses_count_in_the_score(judge, monkeypatch, is_loop):
+def test_rare_rows_that_every_model_misses_count_in_the_score(judge):
     """The turbine stands still in one row of 70, in any wind."""
-    if is_loop:  # whose guesses are summed by the same code
-        monkeypatch.setattr("skerry.learning.align.judging.TaskGradients", type("NoTask", (), {}))
     torch.manual_seed(0)
     sites = [Rows(wind := torch.rand(20_000, 1), 10 * wind + 0.01 * torch.randn(20_000, 1)) for _ in range(4)]
     for site in sites:
         site.labels[::70] = 0
     pooled = pool(judge(sites, linear([[9.9]]), linear([[10]])))
-    assert pooled.improves and 90 < pooled.scores(None, NAMES).final < 97
+    assert improves(pooled) and 90 < report(pooled).final < 97
+
+
+def faults(rows=20_000, share=0.02):
+    labels = (torch.rand(rows) < share).long()
+    return Rows(torch.randn(rows, 2) + torch.tensor([4.0, 0]) * labels[:, None], labels)
+
+
+FINDS, BLIND = linear([[0, 0], [1, 0]], [0, -3.0]), linear([[0, 0], [0, 1]], [0, -9.0])
+
+
+def test_a_fault_that_the_model_never_finds_is_reported_beside_its_accuracy(judge):
+    pooled = pool(judge([faults() for _ in range(4)], FINDS, BLIND, parent=FINDS))
+    scores, card = report(pooled), scorecard(pooled, TrainingPlan(1, 32, 1.0), NAMES)
+    fault = card.classes[0]
+    assert scores.final > 97 and (fault.name, fault.final) == ("1", 0) and fault.parent == fault.average > 70
+    assert fault.parent_lead > 4 and fault == scores.weakest_classes[0] and len(card.sites) == 4
+    assert ("Warning", f"the final model found no row of class 1 ({fault.rows} rows)") in seal_rows(scores, None)
+    kept = scorecard(pooled.without_candidate(), TrainingPlan(1, 32, 1.0), NAMES).classes[0]
+    assert (kept.final, kept.parent_lead) == (fault.average, 0)
+
+
+def precision_at_the_top(model, data):
+    odds = model(data.features).diff()[:, 0]
+    return {"top": data.labels[odds.topk(max(1, int(data.labels.sum()))).indices].float().mean().item()}
+
+
+@pytest.mark.parametrize("ranks_well", [False, True])
+def test_the_tasks_own_headline_decides_and_is_what_the_sites_are_scored_by(judge, ranks_well):
+    """The model that ranks well raises no alarm, and has the higher loss."""
+    chosen, ranking, rough = (
+        Metric.named("top"),
+        linear([[0, 0], [1, 0]], [0, -30.0]),
+        linear([[0, 0], [1, 1]], [0, -5.0]),
+    )
+    models = (rough, ranking) if ranks_well else (ranking, rough)
+    pooled = pool(judge([faults(share=0.05) for _ in range(4)], *models, metric=chosen, metrics=precision_at_the_top))
+    scores = report(pooled, chosen)
+    assert improves(pooled, chosen) is ranks_well is (pooled.saving < 0) is (scores.final > scores.average)
+    assert {scores.metric, *(each.metric for each in scores.worst)} == {"top"} and len(scores.worst) == 4
+
+
+def test_a_headline_that_no_site_can_compute_is_listed_as_unjudged(judge):
+    chosen = Metric.named("top")
+    pooled = pool(judge([faults(2000)], BLIND, FINDS, metric=chosen, metrics=lambda model, data: data.nothing))
+    assert (report(pooled, chosen).metric, report(pooled, chosen).unjudged.metric) == ("accuracy", "top")
+
+
+@pytest.mark.parametrize(("heldout_rows", "ships"), [(15, True), (300, False)])
+def test_a_sites_held_out_rows_judge_too_if_they_are_enough_to_hide_one(judge, heldout_rows, ships):
+    def site_heldout(site):
+        return (rows := climate(1 + site.index, heldout_rows)).features, 0.8 * rows.labels
+
+    sites = [climate(centre) for centre in range(1, 5)]
+    pooled = pool(judge(sites, linear([[8]]), linear([[10]]), site_heldout=site_heldout))
+    assert improves(pooled) is ships is (report(pooled).heldout is None)
+
+
+def test_the_parent_is_compared_only_at_the_sites_that_can_score_it(judge):
+    sites, model = [climate(1), climate(2), climate(3), climate(4, noise=30)], linear([[10]])
+    mixed = judge(sites, model, model, parent=model)[:3] + judge(sites, model, model)[3:]
+    for pooled in (pool(mixed), pool(mixed[::-1])):
+        assert report(pooled).final < 50 < report(pooled).parent and report(pooled).trails_parent is False
+        assert scorecard(pooled, TrainingPlan(1, 32, 1.0), NAMES).sites_beside_parent == 3

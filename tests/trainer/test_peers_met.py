@@ -2,24 +2,19 @@
 
 import asyncio
 
-import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
 
 from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
-from skerry.formats.class_shares import Recalls, encode_shares, lacking, lost_shares
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
-from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
 from skerry.merge.decide import UNREACHABLE
-from skerry.merge.learner import Inherited
-from skerry.merge.seal.proposer import UNCOVERED
+from skerry.merge.seal.verdict import UNCOVERED
 from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
-from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from tests.learning.fleet import exchange, plan_for
@@ -70,50 +65,10 @@ def test_the_notes_of_an_earlier_release_count_as_they_did(tmp_path):
         assert gossiped.met[1].weight(gossiped.age) == weight
 
 
-@pytest.mark.parametrize(
-    ("labels", "rows", "fall", "share"),
-    [
-        pytest.param([0, 1, 2, 3], 1000, 1, 0, id="the usual classes"),
-        pytest.param([0, 1, 2, 3], 100_000, 1, 0, id="most of all rows"),
-        pytest.param([0] * 13 + [1, 2, 3], 1000, 0, 0, id="a skewed mix"),
-        pytest.param([0, 0, 1, 2], 1000, 0.4, 0.1, id="a skewed mix, and the judges lose its main class"),
-        pytest.param([0, 1, 4, 4], 1000, 0, 0.5, id="a class that the others lack"),
-        pytest.param([0, 1, 2, 5], 1000, 0, 0.24, id="one that they hardly have"),
-        pytest.param([0, 1, 2, 67], 1000, 0, 0.25, id="one that shares its place"),
-    ],
-)
-def test_a_site_loses_the_rows_of_its_classes_that_the_judges_do_not_show_to_be_kept(labels, rows, fall, share):
-    def shares(labels):
-        (counter := ClassCounter()).see((torch.ones(len(labels)), torch.tensor(labels)))
-        return counter.shares
-
-    sites = dict.fromkeys(range(1, 5), (1000, shares([0, 1, 2, 3] * 100 + [5]))) | {0: (rows, shares(labels))}
-    counts = [200] * 4 + [0] * max(2, max(labels) - 3)
-    recalls = Recalls(np.array(counts), fall * np.array(counts))
-    assert lost_shares(sites, [0], Tally("classes", [counts, counts]), recalls) == {0: pytest.approx(share, abs=0.005)}
-    assert lost_shares(sites, [0], Tally("quantities", [counts] * 5), recalls) == {0: 0}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each class of few judging rows is doubted by one more")
-def test_an_early_leaver_loses_nothing_of_a_hundred_classes_whose_recall_has_not_fallen():
-    mixes = np.random.default_rng(0).dirichlet([0.5] * 100, 4)
-    sites = {site: (4000, encode_shares(mix)) for site, mix in enumerate(mixes)}
-    counts = np.ceil(160 * mixes[1:].sum(0))
-    tally, recalls = Tally("classes", [counts.tolist()] * 2), Recalls(counts, 0 * counts)
-    assert lost_shares(sites, [0], tally, recalls)[0] < 0.2**2  # which is what a fifth of the training gives it
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="classes beyond 64 share their places")
-def test_the_classes_that_a_retirement_leaves_without_rows_are_known_among_a_hundred():
-    counts = [6] * 84 + [0] * 16
-    sites = dict.fromkeys(range(4), (4000, encode_shares(np.array(counts) / sum(counts))))
-    assert lacking(sites, Tally("classes", [counts, counts])) == set(range(84, 100))
-
-
 def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatch):
     bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
     learner, plan, path = FolderLearner(bundle, None, unheard), bundle.plan, tmp_path / "parent.safetensors"
-    assert asyncio.run(learner.inherited()) == Inherited()
+    assert asyncio.run(learner.inherited()) == {}
     listed = [(plan.sites[2].name, 7), ("retired", 8), (plan.sites[0].name, 9)]
     contributors = tuple(Contributor(name, weight, 1, "", ()) for name, weight in listed)
     excluded = Excluded(plan.sites[1].name, UNREACHABLE), Excluded(plan.sites[3].name, "it has too few rows")
@@ -122,18 +77,15 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
 
     def weights(**sealed):
         write_state(path, plan.layout, initial_weights(bundle), replace(manifest, **sealed).sealed())
-        return asyncio.run(learner.inherited()).weights
+        return asyncio.run(learner.inherited())
 
     shaped = Correction("", 1, 1, None, None, (plan.sites[1].name,))
     assert weights(cut_short=UNCOVERED) == weights(corrections=(shaped,)) == {0: 9, 1: 8, 2: 7}
     assert 3 in weights(corrections=(replace(shaped, shaped_by=(plan.sites[3].name,)),))
     assert weights() == weights(cut_short=UNCOVERED, absent={}) == {0: 9, 2: 7}
-    assert asyncio.run(learner.inherited()).retired == 8
     assert weights(absent={plan.sites[1].name: 3, "left out": 2}) == {0: 9, 1: 3, 2: 7}
-    assert asyncio.run(learner.inherited()).retired == 8 + 2
-    assert weights(untaught=(6,)) and asyncio.run(learner.inherited()).untaught == (6,)
     path.write_bytes(b"damaged")
-    assert asyncio.run(learner.inherited()) == Inherited()
+    assert asyncio.run(learner.inherited()) == {}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a salvage's manifest does not name that site")
@@ -144,4 +96,4 @@ def test_the_next_run_guards_a_site_that_a_salvage_of_an_earlier_release_went_wi
     manifest = replace(average_manifest(plan, [], "", {}), contributors=listed, cut_short=UNCOVERED)
     write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
     monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
-    assert 1 in asyncio.run(FolderLearner(bundle, None, unheard).inherited()).weights
+    assert 1 in asyncio.run(FolderLearner(bundle, None, unheard).inherited())

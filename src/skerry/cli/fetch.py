@@ -12,7 +12,7 @@ from rich.progress import Progress
 
 from skerry.cli.options import bundle_argument, json_option, out_option
 from skerry.cli.output import console, print_json
-from skerry.daemon.snapshot import withheld_scores
+from skerry.daemon.snapshot import scorecard_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
@@ -66,6 +66,7 @@ def command(
                 "average": out / AVERAGE_FILE,
                 "manifest": fetched.manifest,
                 "scores": scores,
+                "scorecard": scorecard_of(bundle.plan, fetched.manifest, fetched.summaries.values()),
                 "unreachable": fetched.unreachable,
                 "without_model": _without_model(fetched),
                 "audit_pieces_missing": fetched.audit_pieces_missing,

@@ -18,8 +18,8 @@ from skerry.formats.status import Waiting
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
-from skerry.merge.learner import Gossiped, Inherited, NothingToContribute, Trained
-from skerry.merge.seal.proposer import UNCOVERED
+from skerry.merge.learner import Gossiped, NothingToContribute, Trained
+from skerry.merge.seal.verdict import UNCOVERED
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
 from skerry.waiting import now
@@ -47,6 +47,10 @@ class FolderLearner:
     @property
     def is_trainer_starting(self) -> bool:
         return self._trainer.has_process and not self._trainer.attached
+
+    @property
+    def is_trainer_working(self) -> bool:
+        return self._trainer.attached and self._trainer.status.state in ACTIVE
 
     @property
     def is_trainer_lost(self) -> bool:
@@ -89,15 +93,14 @@ class FolderLearner:
                 return Gossiped(met, share if label.age is None else label.age, names)
         return Gossiped(names=names)
 
-    async def inherited(self) -> Inherited:
-        listed, untaught = dict[str, int](), tuple[int, ...]()
+    async def inherited(self) -> dict[int, int]:
+        listed = dict[str, int]()
         with suppress(OSError, BadInput):
             path = await asyncio.to_thread(self._bundle.find_parent)
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
-                listed, untaught = weights_in(manifest), manifest.untaught
+                listed = weights_in(manifest)
         names = [site.name for site in self._bundle.plan.sites] + await asyncio.to_thread(self._left_out)
-        weights = {index: listed[name] for index, name in enumerate(names) if name in listed}
-        return Inherited(weights, sum(listed.values()) - sum(weights.values()), untaught)
+        return {index: listed[name] for index, name in enumerate(names) if name in listed}
 
     def _left_out(self) -> list[str]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""

@@ -9,9 +9,11 @@ from msgspec import Struct
 
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
+from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
+from skerry.formats.scorecard import Scorecard, WithheldScores
 from skerry.formats.status import SiteStatus
-from skerry.formats.withheld import Withheld, WithheldScores, pool
+from skerry.formats.withheld import Withheld, pool
 from skerry.storage.records import Record
 
 SNAPSHOT_VERSION = 1
@@ -90,10 +92,18 @@ class Snapshot(Struct, frozen=True, kw_only=True):
 def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> WithheldScores | None:
     """Those of the seal, or else those that the sites have reported of a final model without one."""
     reports = [each for each in snapshots if each]
-    parts = (msgspec.msgpack.decode(each.withheld, type=Withheld) for each in reports if each.withheld)
     known = (each.withheld for each in (sealed, *(report.site for report in reports)) if each and each.withheld)
+    return next(known, None) or pooled_report(_pooled(reports), plan.training, [site.name for site in plan.sites])
+
+
+def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> Scorecard | None:
+    """Likewise."""
     names = [site.name for site in plan.sites]
-    return next(known, None) or pool(parts).scores(plan.training.metric, names, plan.training.least_rows)
+    return (sealed.scorecard if sealed else None) or scorecard(_pooled(snapshots), plan.training, names)
+
+
+def _pooled(snapshots: Iterable[Snapshot | None]) -> Withheld:
+    return pool(msgspec.msgpack.decode(each.withheld, type=Withheld) for each in snapshots if each and each.withheld)
 
 
 def read_snapshot(path: Path, stamp: str = "") -> Snapshot | None:

@@ -13,6 +13,8 @@ from msgspec import NODEFAULT, Struct
 _VERSION_1_FIELDS = {
     "Manifest": "version run plan parent initial_digest model_digest bits contributors excluded seal",
     "Contributor": "site weight steps digest keepers",
+    "WithheldScores": "metric final average constant parent final_loss average_loss rows sampled_rows sites "
+    "beats_constant trails_parent worst reweighted",  # as it was first released
 }
 
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
 from skerry.formats.plan import Plan
-from skerry.formats.withheld import WithheldScores
+from skerry.formats.scorecard import Scorecard, WithheldScores
 
 MANIFEST_VERSION = 3
 METADATA_KEY = "skerry"
@@ -64,6 +64,7 @@ class Seal(Struct, frozen=True, array_like=True, tag=2):
     judged_weight: int = 0
     absent: tuple[tuple[int | str, int], ...] | None = None  # as in the manifest; the plan's sites go by their indexes
     untaught: tuple[int, ...] = ()  # as in the manifest
+    scorecard: bytes = b""  # packed
 
     @property
     def site(self) -> int:
@@ -105,7 +106,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     withheld: WithheldScores | None = None  # by which the seal chose
     judged_weight: int = 0  # of the contributors whose rows those are
     absent: dict[str, int] | None = None  # sites outside the average, and the weights with which they shaped this model
-    untaught: tuple[int, ...] = ()  # classes or flags that none of those sites, and no contributor, had rows of
+    untaught: tuple[int, ...] = ()  # only from 0.7.0: classes or flags that no site had rows of
+    scorecard: Scorecard | None = None
     seal: str = ""  # a checksum of the other fields
 
     @property
@@ -197,4 +199,5 @@ def final_manifest(
         judged_weight=seal.judged_weight,
         absent=None if seal.absent is None else absent,
         untaught=seal.untaught,
+        scorecard=Scorecard.unpacked(seal.scorecard),
     ).sealed()

@@ -244,6 +244,7 @@ class Survey(Message, frozen=True, tag=12):
     """Has aligning ended, and how? Answered with `Assessment`, as is `Assess`. Both may be held for `hold_s`."""
 
     hold_s: Seconds
+    waited_s: Seconds = 0  # how long proposers have waited in vain for scores, so that the next need not begin anew
 
 
 class Assess(Message, frozen=True, tag=13):
@@ -260,11 +261,12 @@ class Assessment(Message, frozen=True):
     pending: int = 0  # sites that have more to add, unless their disks refuse the correction
     outcome: Outcome | None = None
     chunks: int = 0  # of the correction, that are held
-    weight: int = 0  # in the average, of the sites that have scored
+    scorers: tuple[int, ...] = ()  # the sites that have scored it
     withheld: Withheld | None = None
     declined: int = 0  # the weight of those that hold the correction and cannot score it
-    outside: tuple[int, ...] = ()  # the sites that have scored it, and were not in its last passes
-    stand_ins: int = 0  # the weight of those that had only training rows to score it on
+    stand_ins: tuple[int, ...] = ()  # those that had only training rows to score it on
+    working: int = 0  # of the pending sites, those whose trainers are scoring
+    waited_s: Seconds = 0  # the most that a survey has told
     traces: Traces | None = None  # of the sites that are not in the average
 
 

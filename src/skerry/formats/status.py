@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
-from skerry.formats.withheld import WithheldScores
+from skerry.formats.scorecard import WithheldScores
 
 Phase = Literal[
     "catching_up", "waiting_for_start", "training", "storing", "summing", "spreading", "aligning", "sealing", "finished"

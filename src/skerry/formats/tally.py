@@ -47,6 +47,21 @@ class Tally(Struct, frozen=True, array_like=True):
         with np.errstate(all="ignore"):
             return scorer(np.array(self.sums))
 
+    def slopes(self, name: str) -> Floats:
+        """What one more right guess adds to this score, for each class. Flags have two rows: up, and down."""
+        sums = np.array(self.sums)
+        counts = sums[1::2]
+        each = 1 / np.where(counts > 0, counts, np.inf)
+        if name == "accuracy":
+            return np.full(counts.shape, 100 / counts.sum())
+        if name == "f1":
+            found, up, spared, down = sums
+            below = np.where(up > 0, found + up + down - spared, np.inf)
+            return np.array([1 - found / below, found / below] / below * 200 / max(1, np.count_nonzero(up)))
+        sides = np.count_nonzero(counts, axis=0)
+        slopes: Floats = 100 * each / np.maximum(sides, 1) / max(1, np.count_nonzero(sides))
+        return slopes
+
     def constant(self) -> "Tally":
         """Of the best prediction that is the same for all of these rows. Its absolute error is unknown."""
         sums = np.array(self.sums)

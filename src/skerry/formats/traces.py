@@ -2,9 +2,6 @@
 
 from msgspec import Struct
 
-from skerry.formats.class_shares import SiteClasses, lost_shares
-from skerry.formats.withheld import Withheld
-
 
 class Meeting(Struct, frozen=True, array_like=True):
     """A site's last exchange of gossip with a peer."""
@@ -34,13 +31,11 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     sites: dict[int, Trace] = {}  # those that a salvage goes without come after the plan's
     ages: dict[float, int] = {}  # how much of the average's weight has models of each age
-    retired: int = 0  # what the sites that have left the roster have `inherited`, together
-    untaught: tuple[int, ...] = ()  # classes that no site behind the parent had
 
     def __add__(self, other: "Traces") -> "Traces":
         sites = self.sites | {site: self.sites.get(site, each) | each for site, each in other.sites.items()}
         ages = self.ages | {age: self.ages.get(age, 0) + weight for age, weight in other.ages.items()}
-        return Traces(sites, ages, max(self.retired, other.retired), self.untaught or other.untaught)
+        return Traces(sites, ages)
 
     @property
     def age(self) -> float:
@@ -51,22 +46,9 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
                 return age
         return 1.0
 
-    @property
-    def classes(self) -> SiteClasses:
-        """Of the sites that were met, with all of their rows."""
-        return {site: (each.met.rows, each.met.classes) for site, each in self.sites.items() if each.met}
-
-    def weights(self, present: SiteClasses, judged: Withheld, *, inherited: bool = True) -> dict[int, int]:
-        """With which the sites have shaped the average.
-
-        Rows that the candidate may have lost were still known, so later steps had not worn them away.
-        """
-        age, met = self.age, self.classes
-        lost = lost_shares({**met, **present}, met.keys(), judged.tally, judged.recalls)
+    def weights(self, *, inherited: bool = True) -> dict[int, int]:
+        """With which the sites have shaped the average."""
         return {
-            site: max(
-                round(max(each.met.weight(age), lost[site] * each.met.rows)) if each.met else 0,
-                each.inherited * inherited,
-            )
+            site: max(round(each.met.weight(self.age)) if each.met else 0, each.inherited * inherited)
             for site, each in sorted(self.sites.items())
         }

@@ -36,13 +36,6 @@ class Gossiped:
     names: dict[int, str] = field(default_factory=dict)  # of the sites that a salvage goes without
 
 
-@dataclass(frozen=True)
-class Inherited:
-    weights: dict[int, int] = field(default_factory=dict)  # by site, as in `Gossiped`
-    retired: int = 0  # the weight of all that have left the roster
-    untaught: tuple[int, ...] = ()  # as in the parent's manifest
-
-
 class NothingToContribute(Exception):
     """The site has no sound weights. The message becomes the reason in the manifest, so keep it short."""
 
@@ -57,6 +50,10 @@ class Learner(Protocol):
         """Whether one is known to be on its way. That ends, since a start that hangs is broken off."""
 
     @property
+    def is_trainer_working(self) -> bool:
+        """Whether one is there, and has been heard from lately."""
+
+    @property
     def is_trainer_lost(self) -> bool:
         """Whether it has left, hangs or keeps failing, so that nobody should wait for it. It may yet come back."""
 
@@ -69,8 +66,8 @@ class Learner(Protocol):
     async def gossiped(self, share: float) -> Gossiped:
         """As far as the site's disk says. At most this `share` of the planned training can have taken place."""
 
-    async def inherited(self) -> Inherited:
-        """Of the sites that have shaped the model that the run started from, if this site has that file."""
+    async def inherited(self) -> dict[int, int]:
+        """The sites' weights in the model that the run started from, if this site has that file. As in `Gossiped`."""
 
     async def initial(self) -> State:
         """The weights that every site started from."""

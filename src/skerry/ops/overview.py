@@ -11,8 +11,8 @@ from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot, withheld_s
 from skerry.fleet.bundle import Bundle
 from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
+from skerry.formats.scorecard import WithheldScores
 from skerry.formats.status import as_ordered
-from skerry.formats.withheld import WithheldScores
 
 TREND_POINTS = 8
 WRONG_CLOCK_S = 30.0

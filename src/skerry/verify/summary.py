@@ -8,13 +8,13 @@ from typing import Any
 from msgspec import Struct
 
 from skerry.budget.meter import MERGE_PURPOSES
-from skerry.daemon.snapshot import withheld_scores
+from skerry.daemon.snapshot import scorecard_of, withheld_scores
 from skerry.fleet.bundle import file_digest
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.score import Metric, headline
+from skerry.formats.scorecard import Scorecard, WithheldScores
 from skerry.formats.status import SiteStatus, Waiting
-from skerry.formats.withheld import WithheldScores
 from skerry.planning.forecast import forecast
 from skerry.tensors.files import read_manifest
 from skerry.verify.record import RECORD_VERSION, RunRecord, SiteRecord
@@ -66,6 +66,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     cut_short: str | None = None  # what ended aligning early
     is_falling: bool = False  # the loss still fell when aligning ended
     withheld: WithheldScores | None = None
+    scorecard: Scorecard | None = None
     average_score: dict[str, Any] = {}  # as `score` is the final model's, on the fleet's held-out rows
     overtime_s: float  # how long after the deadline the last site finished
     steps_planned: int | None
@@ -182,6 +183,7 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
         cut_short=manifest.cut_short if manifest else None,
         is_falling=bool(manifest and manifest.is_falling),
         withheld=withheld_scores(plan, manifest, (site.snapshot for site in run.sites)),
+        scorecard=scorecard_of(plan, manifest, (site.snapshot for site in run.sites)),
         average_score=average_score,
         correction=manifest.corrections[0] if manifest and manifest.corrections else None,
         overtime_s=max(0.0, last_unix_s - plan.start_unix_s - plan.duration_s),

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from skerry.formats.manifest import Manifest
 from skerry.formats.score import Metric, Scores, headline, tally_in
-from skerry.formats.withheld import WithheldScores
+from skerry.formats.scorecard import WithheldScores
 from skerry.verify.verdict import USE, Check, judged, unchecked
 from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld, notes_on_keeping
 

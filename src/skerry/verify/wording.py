@@ -6,7 +6,7 @@ from skerry.fleet.units import list_names
 from skerry.formats.align import AlignStatus
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.score import IN_POINTS, Metric
-from skerry.formats.withheld import WithheldScores
+from skerry.formats.scorecard import Line, Unjudged, WithheldScores
 
 Row = tuple[str, str]
 NO_GAIN = "no correction showed a gain over it on withheld rows"
@@ -24,7 +24,7 @@ def describe_withheld(scores: WithheldScores) -> str:
     beside = ", ".join(f"{metric.format(value)} for {name}" for name, value in others.items() if value is not None)
     rows = f"{scores.rows:,} withheld rows"
     if scores.sampled_rows:
-        rows = f"{scores.rows:,} rows, of which {scores.sampled_rows:,} were sampled from those that trained"
+        rows = f"{scores.rows:,} rows, of which {scores.sampled_rows:,} may also have trained"
     rows += ", with classes weighted as in the held-out ones" * scores.reweighted
     return f"{metric.words} {metric.format(scores.final) or 'unknown'} on {rows}; {beside}"
 
@@ -61,11 +61,45 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None) -> Iterator[
         yield "Cut short", f"aligning ended early: {cut_short}"
     if scores:
         yield "Withheld", describe_withheld(scores)
+    if scores and (line := scores.heldout):
+        yield "Held out", _describe_heldout(line)
+    if scores and scores.weakest_classes:
+        classes = (f"{each.name}: {each.final or 0:.1f}% ({each.rows:,} rows)" for each in scores.weakest_classes)
+        yield "Worst classes", f"by recall, {', '.join(classes)}"
     if scores and scores.worst:
         metric = Metric.named(scores.worst[0].metric)
         sites = (f"{each.site} {metric.format(each.score) or 'no score'} ({each.rows:,} rows)" for each in scores.worst)
         yield "Worst sites", f"by {metric.words}: {', '.join(sites)}"
+    yield from doubts(scores) if scores else ()
     if scores and scores.beats_constant is False:
         yield "Problem", "the final model is no better than a constant prediction"
     if scores and scores.trails_parent:
         yield "Problem", "the final model is clearly worse than the one that it started from"
+
+
+def doubts(scores: WithheldScores) -> Iterator[Row]:
+    """What the headline does not show."""
+    if unjudged := list(_describe_unjudged(scores.unjudged)):
+        yield "Not judged", "; ".join(unjudged)
+    if scores.is_gain_clear is False:
+        yield "Unsure", "the correction is no worse than the average on these rows, but they cannot show a gain"
+    if missed := [f"{each.name} ({each.rows:,} rows)" for each in scores.weakest_classes if each.final == 0]:
+        yield "Warning", f"the final model found no row of class {', '.join(missed)}"
+
+
+def _describe_heldout(line: Line) -> str:
+    metric, others = Metric.named(line.name), {"the average": line.average, "the parent": line.parent}
+    beside = ", ".join(f"{metric.format(value)} for {name}" for name, value in others.items() if value is not None)
+    return f"{metric.words} {metric.format(line.final) or 'unknown'} on {line.rows:,} rows of site_heldout(); {beside}"
+
+
+def _describe_unjudged(unjudged: Unjudged) -> Iterator[str]:
+    def some(names: tuple[str, ...], count: int) -> str:
+        return ", ".join(names) + f" and {count - len(names):,} more" * (count > len(names))
+
+    if unjudged.metric:
+        yield f"{unjudged.metric}, which no site could compute on the rows that judge"
+    if unjudged.classes:
+        yield f"class {some(unjudged.classes, unjudged.class_count)}, for too few rows"
+    if unjudged.sites:
+        yield f"{some(unjudged.sites, unjudged.site_count)}, for too few rows or no answer"

@@ -1,41 +1,45 @@
-"""A site's part in the seal's judgement: its withheld rows' sums for a candidate, the average and the parent."""
+"""A site's part in the seal's judgement: it tries a candidate, the average and the parent on the same rows.
 
+Those are its withheld rows and, apart from them, the rows of `site_heldout`. No sum of fewer than `least_rows` leaves
+the site. If it has withheld fewer, they give only a coarse vote, and rows that have trained stand in for its scores.
+"""
+
+import copy
 import math
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import reduce
+from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
-from operator import add
 from typing import Any, Protocol
 
 import torch
-from torch import Tensor, nn
+from msgspec.structs import replace
+from torch import nn
+from torch.utils.data import IterableDataset, Subset, TensorDataset
 
-from skerry.data.batches import IGNORED
+from skerry.data.batches import Data, Rows, Table, for_model, in_order, row_count, unguarded
 from skerry.data.nested import rows_in
-from skerry.formats.plan import Kind, TrainingPlan
-from skerry.formats.score import headline
+from skerry.formats.plan import TrainingPlan
 from skerry.formats.tally import Tally
-from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
+from skerry.formats.withheld import Withheld
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.shared import MOST_GROWTH
+from skerry.learning.align.sums import Summing, Trial, folded, vote_of
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
-from skerry.tasks.conversion import spreads_of
-from skerry.tasks.loading import SiteInfo
+from skerry.tasks.conversion import in_spreads, spreads_of
+from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.model import load_state
-from skerry.tasks.objective import split
-from skerry.tasks.scoring import MOST_POOLED, Prediction, evaluating, predictions, predicts_targets, tally_of
+from skerry.tasks.objective import Objective
+from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions, predicts_targets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
 
-WILD = 2500.0  # times the median squared error: a row that every model misses by more holds a bad reading
-MOST_WILD = 0.02  # of the rows, or one row
-MOST_CLASSES = 4 * MOST_POOLED  # any more share columns
-OF_ERRORS = ("accuracy", "r2", "rmse", "mae")  # the scores that rise and fall with the sum of the rows' errors
+MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
+HELDOUT_PARTS, OWN_PARTS = 8, 4  # at least, which show how sure a loss is; and a task's own metric
 
-Tried = tuple[float, list[float], list[Prediction]]  # a model's mean loss, that of each few rows, and its guesses
+Tried = tuple[float, list[float], list[Prediction]]  # what a loop makes of a model: the first three of `Trial`
 
 
 class Gradients(Protocol):
@@ -50,9 +54,19 @@ class Gradients(Protocol):
     @property
     def judging(self) -> Iterable[Any]: ...
     @property
-    def batches(self) -> Iterator[Any]: ...
-    @property
     def is_sampled(self) -> bool: ...
+
+
+@dataclass
+class _Rows:
+    """Some batches, and what each model has made of them."""
+
+    batches: list[Any]
+    data: Data | None = None  # the same rows, for the task's own metric
+    tried: dict[str, Trial] = field(default_factory=dict)
+
+    def __len__(self) -> int:
+        return sum(map(rows_in, self.batches))
 
 
 @dataclass(frozen=True)
@@ -66,37 +80,65 @@ class Judging:
     states: Mapping[str, State]
     adjusts: bool = False  # the passes took each site's mix of classes out of the loss, and so does this
     index: int | None = None  # in this run's plan. In a salvage, `site` has the stuck run's
+    parent_may_know_rows: bool = False  # it may have trained on the withheld ones, so only held-out rows score it
 
     def by_task(self, gradients: TaskGradients) -> Withheld:
-        """Where the site withheld no rows, a batch of the others stands in."""
-        model, tried, withheld = self.model, dict[str, Tried](), self._readable(lambda: gradients.judging)
-        if not (batches := withheld or self._readable(lambda: islice(gradients.batches, 1))):
-            return Withheld(self.rows, 1)
-        objective, guesses = gradients.objective, list[Prediction]()
-        for name in self._each_model(gradients, tried):
-            with suppress(Exception), evaluating(model):
-                if objective.kind and predicts_targets(objective, model, batches[0]):
-                    guesses = list(predictions(objective, model, batches))
-            with evaluating(model):
-                total, terms = gradients.judging_loss()
-                tried[name], guesses = (total / terms if terms else math.nan, gradients.judging_parts(), guesses), []
-        return self._sums(gradients, objective.kind, batches, tried, stands_in=not withheld)
+        task, objective = gradients._task, gradients.objective
+        withheld = _Rows(self._readable(lambda: gradients.judging), gradients._judging)
+        heldout, filled = self._heldout(task), _Rows([])
+        if not self.training.hides(round(len(withheld) / gradients.repeats)):
+            wanted = math.ceil(self.training.least_rows / BATCH_ROWS)
+            filled = _Rows(self._readable(lambda: [*withheld.batches, *islice(gradients.batches, wanted)]))
+        for name in self._each_model(gradients, withheld, heldout, filled):
+            if withheld and not self._may_know(name):
+                guesses, own = self._guesses(objective, withheld), self._own(task, withheld)
+                with evaluating(self.model):
+                    total, terms = gradients.judging_loss()
+                    withheld.tried[name] = Trial(
+                        total / terms if terms else math.nan, gradients.judging_parts(), guesses, own
+                    )
+            self._try(name, task, objective, heldout)
+            if not self._may_know(name):
+                self._try(name, task, objective, filled)
+        return self._sums(gradients, objective, withheld, heldout, filled)
 
     def by_loop(
-        self, gradients: Gradients, kind: Kind | None, try_model: Callable[[], Generator[Any, None, Tried]]
+        self,
+        gradients: Gradients,
+        task: Task | None,
+        objective: Objective,
+        try_model: Callable[[], Generator[Any, None, Tried]],
     ) -> Generator[Any, None, Withheld]:
-        batches, tried = self._readable(lambda: gradients.judging), dict[str, Tried]()
-        for name in self._each_model(gradients, tried) if batches else ():
-            tried[name] = yield from try_model()
-        return self._sums(gradients, kind, batches, tried)
+        """Held-out rows do not pass through the loop, so they judge only if it takes the outputs as the task would."""
+        withheld, heldout = _Rows(self._readable(lambda: gradients.judging)), self._heldout(task)
+        for name in self._each_model(gradients, withheld, heldout) if withheld else ():
+            if not self._may_know(name):
+                withheld.tried[name] = Trial(*(yield from try_model()))
+            if task and withheld.tried["average"].guesses:
+                self._try(name, task, objective, heldout)
+        return self._sums(gradients, objective, withheld, heldout, _Rows([]))
+
+    def _may_know(self, name: str) -> bool:
+        return name == "parent" and self.parent_may_know_rows
 
     def _readable(self, batches: Callable[[], Iterable[Any]]) -> list[Any]:
         with suppress(Exception):
             return list(batches()) if self.training.hides(self.rows) else []
         return []
 
-    def _each_model(self, gradients: Gradients, tried: dict[str, Tried]) -> Iterator[str]:
-        """All meet the same noise. What was `tried` is dropped if the site's own code blows up the weights."""
+    def _heldout(self, task: Task | None) -> _Rows:
+        """The fleet's `heldout()` changes no decision."""
+        with suppress(Exception), random_state_kept():
+            if task and task.has_site_heldout and (data := task.site_heldout(self.site)) is not None:
+                if (count := row_count(data)) > MOST_HELDOUT and not isinstance(data, IterableDataset):
+                    data = Subset(data, [place * count // MOST_HELDOUT for place in range(MOST_HELDOUT)])
+                size = min(BATCH_ROWS, max(2, math.ceil(count / HELDOUT_PARTS)))
+                rows = _Rows(self._readable(lambda: islice(in_order(data, size), MOST_HELDOUT // size)), data)
+                return rows if self.training.hides(len(rows)) else _Rows([])
+        return _Rows([])
+
+    def _each_model(self, gradients: Gradients, *sets: _Rows) -> Iterator[str]:
+        """All meet the same noise. What was tried is dropped if the site's own code blows up the weights."""
         gradients.shift.adjust(self.adjusts)
         for name, state in self.states.items():
             load_state(self.model, state)
@@ -106,150 +148,82 @@ class Judging:
                 seed_random_state((self.site.seed, self.site.index))
                 yield name
             if math.isfinite(size) and not norm() <= MOST_GROWTH * size:
-                return tried.clear()
+                for each in sets:
+                    each.tried.clear()
+                return
+
+    def _try(self, name: str, task: Task, objective: Objective, rows: _Rows) -> None:
+        if not rows:
+            return
+        model, losses = self.model, list[float]()
+        with suppress(Exception), evaluating(model), in_spreads(model):
+            losses = [objective.loss(model, for_model(batch, model)).item() for batch in rows.batches]
+        loss = sum(each * rows_in(batch) for each, batch in zip(losses, rows.batches, strict=False)) / len(rows)
+        rows.tried[name] = Trial(
+            loss if losses else math.nan, losses, self._guesses(objective, rows), self._own(task, rows)
+        )
+
+    def _guesses(self, objective: Objective, rows: _Rows) -> list[Prediction]:
+        with suppress(Exception), evaluating(self.model):
+            if objective.kind and predicts_targets(objective, self.model, rows.batches[0]):
+                return list(predictions(objective, self.model, rows.batches))
+        return []
+
+    def _own(self, task: Task, rows: _Rows) -> list[float]:
+        """The headline, if the task computes it: on all of the rows, and then on each part."""
+        if not ((metrics := task.metrics) and (chosen := self.training.metric) and (data := rows.data) is not None):
+            return []
+        model = copy.deepcopy(self.model).cpu() if next(self.model.parameters()).is_cuda else self.model
+
+        def value(places: range | None) -> float:
+            with suppress(Exception), evaluating(model):
+                return float(metrics(model, _as_given(data, places))[chosen.name])
+            return math.nan
+
+        count, whole = row_count(data), value(None)
+        parts = (range(part * count // OWN_PARTS, (part + 1) * count // OWN_PARTS) for part in range(OWN_PARTS))
+        return [whole, *(value(part) if math.isfinite(whole) else math.nan for part in parts)]
 
     def _sums(
-        self,
-        gradients: Gradients,
-        kind: Kind | None,
-        batches: list[Any],
-        tried: dict[str, Tried],
-        *,
-        stands_in: bool = False,
+        self, gradients: Gradients, objective: Objective, withheld: _Rows, heldout: _Rows, filled: _Rows
     ) -> Withheld:
-        if not tried:
-            return Withheld(self.rows, 1)
-        rows, wanted, tried = self.rows, gradients.shift.adjust(self.adjusts), {"final": tried["average"]} | tried
-        losses = {name: each[0] for name, each in tried.items()}
-        guesses = {name: each[2] for name, each in tried.items()}
-        count, has_loss = round(sum(map(rows_in, batches)) / gradients.repeats), math.isfinite(losses["average"])
-        tallies, errors, shown = dict[str, Tally](), dict[str, Tensor](), dict[str, Tensor]()
-        if kind and all(guesses.values()):
-            tallies, errors, shown = _tallies(kind, guesses, self.training.least_rows, gradients)
-        if not (errors or has_loss):
-            return Withheld(rows, 1)
-        are_paired = tried["average"][1] and len({len(each[1]) for each in tried.values()}) == 1
-        parts = {name: _column(each[1] if are_paired else [each[0]]) for name, each in tried.items()}
-        errors, scored, repeats = errors or parts, {}, gradients.repeats if errors else 1.0
-        for name, loss in losses.items():
-            tally = tallies[name].times(rows / len(shown[name])) if tallies else None
-            scored[name] = Scored(rows * loss if has_loss else 0.0, tally, _excess(errors, name, rows, repeats))
-        # Errors on a site's own mix of classes favour a model that guesses it.
-        metric = headline(tallies["final"].scores() if tallies else None, self.training.metric)
-        errors_count = wanted is None and metric and metric.name in OF_ERRORS
-        if metric and metric.name == "r2" and spreads_of(self.model).are_uneven:  # it counts each target equally
-            errors_count = False
-        return Withheld(
-            weight=rows,
-            sites=1,
-            rows=count,
-            sampled_rows=count * (stands_in or gradients.is_sampled),
-            stands_in=stands_in,
-            loss_weight=rows * has_loss,
-            squared_weights=rows**2 / count,
-            worst=(
-                SiteError(
-                    self.site.index if self.index is None else self.index,
-                    count,
-                    *(float((shown or errors)[name].mean().nan_to_num(math.inf)) for name in ("final", "average")),
-                ),
-            ),
-            wanted=None if wanted is None else _folded(Tally("classes", [(rows * wanted / wanted.sum()).tolist()] * 2)),
-            final=scored["final"],
-            average=scored["average"],
-            parent=scored.get("parent"),
-            lead=_excess(errors, "average", rows, repeats) if errors_count else _excess(parts, "average", rows),
-        )
+        chosen, wanted, none = self.training.metric, gradients.shift.adjust(self.adjusts), Withheld(self.rows, 1)
+        is_uneven = spreads_of(self.model).are_uneven and (
+            not chosen or chosen.name == "r2"
+        )  # each target counts equally
+        site = self.site.index if self.index is None else self.index
+        summing = partial(Summing, site, self.rows, kind=objective.kind, chosen=chosen, goes_by_loss=is_uneven)
+        sums = none
+        if withheld.tried:
+            weights = getattr(gradients, "judging_weights", None)
+            sums = summing(
+                max(1, round(len(withheld) / gradients.repeats)),
+                shares=torch.cat(weights) if weights else None,
+                repeats=gradients.repeats,
+                goes_by_loss=is_uneven
+                or wanted is not None,  # errors on a site's own mix favour a model that guesses it
+            ).sums(withheld.tried)
+            sums = replace(sums, sampled_rows=sums.rows * gradients.is_sampled)
+        if not self.training.hides(sums.rows):
+            count, vote = min(self.rows, len(filled)), vote_of(sums)
+            sums = summing(count).sums(filled.tried) if filled.tried and self.training.hides(count) else none
+            trained = sums.rows - (0 if gradients.is_sampled else vote.rows)
+            sums = replace(sums, vote=vote, stands_in=bool(sums.rows), sampled_rows=max(0, trained), by_site=())
+        if wanted is not None:
+            sums = replace(sums, wanted=folded(Tally("classes", [(self.rows * wanted / wanted.sum()).tolist()] * 2)))
+        held = summing(len(heldout)).sums(heldout.tried) if heldout.tried else none
+        return replace(sums, heldout=held if held.final else None)
 
 
-def _column(values: list[float]) -> Tensor:
-    return torch.tensor(values, dtype=torch.float64)
-
-
-def _excess(errors: Mapping[str, Tensor], name: str, rows: int, repeats: float = 1.0) -> Paired:
-    """Over the final model's, where these errors stand for so many rows. A row that repeats is no more evidence."""
-    excess = rows / len(errors[name]) * (errors[name] - errors["final"]).nan_to_num(0, 1e100, -1e100)
-    return Paired(float(excess.sum()), repeats * float(excess @ excess))
-
-
-def _tallies(
-    kind: Kind, guesses: Mapping[str, list[Prediction]], least_rows: int, gradients: Gradients
-) -> tuple[dict[str, Tally], dict[str, Tensor], dict[str, Tensor]]:
-    """Each model's sums, its error on each row that the seal compares, and that on each row in the sums.
-
-    A row that every model misses by far would drown a comparison. It is scored all the same if real targets lie so far
-    apart, as when a turbine stands still in a good wind.
-    """
-    errors = {name: torch.cat([_errors(kind, *each[:2]) for each in batches]) for name, batches in guesses.items()}
-    least = torch.stack(list(errors.values())).nan_to_num(math.inf, math.inf).amin(0)
-    kept = _is_tame(least) if kind == "quantities" else least.isfinite()
-    if not kept.any():
-        return {}, {}, {}
-    tallies, shown = {}, kept
-    if kind == "quantities" and isinstance(gradients, TaskGradients):  # a loop's loss may mask such rows unseen
-        shown = kept | (least.isfinite() & _misses_within_span(guesses["average"], kept))
-    for name, batches in guesses.items():
-        masks = torch.split(shown, [len(each.targets) for each in batches])
-        columns = [slice(None, None, 1 if each.classes else _stride(each.targets)) for each in batches]
-        parts = (
-            tally_of(kind, each.guesses[mask, some], each.targets[mask, some], each.classes)
-            for each, mask, some in zip(batches, masks, columns, strict=True)
-        )
-        tallies[name] = _folded(reduce(add, parts))
-    distinct = {total for each in guesses["final"] for total in each.targets.nansum(1).tolist()}
-    if kind == "quantities" and len(distinct) < least_rows:
-        tallies = _blurred(tallies, gradients, least_rows)
-    compared, scored = ({name: each[rows] for name, each in errors.items()} for rows in (kept, shown))
-    return tallies, compared, scored
-
-
-def _misses_within_span(batches: list[Prediction], rows: Tensor) -> Tensor:
-    """Whether each row is missed by no more than the targets of these `rows` span, in every column."""
-    if len({each.targets.shape[1] for each in batches}) > 1:
-        return rows
-    guesses, targets = (torch.cat(part) for part in zip(*(each[:2] for each in batches), strict=True))
-    span = targets[rows].nan_to_num(-math.inf).amax(0) - targets[rows].nan_to_num(math.inf).amin(0)
-    return ~((guesses - targets).abs() > span).any(1)
-
-
-def _errors(kind: Kind, guesses: Tensor, targets: Tensor) -> Tensor:
-    known = targets != IGNORED if kind == "classes" else targets.isfinite()
-    errors = (guesses - targets).square() if kind == "quantities" else (guesses != targets).double()
-    return torch.where(known, errors, 0).sum(1) / known.sum(1)
-
-
-def _is_tame(squares: Tensor) -> Tensor:
-    most_wild = min(len(squares) - 1, math.ceil(MOST_WILD * len(squares)))
-    bound = torch.maximum(WILD * squares.nanmedian(), squares.nan_to_num(0, 0).topk(most_wild + 1).values[-1])
-    return squares.isfinite() & (squares <= bound)
-
-
-def _blurred(tallies: dict[str, Tally], gradients: Gradients, least_rows: int) -> dict[str, Tally]:
-    """The sums of a few targets would give them away, so those of some training rows stand in."""
-    with suppress(Exception):
-        labels = (split(batch)[1] for batch in islice(gradients.batches, least_rows))  # type: ignore[index]
-        targets = torch.cat([each.reshape(len(each), -1).double().cpu() for each in labels])
-        targets = targets[:, :: _stride(targets)]
-        targets = targets[_is_tame((targets - targets.nanmedian(0).values).square().nanmean(1))]
-        means = [targets.nanmean(0).nan_to_num(), targets.square().nanmean(0).nan_to_num()]
-        return {
-            name: Tally(
-                each.kind,
-                [
-                    *each.sums[:3],
-                    *((mean * _column(each.sums[0])).tolist() for mean in means),
-                ],
-            )
-            for name, each in tallies.items()
-        }
-    return {}
-
-
-def _stride(targets: Tensor) -> int:
-    """Of a wide output, only some columns are sent."""
-    return math.ceil(targets.shape[1] / MOST_POOLED)
-
-
-def _folded(tally: Tally) -> Tally:
-    columns = range(min(len(tally.sums[0]), MOST_CLASSES))
-    return Tally(tally.kind, [[sum(row[column::MOST_CLASSES]) for column in columns] for row in tally.sums])
+def _as_given(data: Data, places: Sequence[int] | None) -> Data:
+    """These rows, or all. A task's metrics may reach into its tensors, so those stay tensors."""
+    while type(data) is Subset:
+        places = data.indices if places is None else [data.indices[place] for place in places]
+        data = data.dataset
+    if places is None:
+        return unguarded(data)
+    if isinstance(data, Table) and len(batch := data.take(torch.tensor(list(places)))) == 2:
+        return Rows(*batch)
+    if type(whole := unguarded(data)) is TensorDataset:
+        return TensorDataset(*whole[torch.tensor(list(places))])
+    return Subset(whole, list(places))

@@ -10,8 +10,9 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from skerry.data.batches import Data, row_count
+from skerry.data.batches import Data, label_counts, row_count
 from skerry.formats.align import Course, SumSize, Turn
+from skerry.formats.class_shares import encode_shares
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.aligner import Aligner
@@ -21,6 +22,7 @@ from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate.pooled import CellGradients
 from skerry.learning.simulate.trial import Setup
 from skerry.merge.align.course import after, next_turn
+from skerry.merge.seal.verdict import Standing, Verdict, verdict
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
@@ -49,11 +51,11 @@ def align(
             print(turn, handed.report, scores(fleet.corrected(handed.correction)), file=sys.stderr, flush=True)
     candidates = [handed.correction if handed else [], best, []]
     judged = [fleet.judged(each, adjusts=course.adjusts) for each in candidates[: 1 + bool(best)]]
-    sealed = next((number for number, found in enumerate(judged) if found.improves), 2)
+    sealed = next((number for number, found in enumerate(judged) if fleet.verdict(found).ships), 2)
     figures = {"turns": course.turns, "passes": course.passes, "width": widest, "candidate": sealed}
     figures |= {"is_falling": course.is_falling, "adjusts": course.adjusts}
-    found = judged[0].scores(None, [""] * setup.trial.sites)
-    losses = {"loss_before": found.average_loss or 0.0, "loss_after": found.final_loss or 0.0} if found else {}
+    models = {"loss_before": judged[0].average, "loss_after": judged[0].final}
+    losses = {name: judged[0].scores(model).get("loss", 0.0) for name, model in models.items() if model}
     assert setup.align is not None
     spent_models = (
         (max(course.spent.values(), default=0) + fleet.plan.handover_passes * (course.turns > 1))
@@ -133,6 +135,15 @@ class _Fleet:
             for site, data in self._rows.items()
             if site.index not in self._deaths
         )
+
+    def verdict(self, sums: Withheld) -> Verdict:
+        """A site that dies is taken to have missed the last passes."""
+        return verdict(sums, None, [self._standing(site.index, data) for site, data in self._rows.items()])
+
+    def _standing(self, site: int, data: Data) -> Standing:
+        counts, is_alive = label_counts(data) if self._deaths else None, site not in self._deaths
+        classes = b"" if counts is None else encode_shares((counts / counts.sum()).double().numpy())
+        return Standing(row_count(data), is_alive, is_alive, classes)
 
     def _alive(self, cells: Sequence[int], progress: float) -> list[Member]:
         dead = {site for site, death in self._deaths.items() if death < progress}

@@ -38,6 +38,7 @@ class Assessor:
         self._weights: list[int] = []
         self._traces: Traces | None = None
         self.outcome: Outcome | None = None
+        self._waited_s = 0.0
         self.has_ended = False  # aligning has: here, or at a quorum
         self.changed = Signal()
 
@@ -86,27 +87,27 @@ class Assessor:
     async def answer(self, request: Survey | Assess) -> Assessment:
         """Held until this site has nothing more to add."""
         if isinstance(request, Survey):
+            self._waited_s = max(self._waited_s, request.waited_s)
             await until(lambda: self.has_ended, self.changed, timeout_s=request.hold_s)
-            return Assessment(int(self.has_ended), int(not self.has_ended), outcome=self.outcome)
+            return Assessment(int(self.has_ended), int(not self.has_ended), self.outcome, waited_s=self._waited_s)
         candidate = request.candidate
         self.take_up(candidate)
         deadline = now() + request.hold_s
         while not self._is_through(candidate) and now() < deadline:  # no signal says that a trainer has become lost
             await change(self.changed, deadline=min(deadline, now() + LOOK_EVERY_S))
         withheld, is_through, weight = self._scores.get(candidate), self._is_through(candidate), self.weight or 0
-        has_sums = bool(withheld and withheld.final)  # or it had no rows to judge by
-        has_scored = bool(withheld and has_sums and not withheld.stands_in)
+        has_scored, me = bool(withheld and withheld.has_judged), (self._context.me,)
+        stands_in = bool(withheld and withheld.final and not has_scored)
         has_no_room = self._disk_failure() and not self.holds(candidate)  # so it is awaited like a site that is down
         return Assessment(
             ready=int(self.holds(candidate)),
             pending=int(not (is_through or has_no_room)),
             chunks=len(self._store.held[chunks_series(candidate.digest)]) if candidate else 0,
-            weight=weight * has_scored,
+            scorers=me * has_scored,
             withheld=withheld,
-            declined=weight * (is_through and not has_sums),
-            stand_ins=weight * (has_sums and not has_scored),
-            outside=(self._context.me,)
-            * bool(weight and has_scored and candidate and self._context.me not in candidate.finishers),
+            declined=weight * (is_through and not (has_scored or stands_in)),
+            stand_ins=me * stands_in,
+            working=int(not is_through and self._trainer.locked() and self._learner.is_trainer_working),
             traces=None if self._traces == Traces() else self._traces,
         )
 
@@ -118,7 +119,7 @@ class Assessor:
     async def _find_traces(self) -> Traces:
         """What other sites have put into the average: through gossip, or through the model that the run began with."""
         plan, weights, parent = self._context.plan, self._weights, await self._learner.inherited()
-        stayed = {site: each for site, each in parent.weights.items() if site < len(weights) and weights[site]}
+        stayed = {site: each for site, each in parent.items() if site < len(weights) and weights[site]}
         growth = sum(weights[site] for site in stayed) / sum(stayed.values()) if stayed else 1
         gossiped = Gossiped()
         if not plan.gossip.rounds:  # it may be a salvage, which leaves sites out and whose cutoff says nothing
@@ -126,16 +127,12 @@ class Assessor:
         elif 0 in weights:
             gossiped = await self._learner.gossiped(max(self._clock.cutoff_s, 1) / plan.cutoff_s)
         sites = {
-            site: Trace(
-                round(growth * parent.weights.get(site, 0)), gossiped.met.get(site), gossiped.names.get(site, "")
-            )
-            for site in sorted({*gossiped.met, *gossiped.names, *parent.weights})
+            site: Trace(round(growth * parent.get(site, 0)), gossiped.met.get(site), gossiped.names.get(site, ""))
+            for site in sorted({*gossiped.met, *gossiped.names, *parent})
             if site >= len(weights) or not weights[site]
         }
         ages = {float(f"{gossiped.age:.2g}"): self.weight} if gossiped.age and self.weight else {}  # few, once pooled
-        is_same_fleet = parent.retired < sum(parent.weights.values())
-        retired = round(growth * parent.retired) * is_same_fleet
-        return Traces(sites, ages, retired, parent.untaught if sites or retired else ())
+        return Traces(sites, ages)
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)

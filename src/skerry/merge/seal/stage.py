@@ -17,7 +17,6 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.formats import messages as m
 from skerry.formats.align import Outcome
-from skerry.formats.class_shares import SiteClasses
 from skerry.formats.manifest import SEAL_SLOT, Decision, Record, Seal
 from skerry.formats.plan import Plan
 from skerry.formats.series import SEAL
@@ -27,11 +26,12 @@ from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.seal.assessor import Assessor
 from skerry.merge.seal.canvass import NoQuorum, Relayer
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S, Proposer
+from skerry.merge.seal.value import scorecard_bytes
 from skerry.waiting import change, now, race, until
 
 GAP_SHARE = 0.125  # of the time since aligning or the last outage ended
 AWAITS_SEALED, AWAITS_CANDIDATE = "the sealed correction", "the correction that is to be judged"
-SEAL_BYTES = 1000  # about what the decision takes
+SEAL_BYTES = 1000  # about what the decision takes, beside its scorecard
 
 
 def proposers(plan: Plan) -> list[int]:
@@ -49,7 +49,7 @@ class Sealing:
         self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
         self._assessor, self._relayer = assessor, Relayer(context)
         self._proposer: Proposer | None = None
-        self._classes: SiteClasses = {}
+        self._classes: dict[int, bytes] = {}
         self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
         self.began_at: float | None = None
 
@@ -67,7 +67,7 @@ class Sealing:
         context = self._context
         records = {each.site: each for each in decisions if isinstance(each, Record)}
         weights = [records[site].weight if site in records else 0 for site in range(len(context.plan.sites))]
-        self._classes = {site: (each.weight, each.classes) for site, each in records.items()}
+        self._classes = {site: each.classes for site, each in records.items()}
         self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
         await race(self._take_part(None if is_over else align, weights), self._learn())
@@ -135,7 +135,7 @@ class Sealing:
             self._store,
             SEAL,
             purpose=Purpose.SEAL,
-            piece_bytes=SEAL_BYTES,
+            piece_bytes=SEAL_BYTES + scorecard_bytes(context),
             route=lambda *_: context.peers.sealed,
         )
 

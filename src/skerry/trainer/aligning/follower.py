@@ -28,10 +28,19 @@ from skerry.trainer.trainee import Trainee
 
 
 class Follower:
-    """`exchange` sends an offer to the daemon, and waits for its order. It gives None once there is a final model."""
+    """`exchange` sends an offer to the daemon, and waits for its order. It gives None once there is a final model.
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, exchange: Callable[[Offer], Order | None]) -> None:
-        self._bundle, self._trainee, self._exchange = bundle, trainee, exchange
+    `report` tells the daemon that the trainer is at work, or a slow one would be taken to hang while it scores.
+    """
+
+    def __init__(
+        self,
+        bundle: Bundle,
+        trainee: Trainee,
+        exchange: Callable[[Offer], Order | None],
+        report: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._bundle, self._trainee, self._exchange, self._report = bundle, trainee, exchange, report
         self._schedule = bundle.plan.align
         self._aligner: Aligner | None = None
         self._constraints = TaskConstraints(trainee)
@@ -71,7 +80,8 @@ class Follower:
             model = average = self._average()
             model = average if order.correction is None else correction.apply(average, order.correction, plan.layout)
             judging = judge(self._bundle, trainee.model, trainee.rows, gradients, average, model, adjusts=order.adjusts)
-            return Offer(scores=(yield from judging))
+            with trainee.model.register_forward_hook(lambda *_: self._report()):
+                return Offer(scores=(yield from judging))
         aligner = self._aligner = self._aligner or self._start(schedule)
         match order:
             case Begin():

@@ -35,12 +35,13 @@ def judge(
     if not gradients:
         return Withheld(rows, 1)
     states = {"average": average} | ({} if candidate is average else {"final": candidate})
-    states |= {"parent": initial_weights(bundle)} if scores_parent(bundle) else {}
-    judging = Judging(site_info(bundle), rows, bundle.plan.training, model, states, adjusts, bundle.index)
+    states |= {"parent": initial_weights(bundle)} if bundle.plan.parent else {}
+    site, training = site_info(bundle), bundle.plan.training
+    judging = Judging(site, rows, training, model, states, adjusts, bundle.index, not scores_parent(bundle))
     if isinstance(gradients, TaskGradients):
         return judging.by_task(gradients)
-    objective = Objective(None)
+    task, objective = None, Objective(None)
     with suppress(Exception):
         task = site_task(bundle)
-        objective = task.objective(model, task.site_data(site_info(bundle)))
-    return (yield from judging.by_loop(gradients, objective.kind, partial(loop_guesses, model, gradients, objective)))
+        objective = task.objective(model, task.site_data(site))
+    return (yield from judging.by_loop(gradients, task, objective, partial(loop_guesses, model, gradients, objective)))

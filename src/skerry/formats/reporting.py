@@ -1,0 +1,158 @@
+"""Turns the sites' pooled sums into what a user reads."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from skerry.formats.plan import TrainingPlan
+from skerry.formats.score import IN_POINTS, Metric
+from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
+from skerry.formats.tally import CLEARLY, Floats
+from skerry.formats.withheld import Scored, SiteError, Withheld
+
+PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of its score
+LEAST_CLASS_ROWS = 16  # with fewer, a recall is unsure by 25 points either way
+
+
+def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> WithheldScores | None:
+    """`names` are those of the plan's sites. None if no site had rows enough for a score."""
+    card, chosen, heldout = scorecard(sums, training, names), training.metric, sums.heldout
+    shown = sums if sums.final else heldout
+    if not (card and shown and shown.final):
+        return None
+    metric, tally, family = shown.headline(chosen), shown.reweighted(shown.final), shown.beside_parent
+    beats = shown.final.tally.beats_constant(shown.rows, shown.effective_rows) if shown.final.tally else None
+    trails = [_trails_parent(each.beside_parent, chosen) for each in (sums, heldout) if each]
+    is_own = bool(chosen and (shown.own_weight or metric != chosen))  # the outputs may then mean something else
+    if (is_own and not beats) or (beats and shown.stands_in):
+        beats = None
+    final, average = (shown.scores(each, chosen) for each in (shown.final, shown.average))
+    return WithheldScores(
+        metric=metric.name,
+        final=metric.of(final),
+        average=metric.of(average),
+        constant=metric.of(tally.constant().scores()) if tally and not shown.own_weight else None,
+        parent=metric.of(family.scores(family.parent, chosen)) if family else None,
+        final_loss=Metric.named("loss").of(final),
+        average_loss=Metric.named("loss").of(average),
+        rows=shown.rows,
+        sampled_rows=shown.sampled_rows,
+        sites=sums.sites,
+        reweighted=shown.wanted is not None,
+        beats_constant=beats,
+        trails_parent=max((each for each in trails if each is not None), default=None),
+        worst=tuple(SiteScore(each.name, each.rows, card.site_metric.name, each.final) for each in card.sites[:FEW]),
+        weakest_classes=card.classes[:FEW],
+        unjudged=card.unjudged.first(FEW),
+        heldout=_heldout_line(heldout, chosen) if heldout else None,
+    )
+
+
+def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> Scorecard | None:
+    """A class is scored on withheld and held-out rows together. A site is scored on the latter, if it has them."""
+    chosen, heldout = training.metric, sums.heldout
+    if not (sums.final or heldout or sums.vote.rows):
+        return None
+    both = replace(sums, heldout=None) + (heldout or Withheld())
+    metric, errors = _site_metric(both, chosen), {each.site: each for each in both.by_site}
+    lines = [_site_line(names[site], each, metric) for site, each in errors.items() if training.hides(each.rows)]
+    sites = sorted(filter(None, lines), key=lambda each: -math.inf if each.final is None else metric.merit(each.final))
+    classes = list(_class_lines(both))
+    scored = {each.name for each in sites}
+    few = tuple(each.name for each in classes if each.rows < LEAST_CLASS_ROWS or both.stands_in)
+    silent = tuple(name for name in names if name not in scored)
+    unknown = chosen.name if chosen and both.headline(chosen) != chosen else None
+    return Scorecard(
+        site_metric=metric,
+        classes=tuple(sorted((each for each in classes if each.rows), key=lambda each: each.final or 0)),
+        sites=tuple(sites),
+        unjudged=Unjudged(few, silent, len(few), len(silent), unknown),
+        sites_beside_parent=sum(each.parent is not None for each in sites),
+        sites_behind_parent=sum(is_behind_parent(metric, each.final, each.parent, each.parent_lead) for each in sites),
+    )
+
+
+def is_behind_parent(metric: Metric, final: float | None, parent: float | None, parent_lead: float | None) -> bool:
+    """By more than luck, and by enough to matter."""
+    if final is None or parent is None:
+        return parent is not None
+    is_in_points = metric.name in (*IN_POINTS, "f1", "recall")
+    allowed = PARENT_POINTS if is_in_points else PARENT_SHARE * abs(parent)
+    return metric.merit(parent) - metric.merit(final) > allowed and (parent_lead or 0) > CLEARLY
+
+
+def _trails_parent(sums: Withheld | None, chosen: Metric | None) -> bool | None:
+    if not sums or (parent := (metric := sums.headline(chosen)).of(sums.scores(sums.parent, chosen))) is None:
+        return None
+    lead = -sums.lead_over(sums.parent, metric, is_own=bool(sums.own_weight))
+    trails = is_behind_parent(metric, metric.of(sums.scores(sums.final, chosen)), parent, lead.standard_errors)
+    return None if trails and chosen and metric != chosen else trails
+
+
+def _heldout_line(sums: Withheld, chosen: Metric | None) -> Line:
+    metric, family = sums.headline(chosen), sums.beside_parent
+    final, average = (metric.of(sums.scores(each, chosen)) for each in (sums.final, sums.average))
+    parent = metric.of(family.scores(family.parent, chosen)) if family else None
+    return Line(metric.name, sums.rows, final, average, parent)
+
+
+def _site_metric(sums: Withheld, chosen: Metric | None) -> Metric:
+    """An R² of one site's rows would say more of the site than of the model."""
+    if any(each.headline for each in sums.by_site):
+        return sums.headline(chosen)
+    tally = sums.final.tally if sums.final else None
+    return Metric.named("loss" if tally is None else "rmse" if tally.kind == "quantities" else "accuracy")
+
+
+def _site_line(name: str, site: SiteError, metric: Metric) -> Line | None:
+    """None if the site could not compute the metric, as a PR-AUC without a fault among its rows."""
+    errors = site.error, site.average_error, site.parent_error
+    if site.headline:
+        scores = list(site.headline)
+    elif metric.name in ("loss", "rmse", "accuracy"):
+        scores = [None if each is None else _as_score(each, metric) for each in errors]
+    else:
+        return None
+    lead = round(site.parent_leads[0], 1) if site.parent_leads else None
+    constant = math.sqrt(site.constant_error) if site.constant_error is not None and metric.name == "rmse" else None
+    final, average, parent = map(_short, scores)
+    return Line(name, site.rows, final, average, parent, lead, _short(constant))
+
+
+def _as_score(error: float, metric: Metric) -> float:
+    return error if metric.name == "loss" else math.sqrt(error) if metric.name == "rmse" else 100 * (1 - error)
+
+
+def _class_lines(sums: Withheld) -> Iterator[Line]:
+    if not (sums.class_rows and sums.final and sums.average):
+        return
+    rows, family = sums.class_rows.sums[0], sums.beside_parent
+    final, average = _recalls(sums.final, len(rows)), _recalls(sums.average, len(rows))
+    parent = leads = np.full(len(rows), np.nan)
+    if family and family.final and family.parent and family.parent.changes:
+        parent, changes = _recalls(family.parent, len(rows)), _padded(family.parent.changes.sums[0], len(rows))
+        more = _rights(family.parent, len(rows)) - _rights(family.final, len(rows))
+        leads = np.where(np.isnan(parent), np.nan, more / np.sqrt(np.where(changes > 0, changes, 1)))
+    for number, count in enumerate(rows):
+        ours, before, theirs, lead = (_short(each[number]) for each in (final, average, parent, leads.round(1)))
+        yield Line(str(number), round(count), ours, before, theirs, lead)
+
+
+def _rights(model: Scored, width: int) -> Floats:
+    return _padded(model.tally.sums[0] if model.tally else [], width)
+
+
+def _recalls(model: Scored, width: int) -> Floats:
+    rows = _padded(model.tally.sums[1] if model.tally else [], width)
+    return 100 * _rights(model, width) / np.where(rows > 0, rows, np.nan)
+
+
+def _padded(values: list[float], width: int) -> Floats:
+    return np.array([*values, *[0.0] * width][:width])
+
+
+def _short(value: float | None) -> float | None:
+    """Four digits keep the seal small."""
+    return float(f"{value:.4g}") if value is not None and math.isfinite(value) else None

@@ -1,0 +1,110 @@
+"""What a run says of its final model: the pooled scores, those of each class and each site, and what nobody judged.
+
+These are stored in manifests, whose checksums must hold. So a field may be added only with a default.
+"""
+
+import zlib
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from skerry.formats.score import Metric
+
+FEW = 5  # lines or names that are always kept
+
+
+class Line(Struct, frozen=True):
+    """Three models on the same rows."""
+
+    name: str
+    rows: int
+    final: float | None
+    average: float | None
+    parent: float | None = None
+    parent_lead: float | None = None  # over the final model, in standard errors
+    constant: float | None = None  # the error of the site's own mean, where targets are quantities
+
+
+class Unjudged(Struct, frozen=True):
+    """What had too few rows for a score, or gave none. A list may be shorter than its count."""
+
+    classes: tuple[str, ...] = ()
+    sites: tuple[str, ...] = ()
+    class_count: int = 0
+    site_count: int = 0
+    metric: str | None = None  # the plan's headline, if no site could compute it
+
+    def first(self, most: int) -> "Unjudged":
+        return replace(self, classes=self.classes[:most], sites=self.sites[:most])
+
+
+class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Classes are scored by their recall. Both lists begin with the worst."""
+
+    site_metric: Metric
+    classes: tuple[Line, ...]
+    sites: tuple[Line, ...]
+    unjudged: Unjudged
+    sites_beside_parent: int  # that have scored the parent too, whether or not they are listed
+    sites_behind_parent: int  # of those, where the final model is clearly worse
+    left_out: int = 0  # lines that the seal had no bytes for
+
+    def first(self, most: int) -> "Scorecard":
+        """So many of the worst, and as many of those that the parent leads most clearly."""
+
+        def kept(lines: tuple[Line, ...]) -> tuple[Line, ...]:
+            behind = sorted(
+                (each for each in lines if (each.parent_lead or 0) > 0), key=lambda x: -(x.parent_lead or 0)
+            )
+            chosen = {*lines[:most], *behind[:most]}
+            return tuple(each for each in lines if each in chosen)
+
+        classes, sites = kept(self.classes), kept(self.sites)
+        left_out = self.left_out + len(self.classes) + len(self.sites) - len(classes) - len(sites)
+        return replace(self, classes=classes, sites=sites, unjudged=self.unjudged.first(most), left_out=left_out)
+
+    def packed(self, most_bytes: int) -> bytes:
+        """For the seal, which every vote carries."""
+        most = max(len(self.classes) + self.unjudged.class_count, len(self.sites) + self.unjudged.site_count)
+        while len(packed := zlib.compress(msgspec.json.encode(self.first(most)))) > most_bytes and most > FEW:
+            most = max(FEW, 3 * most // 4)
+        return packed
+
+    @staticmethod
+    def unpacked(packed: bytes) -> "Scorecard | None":
+        return msgspec.json.decode(zlib.decompress(packed), type=Scorecard) if packed else None
+
+
+class SiteScore(Struct, frozen=True):
+    site: str
+    rows: int
+    metric: str
+    score: float | None
+
+
+class WithheldScores(Struct, frozen=True, kw_only=True):
+    """The short form, which `status` carries too. `metric` is the headline, or the usual score if no site had that."""
+
+    metric: str
+    final: float | None
+    average: float | None
+    constant: float | None  # the best prediction that is the same for every row of the fleet
+    parent: float | None = None
+    final_loss: float | None
+    average_loss: float | None
+    rows: int
+    sampled_rows: int  # of those, the rows that sites may also have trained on
+    sites: int
+    beats_constant: bool | None  # None if these rows cannot tell
+    trails_parent: bool | None = None
+    worst: tuple[SiteScore, ...] = ()
+    reweighted: bool = False  # classes count as they do in the sites' held-out rows
+    weakest_classes: tuple[Line, ...] = ()
+    unjudged: Unjudged = Unjudged()  # with the first few names
+    heldout: Line | None = None  # on the rows of `site_heldout`, and named after its metric
+    is_gain_clear: bool | None = None  # beyond chance. None if no correction was sealed
+
+    @property
+    def is_of_use(self) -> bool:
+        return self.beats_constant is not False and not self.trails_parent

@@ -1,0 +1,223 @@
+"""From what each model made of a site's rows to the sums that leave the site."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import reduce
+from operator import add
+from typing import NamedTuple
+
+import torch
+from msgspec.structs import replace
+from torch import Tensor
+
+from skerry.data.batches import IGNORED
+from skerry.formats.plan import Kind
+from skerry.formats.score import Metric
+from skerry.formats.tally import Tally
+from skerry.formats.withheld import Paired, Scored, SiteError, Vote, Withheld
+from skerry.tasks.scoring import MOST_POOLED, Prediction, tally_of
+
+WILD = 2500.0  # times the median squared error: a row that every model misses by more would drown a comparison
+MOST_WILD = 0.02  # of the rows, or one row
+MOST_CLASSES = 4 * MOST_POOLED  # any more share columns
+OF_ERRORS = ("accuracy", "r2", "rmse", "mae")  # the scores that rise and fall with the sum of the rows' errors
+SAVING_STEPS = 20  # to which a vote rounds the share of the loss that is saved
+
+
+class Trial(NamedTuple):
+    """What one model made of the rows."""
+
+    loss: float
+    parts: list[float]  # the loss of each few rows
+    guesses: list[Prediction]
+    own: Sequence[float] = ()  # the task's own headline: on all of the rows, and then on each part of them
+
+
+@dataclass(frozen=True)
+class Summing:
+    """For one set of a site's rows."""
+
+    site: int
+    weight: int  # the site's rows, for which these stand
+    rows: int
+    kind: Kind | None
+    chosen: Metric | None
+    shares: Tensor | None = None  # each row's weight, with a mean of 1. Rare classes may have been drawn more often
+    repeats: float = 1.0  # how often a row is among them, on average. A repeat is no more evidence
+    goes_by_loss: bool = False  # a sum of errors would not rise and fall with the headline
+
+    def sums(self, tried: Mapping[str, Trial]) -> Withheld:
+        """`tried` has the "average", and may have a "final" and a "parent"."""
+        weight, tried = self.weight, {"final": tried["average"], **tried}
+        has_loss = math.isfinite(tried["average"].loss)
+        has_own = bool(tried["average"].own) and math.isfinite(tried["average"].own[0])
+        are_paired = tried["average"].parts and len({len(each.parts) for each in tried.values()}) == 1
+        parts = _Errors({name: _column(each.parts if are_paired else [each.loss]) for name, each in tried.items()})
+        guessed = _Guessed.of(self, tried)
+        if not (guessed or has_loss or has_own):
+            return Withheld(weight, 1)
+        errors = guessed.compared if guessed else parts
+
+        def scored(name: str, other: str) -> Scored:
+            own = weight * tried[name].own[0] if has_own else 0.0
+            return Scored(
+                weight * tried[name].loss if has_loss else 0.0,
+                guessed.tally(name) if guessed else None,
+                errors.excess(name, other, weight),
+                guessed.changes(name, other) if guessed and name != other else None,
+                own,
+                self._own_excess(tried[name].own, tried[other].own) if has_own else Paired(),
+            )
+
+        models = {name: scored(name, "final") for name in tried}
+        sums = Withheld(
+            weight=weight,
+            sites=1,
+            rows=self.rows,
+            loss_weight=weight * has_loss,
+            squared_weights=weight**2 / self.rows * (float(guessed.shares.square().mean()) if guessed else 1),
+            final=models["final"],
+            average=models["average"],
+            parent=models.get("parent"),
+            class_rows=guessed.class_rows() if guessed else None,
+            own_weight=weight * has_own,
+            parent_to_average=replace(scored("parent", "average"), tally=None) if "parent" in tried else None,
+        )
+        by_loss = has_loss and (self.goes_by_loss or sums.headline(self.chosen).name not in OF_ERRORS)
+        lead = (parts if by_loss else errors).excess("average", "final", weight)
+        return replace(sums, lead=lead, by_site=(self._site_error(sums, guessed.errors if guessed else parts),))
+
+    def _own_excess(self, theirs: Sequence[float], ours: Sequence[float]) -> Paired:
+        """The parts show how sure the difference is. A model that has no score loses by a standard error or more."""
+        assert self.chosen
+        leads = self.weight * self.chosen.merit(1) * (_column(ours) - _column(theirs))
+        if not leads[0].isfinite():
+            sign = math.isfinite(ours[0]) - math.isfinite(theirs[0])
+            return Paired(sign * 1e100, abs(sign) * 1e200)
+        parts = leads[1:][leads[1:].isfinite()]
+        total, count = float(leads[0]), max(1, len(parts))
+        return Paired(total, max(total**2 / count, float(parts @ parts) / count**2))
+
+    def _site_error(self, sums: Withheld, errors: "_Errors") -> SiteError:
+        metric, models = sums.headline(self.chosen), (sums.final, sums.average, sums.parent)
+        is_plain = metric.name in (*OF_ERRORS, "loss") and not sums.own_weight
+        tally = sums.final.tally if sums.final else None
+        views = (sums, sums.without_candidate()) if sums.parent else ()
+        return SiteError(
+            self.site,
+            self.rows,
+            errors.mean("final"),
+            errors.mean("average"),
+            errors.mean("parent") if sums.parent else None,
+            tally.constant().scores()["rmse"] ** 2 if tally and tally.kind == "quantities" else None,
+            () if is_plain else tuple(metric.of(sums.scores(each, self.chosen)) for each in models),
+            tuple(-each.lead_over(each.parent, metric, is_own=bool(sums.own_weight)).standard_errors for each in views),
+        )
+
+
+def vote_of(sums: Withheld) -> Vote:
+    """Its lead to half a standard error, and that error to a factor of two."""
+    if not (sums.final and sums.average):
+        return Vote()
+    lead, ours, theirs = sums.lead, sums.final.loss, sums.average.loss
+    error = 2.0 ** round(math.log2(lead.error)) if lead.squares else 0.0
+    saved = (theirs - ours) / (max(abs(ours), abs(theirs)) or 1) if math.isfinite(ours) else -1.0
+    saving = sums.weight * round(SAVING_STEPS * saved) / SAVING_STEPS
+    coarse = Paired(error * round(2 * lead.standard_errors) / 2, error**2)
+    return Vote(sums.weight, sums.rows, sums.weight**2 / sums.rows, coarse, saving)
+
+
+class _Errors(NamedTuple):
+    """Each model's, on the same rows or parts."""
+
+    by_model: Mapping[str, Tensor]
+    shares: Tensor | float = 1.0
+    repeats: float = 1.0
+
+    def mean(self, name: str) -> float:
+        return float((self.shares * self.by_model[name]).mean().nan_to_num(math.inf, math.inf))
+
+    def excess(self, name: str, other: str, weight: int) -> Paired:
+        more = (self.by_model[name] - self.by_model[other]).nan_to_num(0, 1e100, -1e100)
+        more = weight / len(more) * self.shares * more
+        return Paired(float(more.sum()), self.repeats * float(more @ more))
+
+
+class _Guessed:
+    """The models' guesses, for the rows that have a target and for which some model's guess is a number."""
+
+    def __init__(self, summing: Summing, kind: Kind, guesses: Mapping[str, list[Prediction]]) -> None:
+        self._summing, self._kind, self._guesses = summing, kind, guesses
+        errors = {name: torch.cat([_errors(kind, *each[:2]) for each in some]) for name, some in guesses.items()}
+        least = torch.stack(list(errors.values())).nan_to_num(math.inf, math.inf).amin(0)
+        self._kept = kept = least.isfinite()
+        given = summing.shares if summing.shares is not None and len(summing.shares) == len(kept) else None
+        shares = kept * (torch.ones_like(least) if given is None else given)
+        self._weights = summing.weight * shares / shares.sum()
+        self.shares = shares[kept] / shares[kept].mean()
+        self.errors = _Errors({name: each[kept] for name, each in errors.items()}, self.shares, summing.repeats)
+        tame = _is_tame(least[kept]) if kind == "quantities" and kept.any() else kept[kept]
+        power = 0.5 if summing.chosen and summing.chosen.name == "mae" else 1
+        compared = {name: each[tame] ** power for name, each in self.errors.by_model.items()}
+        self.compared = _Errors(compared, self.shares[tame], summing.repeats)
+
+    @classmethod
+    def of(cls, summing: Summing, tried: Mapping[str, Trial]) -> "_Guessed | None":
+        sizes = {tuple(len(batch.targets) for batch in each.guesses) for each in tried.values()}
+        if not (summing.kind and len(sizes) == 1 and sizes != {()}):
+            return None
+        guessed = cls(summing, summing.kind, {name: each.guesses for name, each in tried.items()})
+        return guessed if len(guessed.shares) else None
+
+    def tally(self, name: str) -> Tally:
+        return self._tally(self._guesses[name], self._weights)
+
+    def class_rows(self) -> Tally | None:
+        if self._kind == "quantities":
+            return None
+        return Tally("classes", [self._tally(self._guesses["average"], self._kept / self._summing.repeats).sums[1]])
+
+    def changes(self, name: str, other: str) -> Tally | None:
+        """A tally of made-up guesses, which are right just where only one of the two models is."""
+        if self._kind == "quantities":
+            return None
+        made_up = []
+        for ours, theirs in zip(self._guesses[name], self._guesses[other], strict=True):
+            differ = (ours.guesses == ours.targets) != (theirs.guesses == ours.targets)
+            made_up.append(ours._replace(guesses=torch.where(differ, ours.targets, -1)))
+        return Tally("classes", self._tally(made_up, self._summing.repeats * self._weights.square()).sums[::2])
+
+    def _tally(self, batches: list[Prediction], weights: Tensor) -> Tally:
+        """Of a wide output, only some columns are sent."""
+        parts = []
+        for (guesses, targets, classes), some in zip(
+            batches, torch.split(weights, [len(each[1]) for each in batches]), strict=True
+        ):
+            columns = slice(None, None, 1 if classes else math.ceil(targets.shape[1] / MOST_POOLED))
+            for weight in sorted({*some[some > 0].tolist()}):
+                rows = some == weight
+                parts.append(
+                    tally_of(self._kind, guesses[rows, columns], targets[rows, columns], classes).times(weight)
+                )
+        return folded(reduce(add, parts))
+
+
+def folded(tally: Tally) -> Tally:
+    columns = range(min(len(tally.sums[0]), MOST_CLASSES))
+    return Tally(tally.kind, [[sum(row[column::MOST_CLASSES]) for column in columns] for row in tally.sums])
+
+
+def _column(values: Sequence[float]) -> Tensor:
+    return torch.tensor(values, dtype=torch.float64)
+
+
+def _errors(kind: Kind, guesses: Tensor, targets: Tensor) -> Tensor:
+    known = targets != IGNORED if kind == "classes" else targets.isfinite()
+    errors = (guesses - targets).square() if kind == "quantities" else (guesses != targets).double()
+    return torch.where(known, errors, 0).sum(1) / known.sum(1)
+
+
+def _is_tame(squares: Tensor) -> Tensor:
+    most_wild = min(len(squares) - 1, math.ceil(MOST_WILD * len(squares)))
+    return squares <= torch.maximum(WILD * squares.median(), squares.topk(most_wild + 1).values[-1])

@@ -1,0 +1,83 @@
+"""From what the sites have said of one candidate to the verdict on it, and to the value that is proposed."""
+
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
+
+from skerry.cell.context import Context
+from skerry.formats.align import Candidate
+from skerry.formats.manifest import Seal
+from skerry.formats.messages import Assessment
+from skerry.formats.reporting import pooled_report, scorecard
+from skerry.formats.traces import Trace, Traces
+from skerry.formats.withheld import Withheld
+from skerry.merge.seal.verdict import Standing, verdict
+
+MOST_MISSING = 1 / 3  # of the weight
+MISSED = "sites with over a third of the weight missed its last passes"
+SCORECARD_SHARE = 0.125  # of the seal's bytes, for a proposer that sends it twice to each neighbour
+LINE_BYTES = 32  # at most, once packed
+
+
+def scorecard_bytes(context: Context) -> int:
+    plan, copies = context.plan, 2 * len(context.topology.neighbours(context.me)) + 1
+    return min(int(SCORECARD_SHARE * plan.budget.seal_bytes / copies), LINE_BYTES * (len(plan.sites) + 256))
+
+
+class Findings:
+    """`weights` has each site's in the average, and `classes` those sites' shares of each class."""
+
+    def __init__(
+        self,
+        context: Context,
+        weights: list[int],
+        classes: Mapping[int, bytes],
+        candidate: Candidate | None,
+        assessment: Assessment,
+    ) -> None:
+        self._context, self._weights, self._classes = context, weights, classes
+        self.candidate, self.assessment = candidate, assessment
+        self.sums, self._traces = assessment.withheld or Withheld(), assessment.traces or Traces()
+        self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
+        self.weight = sum(weights[site] for site in self._scorers)
+        self.declined = assessment.declined + sum(weights[site] for site in {*assessment.stand_ins} - self._scorers)
+        self.verdict = verdict(self.sums, context.plan.training.metric, list(self._standings()))
+
+    def seal(self, passes: int, is_falling: bool, cut_short: str | None) -> Seal:
+        plan, shipped = self._context.plan, self.candidate if self.verdict.ships else None
+        names, sums = [site.name for site in plan.sites], self.sums if shipped else self.sums.without_candidate()
+        scores, card = pooled_report(sums, plan.training, names), scorecard(sums, plan.training, names)
+        return Seal(
+            shipped,
+            cut_short or (MISSED if shipped and self._have_many_missed(shipped) else None),
+            passes,
+            is_falling,
+            replace(scores, is_gain_clear=self.verdict.is_clear) if scores and shipped else scores,
+            self.weight,
+            self._absent(is_corrected=shipped is not None),
+            scorecard=card.packed(scorecard_bytes(self._context)) if card else b"",
+        )
+
+    def _standings(self) -> Iterator[Standing]:
+        """The sites that a salvage goes without come after the plan's."""
+        sites, traced = self._context.plan.sites, self._traces.weights()
+        finishers = {*self.candidate.finishers} if self.candidate else set()
+        for site in sorted({*range(len(sites)), *traced}):
+            weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, "")
+            met = self._traces.sites.get(site, Trace()).met
+            classes, rows = (met.classes, met.rows) if met else (self._classes.get(site, b""), 0)
+            yield Standing(weight, site in self._scorers, site in finishers, classes, region, rows, traced.get(site, 0))
+
+    def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
+        """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""
+        traces, sites = self._traces, len(self._weights)
+        weights = traces.weights(inherited=not is_corrected)
+        named = ((site if site < sites else traces.sites[site].name, weight) for site, weight in weights.items())
+        absent = tuple((site, weight) for site, weight in named if weight and site != "")
+        return absent if absent or 0 in self._weights else None
+
+    def _have_many_missed(self, candidate: Candidate) -> bool:
+        """The passes go on without a minority, so they may all have been made and still be of less worth."""
+        members = {site for cell in candidate.cells for site in self._context.topology.cells[cell]}
+        missing = sum(self._weights[site] for site in members.difference(candidate.finishers))
+        return bool(candidate.finishers) and missing > MOST_MISSING * sum(self._weights)

@@ -1,0 +1,188 @@
+"""Whether a candidate ships in place of the average. It is one pure function, which the learning simulator calls too.
+
+It asks two things. `docs/seal.md` says the same for users, and `journal/one-verdict.md` has the measurements.
+
+**Did the judges gain?** A clear difference in the headline decides: first on the sites' held-out rows, then on their
+withheld ones. Where neither is clear, little can be lost either way, and a paired test on errors and loss decides.
+
+**Could the sites that nobody heard lose more than that?** Passes unlearn what only an absent site knows, and no sum of
+the others can show it. So the gain has to cover a bound, both for the absent sites' readings and for their classes:
+
+- Readings. Such a site may fall from a perfect score to nothing, but only if no judge is like it. If a few sites go
+  missing at random, the chance of that is about LONE_SITES / judges. The more are away, the less random that is, so it
+  is at least their share of the weight. For a whole region it is 1.
+- Classes. Its rows of a class lose what the judges' rows of that class lose. One more row is counted as lost as far as
+  the absent hold more of that class than the judges, so a class that they alone have is lost in full.
+
+A plain worst case would refuse every gain under 5 points with 5% of the sites dead. This bound asks nothing then, and
+33 points where one site of four is missing.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.formats.class_shares import decode_shares
+from skerry.formats.score import IN_POINTS, Metric
+from skerry.formats.tally import CLEARLY
+from skerry.formats.withheld import Paired, Withheld
+
+UNSCORED = "sites with half of the weight or more did not score its last model"
+UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
+
+TRAILING = -1.0  # standard errors by which the headline may fall, whatever the loss says
+DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
+MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
+MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
+LONE_SITES = 4  # among no more, each may be alone in what it knows
+USUALLY_AWAY = 0.1  # of the weight. If more is, most of the rare faults may be there
+FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
+SLIGHT_POINTS, SLIGHT_SHARE = 0.3, 0.03  # a risk of no account: in points, or else of the loss
+_BALANCED = Metric.named("balanced_accuracy")
+
+
+class Standing(NamedTuple):
+    """What is known of one site."""
+
+    weight: int  # in the average
+    has_scored: bool
+    has_finished: bool  # it was in the last passes, so they have not unlearned it
+    classes: bytes = b""  # see `formats.class_shares`
+    region: str = ""
+    rows: int = 0  # these two are of a site outside the average,
+    traced: int = 0  # and this is the weight with which its gossip or the parent has shaped that
+
+
+class Verdict(NamedTuple):
+    ships: bool
+    trouble: str | None = None  # why it does not ship, if that is not for lack of a gain
+    is_clear: bool = False  # its gain is beyond chance, on rows that did not train
+    is_open: bool = False  # the sites that have not scored could turn it round
+
+
+def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) -> Verdict:
+    """`sums` are those of the sites that have scored, and `chosen` is the plan's metric."""
+    if 2 * sum(each.weight for each in sites if each.has_scored) <= sum(each.weight for each in sites):
+        return Verdict(False, UNSCORED, is_open=True)
+    heldout = sums.heldout if sums.heldout and _sees_the_model(sums.heldout) else None
+    gains, is_clear = _gains(sums, heldout, chosen)
+    witness = heldout if heldout and _is_suspect(sums) else sums
+    unheard = [not each.has_scored for each in sites]
+    unseen = [not (each.has_scored or each.has_finished) for each in sites]
+    is_covered = (
+        min(_readings_margin(witness, chosen, sites, unseen), _classes_margin(witness, chosen, sites, unseen)) >= 0
+    )
+    is_open = _readings_margin(witness, chosen, sites, unheard, either_way=True) < 0 or (gains and not is_covered)
+    ships = gains and is_covered
+    return Verdict(ships, UNCOVERED if gains and not ships else None, ships and is_clear, is_open and any(unheard))
+
+
+def _gains(sums: Withheld, heldout: Withheld | None, chosen: Metric | None) -> tuple[bool, bool]:
+    """Whether the judges gain, and whether clearly."""
+    if sums.final and not math.isfinite(sums.final.loss):
+        return False, False
+    if heldout and not TRAILING <= (lead := _headline_lead(heldout, chosen)) <= CLEARLY:
+        return lead > 0, lead > 0
+    if heldout and _is_suspect(sums):
+        return _passes(heldout.lead, heldout.effective_rows, sums.saving), False
+    vote, counts = sums.vote, bool(sums.final and not (sums.stands_in and sums.vote.rows))
+    is_fair = not (counts and sums.sampled_rows)
+    lead = _headline_lead(sums, chosen) if counts and sums.final and (sums.final.tally or sums.own_weight) else 0
+    if lead > CLEARLY or (lead < TRAILING and not sums.wanted):
+        return lead > 0, lead > 0 and is_fair
+    paired = (sums.lead if counts else Paired()) + vote.lead
+    effective = sums.weight**2 / ((counts * sums.squared_weights + vote.squared_weights) or 1)
+    rows = min(effective, counts * sums.rows + vote.rows)
+    doubt = MIX_DOUBT / math.sqrt(sums.sites) if sums.wanted else 0
+    return _passes(paired, rows, sums.saving, doubt), is_fair and paired.standard_errors > CLEARLY
+
+
+def _passes(lead: Paired, rows: float, saving: float, least_doubt: float = 0.0) -> bool:
+    """The evidence is the lead in standard errors, with one more for a lower loss or one less for a higher.
+
+    The fewer the rows, the larger the loss that they can overlook. So few rows must show a clear gain, and many only
+    that nothing is lost.
+    """
+    doubt = max(least_doubt, DOUBT / math.sqrt(rows)) if rows else math.inf
+    return bool(lead.standard_errors + np.sign(saving) > min(MOST_DOUBT, doubt))
+
+
+def _headline_lead(sums: Withheld, chosen: Metric | None) -> float:
+    """In standard errors. Rare faults hardly move the usual headline, so a clear change in them can outweigh it."""
+    metric = sums.headline(chosen)
+    if not (sums.own_weight or (sums.final and sums.final.tally and sums.final.tally.kind != "quantities")):
+        return sums.lead.standard_errors
+    lead = sums.lead_over(sums.average, metric, is_own=bool(sums.own_weight))
+    if not chosen and metric.name == "accuracy":
+        rare = sums.lead_over(sums.average, _BALANCED)
+        lead = rare if abs(rare.total) - CLEARLY * rare.error > abs(lead.total) else lead
+    is_flattered = sums.wanted and not sums.own_weight
+    return Paired(lead.total - MIX_POINTS * bool(is_flattered), lead.squares).standard_errors
+
+
+def _sees_the_model(heldout: Withheld) -> bool:
+    """Rows on which neither model beats a constant are not as the model takes them, as when a loop scales its own."""
+    tallies = [each.tally for each in (heldout.final, heldout.average) if each and each.tally]
+    return bool(
+        heldout.own_weight or not tallies or any(each.beats_constant(heldout.rows) is not False for each in tallies)
+    )
+
+
+def _is_suspect(sums: Withheld) -> bool:
+    """Whether the withheld rows may flatter a model: they have trained, or lack the classes that it is wanted for."""
+    return bool(sums.wanted or not sums.final or (sums.sampled_rows and not sums.vote.rows))
+
+
+def _readings_margin(
+    sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], away: Sequence[bool], *, either_way: bool = False
+) -> float:
+    """By how much the judges' gain, or `either_way` their loss, exceeds what the sites that are away may lose."""
+    weights = np.array([each.weight or each.traced for each in sites], np.float64)
+    shares = weights / weights.sum() * np.array(away)
+    sizes, seen = (
+        Counter(each.region for each in sites),
+        {s.region for s, gone in zip(sites, away, strict=True) if not gone},
+    )
+    is_apart = [each.region not in seen and sizes[each.region] > LONE_SITES for each in sites]
+    lone = max(shares.sum(), LONE_SITES / max(LONE_SITES, sum(each.has_scored for each in sites)))
+    gain, stake, slight = _gain(sums, chosen, counts_rare=shares.sum() <= USUALLY_AWAY)
+    gain = abs(gain) if either_way else max(0.0, gain)
+    return float((1 - shares.sum()) * gain + slight - stake * shares @ np.where(is_apart, 1, lone))
+
+
+def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], away: Sequence[bool]) -> float:
+    """The change in the score of all sites' rows together, with what is of no account added."""
+    final, average = (each.tally if each else None for each in (sums.final, sums.average))
+    if not (final and average and sums.class_rows and any(away)):
+        return 0.0
+    judged, rows = np.array(average.sums[1]), np.array(sums.class_rows.sums[0])
+    change = (np.array(final.sums[0]) - average.sums[0]) / np.where(judged > 0, judged, np.inf)
+    there, gone = np.zeros((2, len(judged)))
+    for site, is_away in zip(sites, away, strict=True):
+        whole = decode_shares(site.classes, len(judged)).sum() if average.kind == "classes" else 1  # shares are rounded
+        held = (site.weight or site.rows) * decode_shares(site.classes, len(judged), surely=not is_away) / (whole or 1)
+        there, gone = (there, gone + held) if is_away else (there + held, gone)
+    there = np.maximum(there, judged)
+    if not (used := there + gone > 0).any():
+        return 0.0
+    beyond = ((gone - there) / np.where(used, there + gone, 1)).clip(0) ** 2
+    at_gone = gone * (rows * change - beyond) / (rows + 1)
+    is_even = sums.headline(chosen).name in (_BALANCED.name, "f1")
+    counts = (1 / (there + gone)[used] / used.sum()) if is_even else np.full(used.sum(), 1 / (there + gone).sum())
+    judges, absent = (100 * float(counts @ each[used]) for each in (there * change, at_gone))
+    if average.kind == "flags":  # fewer false alarms are a gain too
+        judges = max(judges, 2 * sums.lead_over(sums.average, _BALANCED).total * there.sum() / (there + gone).sum())
+    return max(0.0, judges) + absent + SLIGHT_POINTS
+
+
+def _gain(sums: Withheld, chosen: Metric | None, *, counts_rare: bool) -> tuple[float, float, float]:
+    """With the most that a site can lose and a risk of no account: all in points, or else as shares of the loss."""
+    final, average = (sums.scores(each, chosen) for each in (sums.final, sums.average))
+    name = sums.headline(chosen).name
+    if name not in (*IN_POINTS, "f1") or sums.own_weight or (sums.stands_in and sums.vote.rows):
+        return sums.saving, FORGOTTEN_LOSS, SLIGHT_SHARE
+    names = {name, _BALANCED.name} & final.keys() if counts_rare else {name}
+    return max(final[each] - average[each] for each in names), 100 - min(0.0, average[name]), SLIGHT_POINTS

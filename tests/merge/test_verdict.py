@@ -1,0 +1,183 @@
+"""The seal's verdict, on made-up sums."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from skerry.formats.class_shares import encode_shares
+from skerry.formats.score import Metric
+from skerry.formats.tally import Tally
+from skerry.formats.withheld import Paired, Scored, Withheld
+from skerry.merge.seal.verdict import UNCOVERED, UNSCORED, Standing, verdict
+from tests.merge.verdicts import improves, judged
+
+BALANCED = Metric.named("balanced_accuracy")
+ROWS = 1000  # of each site
+
+
+def leading(standard_errors, rows, loss=0.5, **others):
+    sums = {"final": Scored(loss), "average": Scored(1.0), "lead": Paired(standard_errors, 1.0)}
+    return Withheld(weight=rows, rows=rows, squared_weights=rows, **sums, **others)
+
+
+def recalls(rows, average, final, judges=1, loss=0.5, **others):
+    """Of each class. Only as many rows differ as must."""
+    rows = np.array(rows, float)
+    weight = judges * ROWS / rows.sum()
+    more = rows * (np.array(final) - average)
+    changes = Tally("classes", [(weight**2 * abs(more)).tolist()])
+    lead = Paired(weight * more.sum(), weight**2 * abs(more).sum())
+    ours, theirs = (
+        Tally("classes", [(rows * each).tolist(), rows.tolist()]).times(weight) for each in (final, average)
+    )
+    models = Scored(loss, ours), Scored(1.0, theirs, lead, changes)
+    sizes = judges * ROWS, judges, round(rows.sum()), 0, judges * ROWS, weight**2 * rows.sum()
+    return Withheld(*sizes, *models, lead=lead, class_rows=Tally("classes", [rows.tolist()]), **others)
+
+
+def fleet(judges, away, mix=(), its_mix=(), **standing):
+    ours, theirs = (encode_shares(np.array(each, float)) if len(each) else b"" for each in (mix, its_mix))
+    return judges * [Standing(ROWS, True, True, ours)] + away * [
+        Standing(ROWS, False, False, theirs)._replace(**standing)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("rows", "loss", "too_little", "enough"),
+    [
+        (24, 0.5, 1.8, 2.1),
+        (24, 1.5, 3.9, 4.1),
+        (144, 0.5, 0.0, 0.5),
+        (400, 0.5, -0.3, -0.1),
+        (8192, 0.5, -1.0, 0.0),
+        (8192, 1.5, 1.0, 2.0),
+    ],
+)
+def test_the_fewer_the_rows_the_clearer_a_lead_must_be(rows, loss, too_little, enough):
+    assert not improves(leading(too_little, rows, loss)) and improves(leading(enough, rows, loss))
+
+
+@pytest.mark.parametrize(("lead", "is_clear"), [(0.5, False), (2.5, True)])
+def test_a_gain_is_claimed_only_beyond_chance_and_on_rows_that_did_not_train(lead, is_clear):
+    assert judged(leading(lead, 8192))[:3] == (True, None, is_clear)
+    assert judged(leading(lead, 8192, sampled_rows=100))[:3] == (True, None, False)
+
+
+@pytest.mark.parametrize(("sites", "lead", "ships"), [(8, 1.5, False), (8, 2.5, True), (600, 0.5, True)])
+def test_a_small_fleet_doubts_a_small_gain_in_a_loss_that_is_adjusted_for_each_sites_classes(sites, lead, ships):
+    assert improves(leading(lead, 8192, sites=sites, wanted=Tally("classes", [[1, 1], [1, 1]]))) is ships
+
+
+@pytest.mark.parametrize(("rows", "right", "ships"), [(500, 0.85, True), (500, 0.55, False), (24, 0.85, False)])
+def test_the_adjusted_loss_of_one_forgotten_class_does_not_outvote_a_far_higher_accuracy(rows, right, ships):
+    sums = recalls([rows / 8] * 8, 0.42, [right] * 7 + [0], 7, 0.6 / 0.58, wanted=Tally("classes", [[1] * 8] * 2))
+    assert improves(replace(sums, lead=Paired(-0.1, 1.0))) is ships
+
+
+def test_a_candidate_that_loses_a_rare_fault_does_not_ship_for_a_few_more_healthy_rows():
+    sums = recalls([60_000, 60], [0.995, 0.9], [0.999, 0.1])
+    assert sums.lead.standard_errors > 10 and not improves(sums) and not improves(sums, BALANCED)
+    assert improves(sums, Metric.named("accuracy")), "unless the user asks for just that"
+
+
+def test_a_candidate_that_finds_a_rare_fault_ships_although_it_raises_a_few_more_alarms():
+    sums = recalls([60_000, 60], [0.999, 0.1], [0.995, 0.9], loss=1.1)
+    assert sums.lead.standard_errors < -10 and judged(sums).is_clear and improves(sums, BALANCED)
+
+
+def test_held_out_rows_overrule_withheld_ones_whose_twins_have_trained():
+    flattering, true = recalls([4000, 4000], 0.7, 0.98), recalls([400, 400], 0.7, 0.65)
+    assert improves(flattering) and not improves(replace(flattering, heldout=true))
+    assert improves(replace(flattering, heldout=recalls([400, 400], 0.7, [0.71, 0.69]))), "if they see a difference"
+
+
+def test_held_out_rows_show_a_gain_on_classes_that_the_sites_own_rows_lack():
+    own = recalls([4000, 4000], 0.95, 0.9, 4, 1.05, wanted=Tally("classes", [[1, 1]] * 2))
+    assert not improves(own) and judged(replace(own, heldout=recalls([400, 400], 0.7, 0.75))).is_clear
+
+
+def test_held_out_rows_that_neither_model_can_read_decide_nothing():
+    assert improves(replace(recalls([4000, 4000], 0.7, 0.9), heldout=recalls([400, 400], 0.51, 0.48)))
+
+
+@pytest.mark.parametrize(("judges", "away", "ships"), [(3, 1, False), (4, 0, True), (15, 1, True), (570, 30, True)])
+def test_a_gain_of_four_points_does_not_make_up_for_one_unseen_site_of_four(judges, away, ships):
+    found = verdict(recalls([1000] * 4, 0.91, 0.95, judges), None, fleet(judges, away))
+    assert (found.ships, found.trouble, found.is_open) == (ships, None if ships else UNCOVERED, not ships)
+
+
+@pytest.mark.parametrize("spare_outputs", [0, 1])
+@pytest.mark.parametrize(("away", "ships"), [(30, True), (150, False)])
+def test_a_gain_of_one_point_makes_up_for_a_dead_twentieth_of_a_large_fleet_but_not_a_quarter(
+    away, ships, spare_outputs
+):
+    mix = [0.25] * 4 + [0] * spare_outputs
+    sums = recalls(8192 * np.array(mix), 0.93, 0.94, 600 - away)
+    assert verdict(sums, None, fleet(600 - away, away, mix, mix)).ships is ships
+
+
+def test_half_of_the_weight_is_too_little():
+    assert verdict(recalls([1000] * 4, 0.1, 0.95, 2), None, fleet(2, 2, has_finished=True)).trouble == UNSCORED
+
+
+def test_healthy_judges_cannot_vouch_for_an_unseen_site_that_may_have_all_the_faults():
+    assert not verdict(recalls([950] + [10] * 5, [1] + [0] * 5, [1] + [0.7] * 5, 3), None, fleet(3, 1)).ships
+
+
+@pytest.mark.parametrize(("faults_found", "ships"), [(0.93, True), (0.86, False)])
+def test_a_gain_on_rare_faults_can_make_up_for_one_dead_site_of_twenty(faults_found, ships):
+    assert verdict(recalls([9900, 100], [1, 0.85], [1, faults_found], 19), None, fleet(19, 1)).ships is ships
+
+
+@pytest.mark.parametrize("wanted", [None, Tally("classes", [[1, 1, 1, 0]] * 2)])
+@pytest.mark.parametrize(("unseen", "before", "after"), [(0.45, 0.15, 0.6), (0.3, 0.26, 0.56)])
+def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen_site(unseen, before, after, wanted):
+    sums, weight = recalls([100] * 3 + [0], before, after, 3, 0.05, wanted=wanted), 3 * ROWS * unseen / (1 - unseen)
+    assert verdict(sums, None, fleet(3, 1, weight=round(weight))).trouble == UNCOVERED
+
+
+@pytest.mark.parametrize(
+    ("away", "its_mix", "ships"),
+    [(30, [0.5, 0.5, 0], True), (30, [0, 0, 1], True), (120, [0.5, 0.5, 0], True), (120, [0, 0, 1], False)],
+)
+def test_a_large_fleet_seals_ten_points_unless_many_are_away_and_alone_have_some_class(away, its_mix, ships):
+    sums = recalls([4000, 4000, 0], 0.8, 0.9, 600 - away)
+    assert verdict(sums, None, fleet(600 - away, away, [0.5, 0.5, 0], its_mix)).ships is ships
+
+
+@pytest.mark.parametrize(("chosen", "ships"), [(None, True), (BALANCED, False)])
+def test_where_all_classes_count_the_same_one_small_sites_own_class_outweighs_ten_points(chosen, ships):
+    sums = recalls([4000, 4000, 0], 0.8, 0.9, 599)
+    assert verdict(sums, chosen, fleet(599, 1, [0.5, 0.5, 0], [0, 0, 1])).ships is ships
+    assert verdict(sums, chosen, fleet(599, 1, [0.5, 0.5, 0], [1, 0, 0])).ships
+
+
+@pytest.mark.parametrize("chosen", [None, BALANCED])
+@pytest.mark.parametrize(("classes", "alike"), [(10, 0.1), (10, 0.01), (100, 0.05), (256, 0.008)])
+def test_600_sites_with_skewed_classes_seal_40_points_though_30_have_died(classes, alike, chosen):
+    random = np.random.default_rng(0)
+    mixes = random.dirichlet([alike] * classes, 600)
+    rows = sum(random.multinomial(32, mix) for mix in mixes[30:])
+    sums = recalls(rows, *(random.binomial(rows, each) / np.maximum(rows, 1) for each in (0.5, 0.9)), 570)
+    sites = [Standing(ROWS, site >= 30, site >= 30, encode_shares(mix)) for site, mix in enumerate(mixes)]
+    assert verdict(sums, chosen, sites).ships
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_an_early_leaver_costs_no_gain_of_eight_points_among_a_hundred_classes(seed):
+    random = np.random.default_rng(seed)
+    mixes = random.dirichlet([0.5] * 100, 4)
+    rows = random.multinomial(480, mixes[1:].mean(0))
+    gained = random.binomial(rows, 0.08) - random.binomial(rows, 0.02)
+    sums = recalls(rows, 0.6, 0.6 + gained / np.maximum(rows, 1) + 0.08 - gained.sum() / 480, 3)
+    sites = [Standing(ROWS, True, True, encode_shares(mix)) for mix in mixes[1:]]
+    leaver = Standing(0, False, False, encode_shares(mixes[0]), rows=ROWS, traced=round(0.2**2 * ROWS))
+    assert verdict(sums, None, [*sites, leaver]).ships
+
+
+@pytest.mark.parametrize(
+    ("judges", "final", "is_open"), [(3, 0.87, True), (3, 0.93, True), (3, 0.3, False), (599, 0.87, False)]
+)
+def test_a_site_that_has_not_scored_is_worth_waiting_for_whichever_way_the_others_lean(judges, final, is_open):
+    sums = recalls([1000] * 4, 0.9, final, judges)
+    assert verdict(sums, None, fleet(judges, 1, has_finished=True)).is_open is is_open
