@@ -9,7 +9,7 @@ from torch import nn
 from torch.nn.utils.parametrizations import spectral_norm
 
 from skerry.errors import BadInput
-from skerry.planning.buffers import check_buffers_fit
+from skerry.planning.buffers import check_buffers_fit, check_buffers_settled
 from skerry.planning.gossip import plan_gossip
 from skerry.tasks.model import layout_of, state_of
 from skerry.tasks.observers import start_observers
@@ -75,20 +75,11 @@ def test_sites_end_with_one_sites_codebook_however_often_each_draws_a_new_one():
     assert restarted.model[0].training
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="buffers are held only in the planned run's last part")
-def test_a_run_that_is_finished_early_ends_with_one_sites_codebook_too():
-    start = nn.Sequential(nn.Linear(20, 20))
-    start[0].register_buffer("book", torch.zeros(1000))
-    sites = [Site(start, plan_for(start)) for _ in range(6)]
-    for round in range(50):
-        for seed, site in enumerate(sites):
-            site.wander(0.01, 6 * round + seed)
-            site.model[0].book.fill_(seed + 1)
-            site.mixer.after_step(round / 100)
-        play_round([site.mixer for site in sites], round)
-    for site in sites:
-        site.mixer.stop()
-    assert all(site.model[0].book.equal(sites[0].model[0].book) for site in sites)
+def test_a_run_is_not_finished_early_before_its_sites_agree_on_a_buffer():
+    model, plain = spectral_norm(nn.Linear(32, 32)), nn.Linear(32, 32)
+    check_buffers_settled(traced(layout_of(plain), plain), plan_for(plain), 0.5)
+    with pytest.raises(BadInput, match=r"parametrizations\.weight\.0\._u.*50% is over.*--anyway"):
+        check_buffers_settled(traced(layout_of(model), model), plan_for(model), 0.5)
 
 
 def test_a_plan_with_too_little_gossip_to_agree_on_a_buffer_is_refused_by_its_name():

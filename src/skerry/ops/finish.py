@@ -16,6 +16,7 @@ from skerry.formats.plan import Plan
 from skerry.net.tls.signatures import sign_order
 from skerry.net.transport import Unreachable
 from skerry.ops.observer import observing
+from skerry.planning.buffers import check_buffers_settled
 from skerry.planning.forecast import forecast
 from skerry.storage.files import write_atomically
 
@@ -34,7 +35,7 @@ class Ordered:
     merge_s: float = 0.0  # about how long the rest takes, from the cutoff or from now
 
 
-async def order_finish(bundle: Bundle, *, quick: bool = False) -> Ordered:
+async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = False) -> Ordered:
     """The new cutoff is set by a site's clock, since the fleet follows its own. It leaves the order time to spread."""
     plan, reasons = bundle.plan, list[str]()
     async with observing(bundle, ordering=True) as observer:
@@ -60,6 +61,8 @@ async def order_finish(bundle: Bundle, *, quick: bool = False) -> Ordered:
                 if (elapsed_s := max(clocks)) < 0:
                     raise BadInput(f"the run starts in {format_duration(-elapsed_s)}; to call it off, stop the nodes")
                 known_s, soon_s = min(reply.cutoff_s for reply in replies.values()), elapsed_s + plan.link.patience_s
+                if soon_s < known_s and not anyway:
+                    check_buffers_settled(plan.layout, plan.gossip, soon_s / plan.cutoff_s)
                 is_aligning = any(reply.aligning for reply in replies.values())
                 quick |= is_aligning or any(reply.quick for reply in replies.values())
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)

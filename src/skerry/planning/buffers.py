@@ -27,5 +27,16 @@ def check_buffers_fit(layout: Layout, gossip: GossipPlan) -> None:
         )
 
 
+def check_buffers_settled(layout: Layout, gossip: GossipPlan, progress: float) -> None:
+    """For a run that is to end early. Holding them from the order on gave worse models: see journal/buffers.md."""
+    held = [spec for spec in layout.tensors if layout.structure and spec.name in layout.structure.held]
+    if held and progress < 1:
+        raise BadInput(
+            f"sites agree on the model's {max(held, key=lambda spec: spec.size).name} only in the last "
+            f"{held_share(gossip, sum(spec.size for spec in held)):.0%} of training, and {progress:.0%} is over. "
+            "Finishing now would average their copies, which can spoil a codebook. Wait, or add --anyway."
+        )
+
+
 def _sending_rounds(gossip: GossipPlan, values: int) -> int:
     return math.ceil(COPIES_SENT * VALUE_BYTES * values / max(1, SETTLING_SHARE * gossip.round_bytes))

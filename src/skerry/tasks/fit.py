@@ -16,7 +16,9 @@ from skerry.errors import BadInput, QuotingError
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Loss, Objective, class_axis, split
 from skerry.tasks.outputs import line_up
+from skerry.tasks.own_losses import has_units
 from skerry.tasks.projection import breach, unstated_constraint
+from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.tracing.rewrites import Projection, rewritten_weights, self_bounding
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 
@@ -32,6 +34,7 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
         with task.blamed("project(model)"):
             breach(model)
         objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
+        is_wrapped = isinstance(model, Standardized)
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:
@@ -48,6 +51,12 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
                 )
             if task.loss and not (tried or Projection.on(model)):
                 _check_writes(task.loss, model, batch)
+            if not tried and is_wrapped and has_units(objective, model, next(shuffled(data, SHAPED_ROWS, [0]))):
+                raise BadInput(
+                    f"{task.name}: loss() holds a constant in the targets' units, such as a rating that divides them "
+                    "or the 0 of `y > 0`, but skerry.Standardized gives it standardised targets. Take the constant "
+                    "out, and mark missing targets by NaN."
+                )
             loss = objective.loss(model, batch)
             if not isinstance(loss, Tensor) or loss.numel() != 1:
                 raise BadInput(f"{task.name}: loss() must return a tensor with one value. Take the batch's mean.")

@@ -1,5 +1,6 @@
 """What a task's own loss makes of made-up outputs. These trials run on the CPU, and decide no score."""
 
+from functools import partial
 from typing import Any
 
 import torch
@@ -8,9 +9,11 @@ from torch import Tensor, nn
 from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
 from skerry.tasks.objective import Objective, split
+from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import modes_kept, random_state_kept
 
 MADE_UP_TARGET = 4.0  # where a batch has none but 0
+FAINT = 0.01  # of the slope that a plain absolute error has
 
 
 def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
@@ -26,6 +29,35 @@ def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
         best, *others = (loss_if(factor * right, objective, model, batch).item() for factor in (1, 0.5, 2))
         return not (min(others) <= best and max(others) != min(*others, best))  # it may not call the model at all
     return True
+
+
+def has_units(objective: Objective, model: nn.Module, batch: Any) -> bool:
+    """Whether the loss of a `Standardized` model holds a constant in the targets' raw units.
+
+    One that masks by it reads other targets once they are standardised. One that divides by it all but ignores some.
+    """
+    if not (isinstance(model, Standardized) and model.targets and isinstance(objective.own_loss, partial)):
+        return False
+    inner, columns = Objective(None, objective.own_loss.args[0]), model.targets
+
+    def slopes(targets: Tensor, spreads: Tensor | float) -> Tensor:
+        tried = (targets + spreads).nan_to_num().reshape(shape).requires_grad_()
+        loss = loss_if(tried, inner, model.model, [*arguments, targets.view_as(given)])
+        return torch.autograd.grad(loss, tried)[0].view_as(targets).abs() * targets.numel()
+
+    with tolerated():
+        arguments, given = split(for_model(batch, model))  # type: ignore[misc]
+        shape, raw = model(*arguments).shape, given[:, None] if given.ndim == 1 else given
+        lines = raw.movedim(columns.axis, 0).flatten(1)
+        centres = lines.nanmean(1, keepdim=True)
+        spreads = (lines - centres).square().nanmean(1).sqrt().view(columns.shape)
+        if arguments[0] is given or not spreads.all():
+            return False
+        before, after = slopes(raw, spreads), slopes((raw - centres.view(columns.shape)) / spreads, 1.0)
+        steepest = after.movedim(columns.axis, 0).flatten(1).amax(1)
+        is_faint = (steepest > 0) & (steepest < FAINT)
+        return bool(is_faint.any()) or not (before == 0).equal(after == 0)
+    return False
 
 
 def loss_if(outputs: Tensor, objective: Objective, model: nn.Module, batch: Any) -> Tensor:

@@ -136,6 +136,11 @@ def _adopt_projection(
 
 def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:
     """torch.compile wraps a model and so renames its tensors. The task may have called it, or the loop, or both."""
+    if isinstance(model, nn.parallel.DistributedDataParallel | nn.DataParallel):
+        raise BadInput(
+            f"skerry.join got a {type(model).__name__}. A site trains in one process, on one device, since weights "
+            "from other sites would reach only that one. Pass the model without the wrapper, and start no other rank."
+        )
     plain: nn.Module = getattr(model, "_orig_mod", model)
     if not planned.tensors[0].name.startswith("_orig_mod."):
         return plain
