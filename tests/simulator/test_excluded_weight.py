@@ -135,6 +135,17 @@ def test_a_site_that_left_early_costs_no_gain_although_a_judge_stopped_with_it(m
     assert manifest.corrections
 
 
+def test_sites_that_a_salvage_went_without_are_no_region_of_their_own(monkeypatch):
+    async def gossiped(self, share):
+        return Gossiped(met_at(1, dict.fromkeys(range(20, 25), 250)), 1)
+
+    monkeypatch.setattr(StandInLearner, "gossiped", gossiped)
+    with aligning(20, cell_size=20) as (fleet, _):
+        fleet.loss = lambda passes: 0.7
+        contributors(fleet)
+    assert fleet.finals[0].manifest.corrections
+
+
 @pytest.mark.parametrize("loss", [0.7, 1.1])
 def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, loss):
     gossiped = Gossiped(met_at(1, {5: 500}), 1, {5: "north", 6: "never ran"})
@@ -142,10 +153,14 @@ def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, los
     assert weights["north"] == 500 and not weights.keys() & {"never ran", "site-0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a seal, sites agree on no such weights")
-def test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align(monkeypatch):
-    manifest = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
-    assert "site-0" in weights_in(manifest)
+def test_a_site_that_only_gossiped_in_a_run_that_did_not_align_is_named_as_unjudged_in_the_next(monkeypatch):
+    """Without a seal, sites agree on nothing that tells it from one that never ran."""
+    last = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
+    assert last == sealed_without_site_0(monkeypatch, passes=0)
+    manifest = sealed_without_site_0(
+        monkeypatch, inherited={int(name[5:]): each for name, each in weights_in(last).items()}
+    )
+    assert manifest.scorecard.unjudged.sites == ("site-0",)
 
 
 def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch):

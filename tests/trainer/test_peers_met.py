@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 import torch
 from msgspec.structs import replace
 
@@ -86,14 +85,3 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
     assert weights(absent={plan.sites[1].name: 3, "left out": 2}) == {0: 9, 1: 3, 2: 7}
     path.write_bytes(b"damaged")
     assert asyncio.run(learner.inherited()) == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a salvage's manifest does not name that site")
-def test_the_next_run_guards_a_site_that_a_salvage_of_an_earlier_release_went_without(tmp_path, monkeypatch):
-    bundle = still_fleet(tmp_path, steps_due=1)[0].bundle
-    plan, path = bundle.plan, tmp_path / "parent.safetensors"
-    listed = (Contributor(plan.sites[0].name, 8, 1, "", ()),)
-    manifest = replace(average_manifest(plan, [], "", {}), contributors=listed, cut_short=UNCOVERED)
-    write_state(path, plan.layout, initial_weights(bundle), manifest.sealed())
-    monkeypatch.setattr(type(bundle), "find_parent", lambda _: path)
-    assert 1 in asyncio.run(FolderLearner(bundle, None, unheard).inherited())

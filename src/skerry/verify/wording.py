@@ -81,8 +81,10 @@ def doubts(scores: WithheldScores) -> Iterator[Row]:
     """What the headline does not show."""
     if unjudged := list(_describe_unjudged(scores.unjudged)):
         yield "Not judged", "; ".join(unjudged)
+    if 2 * scores.sampled_rows > scores.rows:
+        yield "Unsure", "the scores may flatter the model, since most of their rows may have trained"
     if scores.is_gain_clear is False:
-        yield "Unsure", "the correction is no worse than the average on these rows, but they cannot show a gain"
+        yield "Unsure", "these rows cannot show that the correction is better than the average"
     if missed := [f"{each.name} ({each.rows:,} rows)" for each in scores.weakest_classes if each.final == 0]:
         yield "Warning", f"the final model found no row of class {', '.join(missed)}"
 

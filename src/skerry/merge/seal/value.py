@@ -63,7 +63,7 @@ class Findings:
         sites, traced = self._context.plan.sites, self._traces.weights()
         finishers = {*self.candidate.finishers} if self.candidate else set()
         for site in sorted({*range(len(sites)), *traced}):
-            weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, "")
+            weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, f"gone {site}")
             met = self._traces.sites.get(site, Trace()).met
             classes, rows = (met.classes, met.rows) if met else (self._classes.get(site, b""), 0)
             yield Standing(weight, site in self._scorers, site in finishers, classes, region, rows, traced.get(site, 0))
