@@ -53,13 +53,15 @@ if __name__ == "__main__":  # centralized training: SEED STEPS, and "withheld" t
     import torch
 
     from skerry.data.batches import as_data, take
-    from skerry.learning.align.withheld import split_rows
+    from skerry.tasks.loading import SiteInfo
+    from skerry.validation.split import Withholding
 
     torch.manual_seed(int(sys.argv[1]))
     torch.set_flush_denormal(True)
     sites = [as_data(site_data(SimpleNamespace(index=index, count=16)), "") for index in range(16)]
     if "withheld" in sys.argv:
-        sites = [split_rows(data, site=index, sites=16, seed=int(sys.argv[1]))[0] for index, data in enumerate(sites)]
+        infos = [SiteInfo(index, 16, "", "", int(sys.argv[1])) for index in range(16)]
+        sites = [Withholding(info).cut(data).training(data) for info, data in zip(infos, sites, strict=True)]
     x, y = map(torch.cat, zip(*(take(data, torch.arange(len(data))) for data in sites), strict=True))
     test_x, test_y = (torch.tensor(each, dtype=torch.float32) for each in heldout())
     x, test_x = ((each - x.mean((0, 1))) / x.std((0, 1)) for each in (x, test_x))

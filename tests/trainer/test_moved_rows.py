@@ -2,20 +2,21 @@
 
 import shutil
 
+import msgspec
 import pytest
 import torch
 from msgspec.structs import replace
+from safetensors.torch import save_file
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader, TensorDataset
 
 import skerry
 from skerry.data.batches import Rows
 from skerry.fleet.bundle import ParentFile, file_digest
-from skerry.learning.align.withheld import withheld_rows
+from skerry.formats.manifest import METADATA_KEY, Contributor, Manifest
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
-from skerry.trainer.scoring import recall_of, scores_parent
-from tests.learning.align.test_withheld import log_of
+from skerry.trainer.scoring import scores_parent, withholding_of
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
 
@@ -69,23 +70,18 @@ def test_only_a_site_with_an_earlier_run_can_have_trained_its_parent(tmp_path, m
     bundle.plan = replace(bundle.plan, parent="last")
     if has_run_before:
         (bundle.path / "earlier/last/state").mkdir(parents=True)
-    assert recall_of(bundle).is_of_old == has_run_before
-    assert scores_parent(bundle)
-    withheld_rows(TensorDataset(log_of(12_000, 40, 8)[0]), site=0, sites=4, seed=0, recall=recall_of(bundle))
-    assert scores_parent(bundle) != has_run_before  # it trained on the twins of the rows that judge
+    withholding_of(bundle).cut(Rows(*ROWS))
+    assert scores_parent(bundle) != has_run_before  # that run left no record of what it trained on
 
 
-LAST_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last run's record is left")
-
-
-@pytest.mark.parametrize(("runs_between", "is_kept"), [(1, True), (2, True), pytest.param(1, False, marks=LAST_RECORD)])
+@pytest.mark.parametrize(("runs_between", "is_kept"), [(1, True), (2, True), (1, False)])
 def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(
     tmp_path, monkeypatch, runs_between, is_kept
 ):
     bundle = LoneSite(tmp_path, monkeypatch, task.__file__, steps=100).bundle
 
     def judged(rows):
-        drawn = withheld_rows(TensorDataset(rows), site=0, sites=4, seed=0, recall=recall_of(bundle))
+        drawn = withholding_of(bundle).cut(TensorDataset(rows))
         return set(rows[drawn.judging, 0].tolist())
 
     def make_way(name):
@@ -93,8 +89,10 @@ def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(
         (kept := bundle.path / "earlier" / name).mkdir(parents=True)
         bundle.state_dir.rename(kept / "state")
         bundle.state_dir.mkdir()
-        for file in ("events.jsonl", "final.safetensors"):
-            (kept / file).write_text(name)
+        (kept / "events.jsonl").write_text(name)
+        fields = {"plan": "", "parent": None, "initial_digest": "", "model_digest": "", "bits": None, "excluded": ()}
+        manifest = Manifest(run=name, contributors=(Contributor(bundle.name, 1, 1, "", ()),), **fields)
+        save_file({}, kept / "final.safetensors", {METADATA_KEY: msgspec.json.encode(manifest).decode()})
         return kept / "final.safetensors"
 
     january = judged(ROWS[0][20:])
@@ -107,4 +105,5 @@ def test_a_run_goes_on_from_the_rows_of_its_parent_and_a_fresh_one_from_none(
     if not is_kept:
         parent.rename(bundle.path / "parent.safetensors")
         shutil.rmtree(parent.parent)
-    assert (now := judged(ROWS[0])) and not now & trained
+    assert (now := judged(ROWS[0])) and scores_parent(bundle) == is_kept
+    assert not (now & trained and is_kept)

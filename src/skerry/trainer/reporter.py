@@ -32,6 +32,7 @@ class Reporter:
     def __init__(self, plan: Plan, trainee: Trainee, checkpointer: Checkpointer, link: DaemonLink) -> None:
         self.state: TrainerState = "waiting"
         self.problem: str | None = None
+        self.doubt = ""  # about the rows that judge
         self.losses: deque[Tensor | float] = deque(maxlen=LOSSES_AVERAGED)
         self.accuracy: float | None = None
         self.score: float | None = None
@@ -101,6 +102,6 @@ class Reporter:
             skipped_batches=self._trainee.feed.skipped,
             skipped_rows=self._skipped_rows,
             skip_cause=self._skip_cause,
-            data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes()))),
+            data_notes=tuple(map(printable, (*agreement.notes(), *self._trainee.notes(), *filter(None, [self.doubt])))),
         )
         self._link.send(Report(status))

@@ -19,7 +19,6 @@ from skerry.formats.manifest import Excluded
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
-from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert
@@ -31,6 +30,7 @@ from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
 from skerry.trainer.initial import initial_weights, site_task
+from skerry.validation.split import Withholding
 
 SPOTCHECK_ROWS = 256
 SPOTCHECKS = 16
@@ -44,25 +44,44 @@ def site_info(bundle: Bundle) -> SiteInfo:
     return SiteInfo(index, count, bundle.name, bundle.data, bundle.plan.seed)
 
 
-def recall_of(bundle: Bundle) -> Recall:
-    """A run goes on from the record of the run that made its parent, or else the last. So its stamp is the site."""
-    folder, goes_on = StateFolder(bundle.state_dir), bool(bundle.plan.parent or bundle.settings.salvages)
+def withholding_of(bundle: Bundle) -> Withholding:
+    """A run goes on from the cut of the run that made its parent, or else the last. So a cut's stamp is the site."""
+    folder, training, salvages = StateFolder(bundle.state_dir), bundle.plan.training, bool(bundle.settings.salvages)
     earlier: list[Path] = []
-    with suppress(OSError):
-        if bundle.settings.parent or goes_on:
+    has_trained_parent = bool(bundle.plan.parent) and (bundle.path / EARLIER_DIR).exists()
+    with suppress(OSError, BadInput):
+        if bundle.settings.parent or bundle.plan.parent or salvages:
             runs = bundle.path.glob(f"{EARLIER_DIR}/*/{STATE_DIR}/{ROWS_FILE}")
             earlier = sorted(runs, key=lambda path: -path.stat().st_mtime)
-        parent = None if bundle.settings.salvages or folder.rows.exists() else bundle.find_parent()
-        if parent and parent.is_relative_to(bundle.path / EARLIER_DIR):
-            earlier = [parent.parent / STATE_DIR / ROWS_FILE, parent.with_name(ROWS_FILE), *earlier]
-    has_trained = (goes_on and (bundle.path / EARLIER_DIR).exists()) or any(folder.checkpoints.glob("*.safetensors"))
-    return Recall(Record(folder.rows, bundle.name), [Record(path, bundle.name) for path in earlier], has_trained)
+        if (settings := bundle.settings.parent) and (parent := bundle.find_parent()):
+            # In a rehearsal the parent lies in some site's bundle of the last run, beside this site's.
+            beside = Path(settings.path).parent.parent / bundle.name
+            homes = bundle.path / EARLIER_DIR / (bundle.plan.parent or ""), parent.parent, beside
+            own = [path for home in homes for path in (home / STATE_DIR / ROWS_FILE, home / ROWS_FILE)]
+            own = [path for path in own if path.exists() and path != folder.rows]
+            earlier = earlier if salvages else own + earlier
+            if manifest := read_manifest(parent):
+                has_trained_parent = bundle.name in {each.site for each in manifest.contributors}
+                earlier = earlier if own or salvages or not has_trained_parent else []
+    return Withholding(
+        site_info(bundle),
+        training.least_rows,
+        training.withhold or None,
+        Record(folder.rows, bundle.name),
+        [Record(path, bundle.name) for path in earlier],
+        has_trained=salvages or any(folder.checkpoints.glob("*.safetensors")),
+        has_trained_parent=has_trained_parent,
+        checks_copies=True,
+    )
+
+
+recall_of = withholding_of
 
 
 def scores_parent(bundle: Bundle) -> bool:
-    """Not if it may have trained on the rows that judge, or on their twins."""
+    """Not if it may have trained on the rows that judge."""
     is_comparable = bundle.settings.parent is None or bundle.settings.parent.is_comparable
-    return bundle.plan.parent is not None and is_comparable and not recall_of(bundle).parent_knows_twins
+    return bundle.plan.parent is not None and is_comparable and not withholding_of(bundle).parent_has_seen
 
 
 def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
@@ -108,7 +127,7 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
     plan, site, model = bundle.plan, site_info(bundle), convert(_as_trained(bundle, task), bundle.plan.layout.plain)
     states = {"average": read_state(bundle.final_path)}
     states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
-    gradients = TaskGradients(task, model, data := task.site_data(site), site, recall=recall_of(bundle))
+    gradients = TaskGradients(task, model, data := task.site_data(site), site, withholding=withholding_of(bundle))
     return Judging(site, row_count(data), plan.training, model, states, index=bundle.index).by_task(gradients)
 
 

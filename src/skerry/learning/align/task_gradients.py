@@ -8,18 +8,18 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.utils.data import IterableDataset
+from torch.utils.data import IterableDataset, Subset
 
-from skerry.data.batches import Data, for_model, in_order, row_count, shuffled
+from skerry.data.batches import Data, for_model, in_order, row_count, shuffled, take
+from skerry.data.nested import rows_in
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
-from skerry.learning.align.recall import Recall
-from skerry.learning.align.sample import BatchSample
-from skerry.learning.align.withheld import own_heldout, repeats_of, split_rows
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
+from skerry.validation.sample import BatchSample
+from skerry.validation.split import Withholding
 
 PARTS = 32  # of a site's withheld rows, whose losses show how sure their mean is
 
@@ -40,18 +40,12 @@ class TaskGradients:
         data: Data,
         site: SiteInfo,
         batch_rows: int = 256,
-        recall: Recall | None = None,
+        withholding: Withholding | None = None,
     ) -> None:
         self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
-        parts = split_rows(
-            data,
-            site=site.index,
-            sites=site.count,
-            seed=site.seed,
-            heldout=own_heldout(lambda: task, site),
-            recall=recall,
-        )
-        self.training_rows, self._steering, self._judging = parts
+        self.cut = (withholding or Withholding(site)).cut(data)
+        self.training_rows, self._steering = self.cut.training(data), Subset(data, self.cut.steering.tolist())
+        self.judging_rows = self._judging = Subset(data, self.cut.evenly.tolist())
         self.is_stream = isinstance(data, IterableDataset)
         self._batches: Iterator[Any] | None = None
         self.sample, self._sampled_rows = BatchSample(row_count(data)), 0
@@ -110,20 +104,34 @@ class TaskGradients:
         """The loss of each few judging rows, or none if it needs whole batches. It may compare two rows."""
         with suppress(Exception):
             parts = in_order(self._judging, max(2, math.ceil(row_count(self._judging) / PARTS)))
-            return [self._loss(batch).item() for batch in (self.judging if self.is_sampled else parts)]
+            return [self._loss(batch).item() for batch in (self.judging if self._sampled_rows else parts)]
         return []
 
     @property
     def repeats(self) -> float:
-        return repeats_of(self._judging.indices)
+        return 1.0
 
     @property
     def is_sampled(self) -> bool:
-        return bool(self._sampled_rows)
+        """Whether the rows that judge have trained, or may have."""
+        return bool(self._sampled_rows or self.cut.doubt)
 
     @property
     def judging(self) -> Iterator[Any]:
         return self._batches_of(self._judging, self.sample.judging)
+
+    @property
+    def weighted_judging(self) -> Iterator[tuple[Any, Tensor]]:
+        """Batches with more of the rare classes, each with its rows' weights. A stream has none."""
+        rows, weights = torch.from_numpy(self.cut.judging), torch.from_numpy(self.cut.weights)
+        for some, their in zip(torch.split(rows, self._batch_rows), torch.split(weights, self._batch_rows), strict=True):
+            if len(some) and (batch := take(self._data, some)) is not None:
+                if rows_in(batch) == len(some):
+                    yield batch, their
+                    continue
+                for weight in their.unique():  # so that it does not matter which rows cannot be used
+                    if (batch := take(self._data, some[their == weight])) is not None:
+                        yield batch, weight.repeat(rows_in(batch))
 
     @property
     def batches(self) -> Iterator[Any]:
@@ -131,14 +139,14 @@ class TaskGradients:
 
     def _batches_of(self, rows: Data, sampled: Sampled) -> Iterator[Any]:
         """Of equal size."""
-        if self.is_sampled:
+        if self._sampled_rows:
             return sampled()
         count = row_count(rows)
         return in_order(rows, math.ceil(count / math.ceil(count / self._batch_rows)) if count else 1)
 
     def _summed_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
         losses = [self._loss(batch).item() for batch in self._batches_of(rows, sampled)]
-        count = len(losses) if self.is_sampled else row_count(rows)
+        count = len(losses) if self._sampled_rows else row_count(rows)
         return count * math.fsum(losses) / max(1, len(losses)), count
 
     @cached_property

@@ -6,15 +6,16 @@ from functools import cached_property
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.utils.data import Subset
 
 from skerry.data.batches import Data, for_model, in_order, row_count
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_mix import ClassMix
 from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.withheld import own_heldout, split_rows
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 from skerry.tensors.addends import Values
+from skerry.validation.split import Withholding
 
 BATCH_ROWS, JUDGED_ROWS = 512, 1024
 
@@ -25,11 +26,9 @@ class CellGradients:
     def __init__(self, task: Task, model: nn.Module, rows: Mapping[SiteInfo, Data]) -> None:
         self._task, self._model, self._rows, self._adjusts = task, model, rows, False
         self._objective = Objective.of(task.loss, model, next(iter(rows.values())))
-        splits = [
-            split_rows(data, site=site.index, sites=site.count, seed=site.seed, heldout=own_heldout(lambda: task, site))
-            for site, data in rows.items()
-        ]
-        self._training, self._withheld = (_Pool([split[part] for split in splits]) for part in (0, 1))
+        cuts = [(Withholding(site).cut(data), data) for site, data in rows.items()]
+        self._training = _Pool([cut.training(data) for cut, data in cuts])
+        self._withheld = _Pool([Subset(data, cut.steering.tolist()) for cut, data in cuts])
         self._weights = torch.zeros(0)
 
     def leave_out(self, dead: Container[int]) -> None:

@@ -24,9 +24,8 @@ from skerry.data.nested import leaves, rows_in
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
-from skerry.learning.align.sample import BatchSample
 from skerry.learning.masks import blanked, masks_of
-from skerry.tasks.conversion import in_spreads, screened
+from skerry.tasks.conversion import in_spreads
 from skerry.tasks.objective import Loss
 from skerry.tasks.undo import modes_kept, random_state_kept, seed_random_state
 from skerry.trainer.aligning.loop_losses import LossWatch
@@ -34,6 +33,7 @@ from skerry.trainer.aligning.loop_rows import WithheldBatches
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.projections import keep_repeated, project
 from skerry.trainer.schedules import Schedules
+from skerry.validation.sample import BatchSample
 
 LARGEST_BREACH = 0.01  # of a tensor's norm: how far rounding may take it past the loop's constraints
 
@@ -66,7 +66,7 @@ class LoopGradients:
         shift: ClassShift,
         on_error: Callable[[Exception | str], None],
     ) -> None:
-        self.is_sampled = isinstance(withheld, BatchSample)  # so the site has trained on the withheld batches
+        self.is_sampled = isinstance(withheld, BatchSample) or bool(withheld.doubt)  # those batches may have trained
         self._loop, self._model, self._constraints = loop, loop.model, loop.watch.constraints
         self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
         self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
@@ -90,7 +90,7 @@ class LoopGradients:
 
     @cached_property
     def judging(self) -> list[Any]:
-        return [screened(self._model, batch) for batch in self._readable(self._withheld.judging())]
+        return list(self._readable(self._withheld.judging()))
 
     @property
     def repeats(self) -> float:
@@ -98,7 +98,7 @@ class LoopGradients:
 
     @cached_property
     def _steering(self) -> list[Any]:
-        return [screened(self._model, batch) for batch in self._readable(self._withheld)]
+        return list(self._readable(self._withheld))
 
     def add_to(self, aligner: Aligner, has_time: Callable[[], bool]) -> Iterator[Any]:
         """This pass's gradients, and then the losses on withheld rows that the aligner wants."""

@@ -1,26 +1,25 @@
 """Withholds rows from a user's `DataLoader`, as a task's are withheld, so that the fleet can judge its passes."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler, Subset, SubsetRandomSampler
 
 from skerry.data.batches import row_count
-from skerry.learning.align.recall import Recall
-from skerry.learning.align.withheld import Heldout, repeats_of, withheld_rows
-from skerry.tasks.undo import random_state_kept
 from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
+from skerry.validation.split import Withholding
 
 
 class WithheldBatches:
     """Gives those that steer the passes. `judging` gives those for the seal."""
 
-    def __init__(self, loader: DataLoader[Any], steering: "_Only", judging: "_Only") -> None:
+    def __init__(self, loader: DataLoader[Any], steering: "_Only", judging: "_Only", doubt: str) -> None:
         self._steering, self._judging = (
             rebuilt(loader, batch_sampler=each, persistent_workers=False) for each in (steering, judging)
         )
-        self._judged = judging
+        self._judged, self.doubt = judging, doubt
 
     def __iter__(self) -> Iterator[Any]:
         return one_epoch(self._steering)
@@ -31,18 +30,11 @@ class WithheldBatches:
     @property
     def repeats(self) -> float:
         """Rows come again to fill a batch, or because the sampler drew them again."""
-        return repeats_of(index for batch in self._judged for index in batch)
+        counts = Counter(index for batch in self._judged for index in batch).values()
+        return sum(count * count for count in counts) / sum(counts) if counts else 1.0
 
 
-def split_loader(
-    loader: Loader[Batch],
-    *,
-    sites: int,
-    seed: int,
-    site: int = 0,
-    heldout: Heldout | None = None,
-    recall: Recall | None = None,
-) -> tuple[Loader[Batch], WithheldBatches | None]:
+def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loader[Batch], WithheldBatches | None]:
     """The batches to train on, and those withheld. All have sizes that the loader itself gives.
 
     Only a DataLoader that cuts its sampler's indexes into batches is known well enough. Any other withholds none.
@@ -55,14 +47,15 @@ def split_loader(
     rows, size = row_count(data), batches.batch_size
     # Without shuffling, one batch may carry on from the last, row by row. So only whole batches go.
     together = size if isinstance(batches.sampler, SequentialSampler) else 1
-    site = 0 if recall and recall.is_of_old else site
-    with random_state_kept():  # reading a row may draw on it
-        steering, judging, untrained = withheld_rows(
-            data, site=site, sites=sites, seed=seed, together=together, heldout=heldout, recall=recall
-        )
-    training = BatchSampler(_Without(batches.sampler, set(untrained), size), size, batches.drop_last)
-    withheld = (_Only(batches.sampler, set(each), min(size, rows), rows) for each in (steering, judging))
-    return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, *withheld)
+    drawn = sorted(set(map(int, batches.sampler.indices))) if type(batches.sampler) is SubsetRandomSampler else None
+    cut = withholding.cut(data if drawn is None else Subset(data, drawn), together)
+    steering, judging, untrained = (
+        {row if drawn is None else drawn[row] for row in each.tolist()}
+        for each in (cut.steering, cut.evenly, cut.untrained)
+    )
+    training = BatchSampler(_Without(batches.sampler, untrained, size), size, batches.drop_last)
+    steers, judges = (_Only(batches.sampler, each, min(size, rows), rows) for each in (steering, judging))
+    return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, steers, judges, cut.doubt)
 
 
 class _Without:

@@ -9,10 +9,7 @@ from typing import Any
 from skerry.data.nested import rows_in
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
-from skerry.learning.align.sample import JUDGING_SHARE, MOST_JUDGING, BatchSample
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.align.withheld import own_heldout
-from skerry.tasks.conversion import screened
 from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
@@ -24,8 +21,9 @@ from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.reporter import Reporter
 from skerry.trainer.schedules import Schedules
-from skerry.trainer.scoring import recall_of, site_info
+from skerry.trainer.scoring import site_info, withholding_of
 from skerry.trainer.trainee import Trainee
+from skerry.validation.sample import JUDGING_SHARE, MOST_JUDGING, BatchSample
 
 
 class GradientSource:
@@ -53,17 +51,15 @@ class GradientSource:
         self.loop, self._task_gradients = None, gradients
         if gradients:
             gradients.on_error = self._reporter.note_pass_error
+            self._reporter.doubt = gradients.cut.doubt
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Any]:
         """Those to train on, which the passes go on with. A loop's rows are split here, and a task's already are."""
         plan = self._bundle.plan
         self._trainee.size.take_loader(loader)
         if plan.align and self.loop:
-            site = site_info(self._bundle)
-            heldout, recall = own_heldout(partial(site_task, self._bundle), site), recall_of(self._bundle)
-            loader, withheld = split_loader(
-                loader, site=site.index, sites=site.count, seed=plan.seed, heldout=heldout, recall=recall
-            )
+            loader, withheld = split_loader(loader, withholding_of(self._bundle))
+            self._reporter.doubt = withheld.doubt if withheld else ""
             self._withheld = self._sample if withheld is None else withheld
         self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader, self._trainee.rows))
@@ -143,4 +139,4 @@ class GradientSource:
                 break
             self._reporter.report_if_due()
             if not isinstance(batch, Exception):
-                self._see(screened(self._trainee.model, batch))
+                self._see(batch)

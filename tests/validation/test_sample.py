@@ -3,7 +3,7 @@ import itertools
 import torch
 
 from skerry.learning.align.judge import Judge, Losses
-from skerry.learning.align.sample import MOST_BATCHES, BatchSample
+from skerry.validation.sample import MOST_BATCHES, BatchSample
 
 
 def sample_of(batches, epochs):

@@ -1,0 +1,130 @@
+"""What a site's rows say of themselves: their classes, times and groups, and which are windows of one series."""
+
+import math
+from collections import Counter
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.data.file_rows import FileRows
+from skerry.validation.reading import Indexes, Reader, TooSlow
+
+READING_S = 30.0  # for the labels of a Dataset that is read row by row. A slower one is cut without them
+MOST_CLASSES, MOST_LABELS = 4096, 256
+MOST_LEVELS = 16  # a quantity with no more values is a class
+TAIL = 0.01  # of a quantity's rows, at each end
+PROBES = 8
+MOST_COMPARED_VALUES = 1 << 29
+
+
+@dataclass(frozen=True)
+class Structure:
+    """Each array has an entry for each row."""
+
+    rows: int
+    kinds: Indexes  # its class or rarest flag, or whether its target is low, usual or high. No kind may be lost
+    has_classes: bool = False  # so each kind gives its own share
+    window: int = 1  # how many rows in a row share a reading
+    groups: Indexes | None = None
+    names: tuple[str, ...] = ()  # of the groups, if `read_rows` knows them. Others are series of windows
+    times: NDArray[np.float64] | None = None
+
+
+class _Overlap(NamedTuple):
+    """A window's values at `later` are the next one's at `earlier`."""
+
+    window: int
+    earlier: tuple[int, ...]
+    later: tuple[int, ...]
+
+
+def structure_of(reader: Reader) -> Structure:
+    if isinstance(reader.whole, FileRows):
+        return _of_files(reader, reader.whole)
+    overlap, labels, groups = _overlap(reader), None, None
+    has_labels = len(reader.parts) > 1 and reader.parts[-1].size <= MOST_LABELS
+    with suppress(Exception):
+        labels = reader.last_parts() if has_labels else None
+    wants_labels = has_labels and labels is None
+    if wants_labels or (overlap and reader.rows * reader.width <= MOST_COMPARED_VALUES):
+        with suppress(TooSlow):
+            read, groups = _scanned(reader, reader.parts[-1].size * wants_labels, overlap)
+            labels = read if wants_labels else labels
+    if reader.chosen is not None and (np.diff(reader.chosen) != 1).any():
+        groups = None  # a window that is missing looks like the end of a series
+    is_whole = has_labels and reader.parts[-1].dtype.kind != "f"
+    return Structure(reader.rows, *_kinds(reader.rows, labels, is_whole), overlap.window if overlap else 1, groups)
+
+
+def _of_files(reader: Reader, files: FileRows) -> Structure:
+    summary = files.summary
+    wanted = {name: (kind, shape) for name, kind, shape in summary.fields if name != "features"}
+    columns = {name: np.empty((len(files), *shape), kind) for name, (kind, shape) in wanted.items()}
+    done = 0
+    for records in files.last_readings() if wanted else ():
+        for name, column in columns.items():
+            column[done : done + len(records)] = records[name]
+        done += len(records)
+    columns = {name: column if reader.chosen is None else column[reader.chosen] for name, column in columns.items()}
+    labels = columns["label"].reshape(reader.rows, -1) if "label" in columns else None
+    names, numbers = np.unique(summary.groups or [""], return_inverse=True)
+    return Structure(
+        reader.rows,
+        *_kinds(reader.rows, labels, summary.label_counts is not None),
+        summary.window or 1,
+        numbers[columns["group"].astype(np.int64)] if summary.groups else None,
+        tuple(names.tolist()) if summary.groups else (),
+        columns["time"] if summary.has_time else None,
+    )
+
+
+def _kinds(rows: int, labels: NDArray[Any] | None, is_whole: bool) -> tuple[Indexes, bool]:
+    if labels is None:
+        return np.zeros(rows, np.int64), False
+    if labels.shape[1] > 1 and ((labels == 0) | (labels == 1)).all():
+        by_rarity = labels[:, np.argsort(labels.sum(0), kind="stable")] == 1
+        return np.where(by_rarity.any(1), by_rarity.argmax(1) + 1, 0), True
+    last = np.nan_to_num(labels[:, -1].astype(np.float64) if labels.dtype == bool else labels[:, -1])
+    if labels.shape[1] == 1 and len(levels := np.unique(last)) <= (MOST_CLASSES if is_whole else MOST_LEVELS):
+        return np.searchsorted(levels, last), True
+    low, high = np.quantile(last, [TAIL, 1 - TAIL], method="nearest")
+    return (last < low) + 2 * (last > high), False
+
+
+def _overlap(reader: Reader) -> _Overlap | None:
+    """Windows that were cut by hand are known by their equal values. Each axis of a row is tried for time."""
+    if not reader.parts or reader.rows < 2:
+        return None
+    number = int(np.argmax([part.size for part in reader.parts]))
+    part, first = reader.parts[number], sum(each.size for each in reader.parts[:number])
+    places = first + np.arange(part.size).reshape(part.shape)
+    found = Counter[tuple[int, int]]()
+    for index in np.unique(np.linspace(1, reader.rows - 1, PROBES, dtype=int)).tolist():
+        before, after = reader.values(np.array([index - 1, index]))[:, places]
+        for axis, size in enumerate(part.shape):
+            ours, theirs = np.moveaxis(before, axis, 0), np.moveaxis(after, axis, 0)
+            may_match = np.flatnonzero((ours[: size // 2 + 1] == theirs[0]).reshape(size // 2 + 1, -1).all(1))
+            step = next((each for each in may_match.tolist() if (ours[each:] == theirs[: size - each]).all()), 0)
+            if step and (size - step == 1 or (ours[step:] != ours[step]).any()):  # any two rows may share their zeros
+                found[axis, step] += 1
+    if not found or 2 * max(found.values()) < PROBES:
+        return None
+    [((axis, step), _)] = found.most_common(1)
+    places = np.moveaxis(places, axis, 0)
+    return _Overlap(math.ceil(len(places) / step), tuple(places[:-step].ravel()), tuple(places[step:].ravel()))
+
+
+def _scanned(reader: Reader, labels: int, overlap: _Overlap | None) -> tuple[NDArray[Any], Indexes | None]:
+    """The last so many values of each row, and the number of its series."""
+    ends, breaks, tail = [], [], np.zeros(len(overlap.later) if overlap else 0, np.float32)
+    for values in reader.chunks(np.arange(reader.rows), READING_S):
+        ends.append(values[:, reader.width - labels :].copy())
+        if overlap:
+            bits = values.view(np.uint32)  # so that a gap equals itself
+            tails = np.concatenate([tail.view(np.uint32)[None], bits[:, overlap.later]])
+            breaks.append((tails[:-1] != bits[:, overlap.earlier]).any(1))
+            tail = tails[-1]
+    return np.concatenate(ends), np.concatenate([[0], np.concatenate(breaks)[1:].cumsum()]) if overlap else None
