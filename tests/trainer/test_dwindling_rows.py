@@ -105,7 +105,6 @@ def test_a_stream_that_always_fails_past_its_first_rows_is_counted(tmp_path, mon
     assert site.last().label.weight == bad
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is counted only once over half is found missing")
 def test_a_stream_of_quantities_weighs_only_its_readable_rows(tmp_path, monkeypatch):
     stream = LONG.replace("2000", "20000").format(bad=12_000, target="X[index % 1000, :2]")
     site = lone(tmp_path, monkeypatch, "Long", "False", stream)

@@ -4,11 +4,12 @@ from collections.abc import Iterator
 from itertools import islice
 from typing import Any
 
+from torch import Tensor
 from torch.utils.data import Subset
 
 from skerry.data.batches import Data, in_order, row_count, shuffled, skipped_rows
-from skerry.data.nested import rows_in
-from skerry.data.skipping import Guarded
+from skerry.data.nested import leaves, rows_in
+from skerry.data.skipping import Guarded, GuardedStream
 from skerry.errors import RunFailed
 
 TRIED_ROWS = 512
@@ -24,14 +25,21 @@ def counted(data: Data, size: int) -> Iterator[tuple[int, Any]]:
 def usable_rows(data: Data, *, reads_all: bool = False) -> int:
     """By default all rows are read only if some are known to be bad, or if a sample shows one.
 
-    A stream's sample is its first rows, which say nothing of the others. And a stream may never end.
+    A stream's first rows say nothing of the others, so it is read up to its stated length, unless that may use it up.
     """
     if _guard(data) is None:
         return row_count(data)
     next(shuffled(data, min(TRIED_ROWS, row_count(data)), [0]))
+    reads_all = reads_all or (isinstance(data, GuardedStream) and _begins_anew(data))
     batches = islice(counted(data, TRIED_ROWS), row_count(data) // TRIED_ROWS + 1)
     found = sum(rows for rows, _ in batches) if reads_all or skipped_rows(data).count else 0
     return found if skipped_rows(data).count else row_count(data)
+
+
+def _begins_anew(stream: Data) -> bool:
+    first, again = (list(leaves(next(in_order(stream, 2)))) for _ in range(2))
+    pairs = [(a, b) for a, b in zip(first, again, strict=False) if isinstance(a, Tensor) and isinstance(b, Tensor)]
+    return bool(pairs) and all(a.equal(b) for a, b in pairs)
 
 
 class RowsGone(RunFailed):

@@ -66,7 +66,7 @@ class LoopGradients:
         shift: ClassShift,
         on_error: Callable[[Exception | str], None],
     ) -> None:
-        self.is_sampled = isinstance(withheld, BatchSample) or bool(withheld.doubt)  # those batches may have trained
+        self.is_sampled = isinstance(withheld, BatchSample) or len(withheld.doubt) > 0  # so those may have trained
         self._loop, self._model, self._constraints = loop, loop.model, loop.watch.constraints
         self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
         self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
