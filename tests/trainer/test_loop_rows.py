@@ -27,7 +27,7 @@ def test_withheld_rows_never_train_and_batches_keep_their_sizes(rows, drop_last)
     assert parts.repeats == pytest.approx(float(copies @ copies / copies.sum()))
     assert len(copies) == pytest.approx(min(0.12 * rows, 64), abs=2)
     trained = set().union(*(rows_of(training) for _ in range(10)))
-    assert trained.isdisjoint(rows_of(withheld)) 
+    assert trained.isdisjoint(rows_of(withheld))
     assert rows - len(trained | rows_of(withheld)) == pytest.approx(0.04 * rows, abs=1)  # the gaps
     assert len(rows_of(parts)) == pytest.approx(0.04 * rows, abs=1)
     assert {len(batch) for batch in [*training, *withheld]} == {len(batch) for batch in loader}

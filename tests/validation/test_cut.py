@@ -196,7 +196,10 @@ def test_each_class_of_sorted_rows_trains_and_judges(counts, form):
 def test_a_rare_fault_in_one_stretch_trains(kind):
     is_fault = torch.zeros(6000)
     is_fault[2500:2550] = 1
-    labels = {"flag": torch.stack([torch.rand(6000).round(), is_fault], 1), "quantity": torch.randn(6000) + 9 * is_fault}
+    labels = {
+        "flag": torch.stack([torch.rand(6000).round(), is_fault], 1),
+        "quantity": torch.randn(6000) + 9 * is_fault,
+    }
     features = windows([6029])[0].tensors[0] if kind == "windows" else torch.randn(6000, 4)
     data = TensorDataset(features, labels.get(kind, is_fault.long()))
     for site in range(40):

@@ -24,6 +24,7 @@ class LoopSize:
     def __init__(self, least_rows: int) -> None:
         self._least_rows, self._offered = least_rows, 0
         self._items: int | None = None
+        self.withheld = 0  # of those items. As many of them are taken to be bad as of the others
         self._left = 0  # items that this epoch has not shown to be bad; none if it began before a restart
         self._contents, self._trained = tuple[int, ...](), set[int]()  # of the offered rows, and of all since the start
         self._round: list[tuple[int, ...]] | None = None  # a function's batches, up to where they began to repeat
@@ -43,7 +44,9 @@ class LoopSize:
         if self.rows is None:
             return
         if begins_epoch:
-            self.rows, self._left = None if self._left >= self._least_rows else 0, self._items or 0
+            items = self._items or 0
+            usable = (self._left - self.withheld) * items / max(1, items - self.withheld)
+            self.rows, self._left = None if usable >= self._least_rows else 0, items
         parts = list(leaves(batch))
         is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
         if is_flat and self._items is not None:

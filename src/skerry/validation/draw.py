@@ -139,7 +139,9 @@ def _sizes(new: int, rows: int, judges: int, rules: Rules) -> _Sizes:
     return _Sizes(judging, min(SHARE * rows, rules.most_steering) * new / rows, min(SHARE * new, judging))
 
 
-def _with_each_class(drawn: Uses, classes: Indexes, sizes: _Sizes, margin: int, rules: Rules, random: Generator) -> Uses:
+def _with_each_class(
+    drawn: Uses, classes: Indexes, sizes: _Sizes, margin: int, rules: Rules, random: Generator
+) -> Uses:
     """A class that the site's blocks take too much of, or nearly miss, gets blocks in its own order."""
     counts, spots = np.bincount(classes), random.random(MOST_BLOCKS)
     shares = counts * (counts > 1) / max(1, counts[counts > 1].sum())

@@ -3,20 +3,19 @@
 import copy
 import random
 from collections.abc import Iterable
-from functools import partial
 from typing import Any
 
 import torch
 from torch import nn
 
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
-from skerry.learning.align.withheld import own_heldout, split_rows
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
 from skerry.learning.simulate.trial import Setup
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.objective import Loss, Objective
+from skerry.validation.split import Withholding
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 
@@ -29,8 +28,7 @@ class Site:
         self.rows, self.sent_bytes = row_count(data), 0
         self.takes_part = self.rows >= LEAST_ROWS
         self.away = not self.takes_part
-        split = partial(split_rows, heldout=own_heldout(lambda: setup.task, self.info))
-        self.data = data if trial.own_loop else split(data, site=index, sites=trial.sites, seed=trial.seed)[0]
+        self.data = data if trial.own_loop else Withholding(self.info).cut(data).training(data)
         self.objective = Objective.of(setup.task.loss, setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, trial.batch, (trial.seed, index))

@@ -59,7 +59,8 @@ class GradientSource:
         self._trainee.size.take_loader(loader)
         if plan.align and self.loop:
             loader, withheld = split_loader(loader, withholding_of(self._bundle))
-            self._reporter.doubt = withheld.doubt if withheld else ""
+            if withheld:
+                self._reporter.doubt, self._trainee.size.withheld = withheld.doubt, withheld.untrained_rows
             self._withheld = self._sample if withheld is None else withheld
         self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader, self._trainee.rows))
