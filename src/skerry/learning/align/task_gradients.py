@@ -124,7 +124,9 @@ class TaskGradients:
     def weighted_judging(self) -> Iterator[tuple[Any, Tensor]]:
         """Batches with more of the rare classes, each with its rows' weights. A stream has none."""
         rows, weights = torch.from_numpy(self.cut.judging), torch.from_numpy(self.cut.weights)
-        for some, their in zip(torch.split(rows, self._batch_rows), torch.split(weights, self._batch_rows), strict=True):
+        for some, their in zip(
+            torch.split(rows, self._batch_rows), torch.split(weights, self._batch_rows), strict=True
+        ):
             if len(some) and (batch := take(self._data, some)) is not None:
                 if rows_in(batch) == len(some):
                     yield batch, their
