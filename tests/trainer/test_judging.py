@@ -17,17 +17,17 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld, pool
-from skerry.learning.align.recall import Recall
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.align.withheld import withheld_rows
 from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning import judging
 from skerry.trainer.class_counter import ClassCounter
+from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
 from tests.merge import verdicts
 from tests.merge.verdicts import NAMES, improves, report
+from tests.validation.logs import cut_of, withholding
 
 
 def linear(weight, bias=0.0):
@@ -43,7 +43,7 @@ def judge(monkeypatch):
 
     def judged(sites, average, final, parent=None, loss=None, metric=None, **hooks):
         monkeypatch.setattr(judging, "initial_weights", lambda _: state_of(parent))
-        monkeypatch.setattr("skerry.trainer.scoring.recall_of", lambda _: Recall())
+        monkeypatch.setattr("skerry.trainer.scoring.withholding_of", lambda _: withholding())
         plan = SimpleNamespace(
             training=TrainingPlan(1, 32, 1.0, metric=metric, least_rows=16),
             seed=0,
@@ -116,7 +116,7 @@ def test_a_site_sends_no_sums_of_fewer_withheld_rows_than_least_rows(judge):
 def test_small_sites_vote_down_a_model_that_knows_their_training_rows_by_heart(judge):
     sites = [climate(centre, 100) for centre in range(1, 5)]
     for index, rows in enumerate(sites):
-        trained = np.setdiff1d(range(100), withheld_rows(rows, site=index, sites=4, seed=0).judging)
+        trained = np.setdiff1d(range(100), cut_of(rows, site=index).judging)
         rows.labels[trained] *= 1.2
     pooled = pool(judge(sites, linear([[10]]), linear([[12]])))
     assert report(pooled).final > report(pooled).average and not improves(pooled)
@@ -172,7 +172,7 @@ def test_two_small_sites_can_prove_a_gain_by_their_own_loss_alone(judge, slope, 
 def test_a_model_that_suits_only_the_rows_that_picked_it_does_not_ship(judge):
     sites = [climate(centre) for centre in range(1, 5)]
     for index, rows in enumerate(sites):
-        rows.labels[withheld_rows(rows, site=index, sites=4, seed=0)[0]] *= 1.2
+        rows.labels[cut_of(rows, site=index).steering] *= 1.2
     assert not improves(pool(judge(sites, linear([[10]]), linear([[12]]))))
 
 
@@ -200,8 +200,12 @@ def test_a_fleet_of_622_rows_seldom_ships_a_loss_of_two_points_and_does_not_call
 
 def test_rows_that_only_fill_up_a_batch_are_no_more_evidence(judge, monkeypatch):
     def found(copies):
-        parts = [], copies * [0, 1, 2, 3], []
-        monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: parts)
+        monkeypatch.setattr(
+            Withholding,
+            "cut",
+            lambda *_: NO_CUT._replace(judging=np.tile(np.arange(4), copies), weights=np.ones(4 * copies)),
+        )
+        monkeypatch.setattr(TaskGradients, "repeats", copies)
         (sums,) = judge([Rows(torch.eye(3)[[0, 0, 0, 1] * 25], torch.tensor([0, 0, 0, 1] * 25))], lazy, good)
         return sums.vote.rows, sums.vote.lead.standard_errors
 
@@ -225,7 +229,7 @@ def test_a_model_that_is_not_finite_loses(judge):
 @pytest.mark.parametrize("column", ["features", "labels"])
 def test_a_wild_reading_among_the_withheld_rows_counts_in_the_score_and_does_not_turn_the_verdict(judge, column):
     sites = [climate(centre, noise=1) for centre in range(4)]
-    getattr(sites[1], column)[withheld_rows(sites[1], site=1, sites=4, seed=0).judging[0]] = 999_999
+    getattr(sites[1], column)[cut_of(sites[1], site=1).judging[0]] = 999_999
     pooled = pool(parts := judge(sites, linear([[8]]), linear([[10]])))
     assert parts[1].average.loss > 1e9
     assert improves(pooled) and report(pooled).final < 1 and report(pooled).worst[0].site == "b"
@@ -248,7 +252,7 @@ def test_training_rows_stand_in_only_if_no_site_withheld_any(judge, monkeypatch)
     good, lazy = linear(torch.eye(3).tolist()), linear(torch.zeros(3, 3).tolist(), [0, 1.0, 0])
     sites = [one_class(label) for label in range(3)]
     withheld = judge(sites, good, lazy)
-    monkeypatch.setattr("skerry.learning.align.withheld.withheld_rows", lambda *_, **__: ([], [], []))
+    monkeypatch.setattr(Withholding, "cut", lambda *_: NO_CUT)
     sampled = judge(sites, good, lazy)
     assert pool(sampled).sampled_rows == pool(sampled).rows > 0 and not improves(pool(sampled))
     mixed = pool([sampled[0], withheld[1], sampled[2]])

@@ -24,7 +24,7 @@ class LoopSize:
     def __init__(self, least_rows: int) -> None:
         self._least_rows, self._offered = least_rows, 0
         self._items: int | None = None
-        self.withheld = 0  # of those items. As many of them are taken to be bad as of the others
+        self.withheld_share = 0.0  # of the loader's rows. As many of those are taken to be usable as of the others
         self._left = 0  # items that this epoch has not shown to be bad; none if it began before a restart
         self._contents, self._trained = tuple[int, ...](), set[int]()  # of the offered rows, and of all since the start
         self._round: list[tuple[int, ...]] | None = None  # a function's batches, up to where they began to repeat
@@ -45,8 +45,7 @@ class LoopSize:
             return
         if begins_epoch:
             items = self._items or 0
-            usable = (self._left - self.withheld) * items / max(1, items - self.withheld)
-            self.rows, self._left = None if usable >= self._least_rows else 0, items
+            self.rows, self._left = None if self._are_enough(self._left - self.withheld_share * items) else 0, items
         parts = list(leaves(batch))
         is_flat = max((getattr(part, "ndim", 0) for part in parts), default=0) == 2
         if is_flat and self._items is not None:
@@ -62,7 +61,10 @@ class LoopSize:
         if self.rows is not None:
             self._left, self.rows = self._left + 1, self.rows + self._further_rows()
             self._trained.update(self._contents)
-            self.rows = None if max(self.rows, len(self._trained)) >= self._least_rows else self.rows
+            self.rows = None if self._are_enough(max(self.rows, len(self._trained))) else self.rows
+
+    def _are_enough(self, training_rows: float) -> bool:
+        return round(training_rows / (1 - self.withheld_share)) >= self._least_rows
 
     def _further_rows(self) -> int:
         if (known := self._round) is None or not self._contents:

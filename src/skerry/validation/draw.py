@@ -183,7 +183,7 @@ def _blocks(rows: int, judging: int, steering: int, gaps: int, margin: int, spot
         lengths = outer[0], steers[0], inner[0], judges, inner[1], steers[1], outer[1]
         block = np.repeat([GAP, STEERS, GAP, JUDGES, GAP, STEERS, GAP], lengths)
         first, end = rows * number // count, rows * (number + 1) // count
-        first += int(spots[number] * (max(0, end - first - len(block)) + 1))
+        first += int((0.1 + 0.8 * spots[number]) * (max(0, end - first - len(block)) + 1))
         uses[first : first + len(block)] = block[: rows - first]
     return uses
 

@@ -36,7 +36,7 @@ FEWEST_NEW, LEAST_NEW = 256, 0.1  # rows, or their share. Any fewer that are add
 
 MOVED = "its rows have changed places since it began to train, so some of those that judge may have trained"
 UNKNOWN = "it began to train without a record of its withheld rows, so some of those that judge may have trained"
-REPEATED = f"its rows that judge have exact copies among those that train. {REMEDY}"
+REPEATED = f"its rows that judge have exact copies among those that train, so they cannot show a gain. {REMEDY}"
 
 
 class Cut(NamedTuple):

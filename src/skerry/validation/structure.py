@@ -15,7 +15,7 @@ from skerry.validation.reading import Indexes, Reader, TooSlow
 READING_S = 30.0  # for the labels of a Dataset that is read row by row. A slower one is cut without them
 MOST_CLASSES, MOST_LABELS = 4096, 256
 MOST_LEVELS = 16  # a quantity with no more values is a class
-TAIL = 0.01  # of a quantity's rows, at each end
+TAIL, FEWEST_IN_TAIL = 0.01, 4  # of a quantity's rows, at each end
 PROBES = 8
 MOST_COMPARED_VALUES = 1 << 29
 
@@ -90,6 +90,8 @@ def _kinds(rows: int, labels: NDArray[Any] | None, is_whole: bool) -> tuple[Inde
     last = np.nan_to_num(labels[:, -1].astype(np.float64) if labels.dtype == bool else labels[:, -1])
     if labels.shape[1] == 1 and len(levels := np.unique(last)) <= (MOST_CLASSES if is_whole else MOST_LEVELS):
         return np.searchsorted(levels, last), True
+    if rows * TAIL < FEWEST_IN_TAIL:
+        return np.zeros(rows, np.int64), False
     low, high = np.quantile(last, [TAIL, 1 - TAIL], method="nearest")
     return (last < low) + 2 * (last > high), False
 

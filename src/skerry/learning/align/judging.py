@@ -15,7 +15,7 @@ from typing import Any, Protocol
 
 import torch
 from msgspec.structs import replace
-from torch import nn
+from torch import Tensor, nn
 from torch.utils.data import IterableDataset, Subset, TensorDataset
 
 from skerry.data.batches import Data, Rows, Table, for_model, in_order, row_count, unguarded
@@ -35,6 +35,7 @@ from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions, predicts_targets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
+from skerry.validation.split import REPEATED
 
 MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
 HELDOUT_PARTS, OWN_PARTS = 8, 4  # at least, which show how sure a loss is; and a task's own metric
@@ -46,6 +47,7 @@ class Gradients(Protocol):
     """What a site with a task and one with a loop of its own both have."""
 
     shift: ClassShift
+    doubt: str  # why the withheld rows may not be unseen
 
     @property
     def repeats(self) -> float:
@@ -63,6 +65,7 @@ class _Rows:
 
     batches: list[Any]
     data: Data | None = None  # the same rows, for the task's own metric
+    weights: list[Tensor] = field(default_factory=list)  # of each batch's rows, if they differ
     tried: dict[str, Trial] = field(default_factory=dict)
 
     def __len__(self) -> int:
@@ -83,8 +86,10 @@ class Judging:
     parent_may_know_rows: bool = False  # it may have trained on the withheld ones, so only held-out rows score it
 
     def by_task(self, gradients: TaskGradients) -> Withheld:
-        task, objective = gradients._task, gradients.objective
-        withheld = _Rows(self._readable(lambda: gradients.judging), gradients._judging)
+        task, objective = gradients.task, gradients.objective
+        weighted = self._readable(lambda: gradients.weighted_judging)
+        batches = [batch for batch, _ in weighted] or self._readable(lambda: gradients.judging)
+        withheld = _Rows(batches, gradients.judging_rows, [weights for _, weights in weighted])
         heldout, filled = self._heldout(task), _Rows([])
         if not self.training.hides(round(len(withheld) / gradients.repeats)):
             wanted = math.ceil(self.training.least_rows / BATCH_ROWS)
@@ -194,11 +199,12 @@ class Judging:
         site = self.site.index if self.index is None else self.index
         summing = partial(Summing, site, self.rows, kind=objective.kind, chosen=chosen, goes_by_loss=is_uneven)
         sums = none
+        if gradients.doubt == REPEATED:  # they would favour whichever model knows them by heart
+            withheld = filled = _Rows([])
         if withheld.tried:
-            weights = getattr(gradients, "judging_weights", None)
             sums = summing(
                 max(1, round(len(withheld) / gradients.repeats)),
-                shares=torch.cat(weights) if weights else None,
+                shares=torch.cat(withheld.weights) if withheld.weights else None,
                 repeats=gradients.repeats,
                 goes_by_loss=is_uneven
                 or wanted is not None,  # errors on a site's own mix favour a model that guesses it

@@ -42,11 +42,11 @@ class TaskGradients:
         batch_rows: int = 256,
         withholding: Withholding | None = None,
     ) -> None:
-        self._task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
+        self.task, self._model, self._data, self._site, self._batch_rows = task, model, data, site, batch_rows
         self.cut = (withholding or Withholding(site)).cut(data)
         self.training_rows, self._steering = self.cut.training(data), Subset(data, self.cut.steering.tolist())
-        self.judging_rows = self._judging = Subset(data, self.cut.evenly.tolist())
-        self.is_stream = isinstance(data, IterableDataset)
+        self.judging_rows = Subset(data, self.cut.evenly.tolist())
+        self.is_stream, self.doubt = isinstance(data, IterableDataset), self.cut.doubt
         self._batches: Iterator[Any] | None = None
         self.sample, self._sampled_rows = BatchSample(row_count(data)), 0
         self._rows, self.shift = 0, ClassShift(lambda: task, model, site, data)
@@ -86,7 +86,7 @@ class TaskGradients:
         return self._any_loss(self._steering, self.sample.__iter__)
 
     def judging_loss(self) -> tuple[float, int]:
-        return self._any_loss(self._judging, self.sample.judging)
+        return self._any_loss(self.judging_rows, self.sample.judging)
 
     def _any_loss(self, rows: Data, sampled: Sampled) -> tuple[float, int]:
         """Some losses work only in training mode, with gradients."""
@@ -103,7 +103,7 @@ class TaskGradients:
     def judging_parts(self) -> list[float]:
         """The loss of each few judging rows, or none if it needs whole batches. It may compare two rows."""
         with suppress(Exception):
-            parts = in_order(self._judging, max(2, math.ceil(row_count(self._judging) / PARTS)))
+            parts = in_order(self.judging_rows, max(2, math.ceil(row_count(self.judging_rows) / PARTS)))
             return [self._loss(batch).item() for batch in (self.judging if self._sampled_rows else parts)]
         return []
 
@@ -114,11 +114,11 @@ class TaskGradients:
     @property
     def is_sampled(self) -> bool:
         """Whether the rows that judge have trained, or may have."""
-        return bool(self._sampled_rows or self.cut.doubt)
+        return bool(self._sampled_rows or self.doubt)
 
     @property
     def judging(self) -> Iterator[Any]:
-        return self._batches_of(self._judging, self.sample.judging)
+        return self._batches_of(self.judging_rows, self.sample.judging)
 
     @property
     def weighted_judging(self) -> Iterator[tuple[Any, Tensor]]:
@@ -153,7 +153,7 @@ class TaskGradients:
 
     @cached_property
     def objective(self) -> Objective:
-        return self._task.objective(self._model, self._data)
+        return self.task.objective(self._model, self._data)
 
     def _loss(self, batch: Any) -> Tensor:
         objective = self.objective

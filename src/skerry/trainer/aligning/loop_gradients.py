@@ -66,7 +66,8 @@ class LoopGradients:
         shift: ClassShift,
         on_error: Callable[[Exception | str], None],
     ) -> None:
-        self.is_sampled = isinstance(withheld, BatchSample) or len(withheld.doubt) > 0  # so those may have trained
+        self.doubt = withheld.doubt if isinstance(withheld, WithheldBatches) else ""
+        self.is_sampled = isinstance(withheld, BatchSample) or bool(self.doubt)  # so those may have trained
         self._loop, self._model, self._constraints = loop, loop.model, loop.watch.constraints
         self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
         self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)

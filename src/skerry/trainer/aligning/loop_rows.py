@@ -9,17 +9,17 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset, Sequenti
 
 from skerry.data.batches import row_count
 from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
-from skerry.validation.split import Cut, Withholding
+from skerry.validation.split import Withholding
 
 
 class WithheldBatches:
     """Gives those that steer the passes. `judging` gives those for the seal."""
 
-    def __init__(self, loader: DataLoader[Any], steering: "_Only", judging: "_Only", cut: Cut) -> None:
+    def __init__(self, loader: DataLoader[Any], steering: "_Only", judging: "_Only", doubt: str, share: float) -> None:
         self._steering, self._judging = (
             rebuilt(loader, batch_sampler=each, persistent_workers=False) for each in (steering, judging)
         )
-        self._judged, self.doubt, self.untrained_rows = judging, cut.doubt, len(cut.untrained)
+        self._judged, self.doubt, self.share = judging, doubt, share  # that is of all rows, with the gaps
 
     def __iter__(self) -> Iterator[Any]:
         return one_epoch(self._steering)
@@ -55,7 +55,7 @@ def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loade
     )
     training = BatchSampler(_Without(batches.sampler, untrained, size), size, batches.drop_last)
     steers, judges = (_Only(batches.sampler, each, min(size, rows), rows) for each in (steering, judging))
-    return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, steers, judges, cut)
+    return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, steers, judges, cut.doubt, len(untrained) / max(1, rows))
 
 
 class _Without:

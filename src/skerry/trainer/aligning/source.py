@@ -51,7 +51,7 @@ class GradientSource:
         self.loop, self._task_gradients = None, gradients
         if gradients:
             gradients.on_error = self._reporter.note_pass_error
-            self._reporter.doubt = gradients.cut.doubt
+            self._reporter.doubt = gradients.doubt
 
     def batches(self, loader: Loader[Batch]) -> Iterator[Any]:
         """Those to train on, which the passes go on with. A loop's rows are split here, and a task's already are."""
@@ -60,7 +60,7 @@ class GradientSource:
         if plan.align and self.loop:
             loader, withheld = split_loader(loader, withholding_of(self._bundle))
             if withheld:
-                self._reporter.doubt, self._trainee.size.withheld = withheld.doubt, withheld.untrained_rows
+                self._reporter.doubt, self._trainee.size.withheld_share = withheld.doubt, withheld.share
             self._withheld = self._sample if withheld is None else withheld
         self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader, self._trainee.rows))
