@@ -55,7 +55,9 @@ def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loade
     )
     training = BatchSampler(_Without(batches.sampler, untrained, size), size, batches.drop_last)
     steers, judges = (_Only(batches.sampler, each, min(size, rows), rows) for each in (steering, judging))
-    return rebuilt(loader, batch_sampler=training), WithheldBatches(loader, steers, judges, cut.doubt, len(untrained) / max(1, rows))
+    return rebuilt(loader, batch_sampler=training), WithheldBatches(
+        loader, steers, judges, cut.doubt, len(untrained) / max(1, rows)
+    )
 
 
 class _Without:
