@@ -131,7 +131,7 @@ class TaskGradients:
                 if rows_in(batch) == len(some):
                     yield batch, their
                     continue
-                for weight in their.unique():  # so that it does not matter which rows cannot be used
+                for weight in torch.unique(their):  # so that it does not matter which rows cannot be used
                     if (batch := take(self._data, some[their == weight])) is not None:
                         yield batch, weight.repeat(rows_in(batch))
 
