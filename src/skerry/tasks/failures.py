@@ -16,6 +16,10 @@ from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 LONGEST_CAUSE = 200  # it travels with every status
 
 
+class UnfitTraining(BadInput):
+    """No run can be right with this loop or optimizer. Starting again would not help, so the site stops."""
+
+
 @contextmanager
 def blamed(doing: str, folder: Path) -> Iterator[None]:
     """Turns any error but a device's into `BadInput` that names the last line of code under `folder` that it passed."""

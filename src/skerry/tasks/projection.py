@@ -4,8 +4,8 @@ import numpy as np
 import torch
 from torch import nn
 
-from skerry.errors import BadInput
 from skerry.tasks.conversion import is_scaled
+from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.tensors.scales import fold, unfold
@@ -55,8 +55,8 @@ def breach(model: nn.Module) -> float | None:
     return largest if largest > LARGEST_BREACH else None
 
 
-def unstated_constraint(name: str) -> BadInput:
-    return BadInput(
+def unstated_constraint(name: str) -> UnfitTraining:
+    return UnfitTraining(
         f"Training holds {name} to a bound, which the final model would break. Move that code into a function "
         "project(model) of the task, or give it to skerry.join as project=. If it is no constraint, one that does "
         "nothing says so: def project(model): pass"

@@ -24,7 +24,7 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout
 from skerry.tasks.conversion import converted_for
-from skerry.tasks.failures import describe_error
+from skerry.tasks.failures import UnfitTraining, describe_error
 from skerry.tasks.model import restore
 from skerry.tasks.objective import Loss
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
@@ -96,6 +96,8 @@ def join(
             run.leave(None)
             raise
         except BaseException as error:
+            if isinstance(error, UnfitTraining):
+                StateFolder(bundle.state_dir).joined.unlink(missing_ok=True)
             run.leave(describe_error(error))
             raise
         else:

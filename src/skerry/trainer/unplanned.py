@@ -13,6 +13,7 @@ from skerry.fleet.units import format_bytes
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.forecast import forecast
+from skerry.tasks.failures import UnfitTraining
 from skerry.tasks.model import to_numpy
 from skerry.tasks.overlaps import check_no_new_ties
 from skerry.tensors.fidelity import UNPLANNED_STEP
@@ -67,7 +68,7 @@ def _check_frozen(plan: Plan, model: nn.Module, initial: Callable[[], State]) ->
     for spec in (spec for spec in plan.layout.tensors if spec.name in weights and not spec.trainable):
         is_free = spec.changes and not weights[spec.name].requires_grad
         if not (is_free or np.array_equal(to_numpy(weights[spec.name].data), initial()[spec.name], equal_nan=True)):
-            raise BadInput(
+            raise UnfitTraining(
                 f"Training changes the model's {spec.name}, which was planned as frozen, so sites would not share it. "
                 "Leave it trainable in build_model(), call requires_grad_(False) in your loop for as long as it "
                 "should rest, and provision the run again. If it only keeps a statistic, make it a buffer."

@@ -19,6 +19,7 @@ from skerry.learning.align.modes import set_modes
 from skerry.learning.align.slices import gather
 from skerry.learning.masks import Norm, masks_kept, masks_of
 from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
+from skerry.tasks.projection import bounded_in_raw_units, constrain
 from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
 
@@ -166,7 +167,7 @@ class SharedModel:
         changed = (name for name in (*self._weights, *self._teachers) if name in self._average)
         model = dict(self._average) | {name: to_numpy(self._tensors[name].detach()) for name in changed}
         bits = self._plan.final_bits if self.turn.is_closing else self._plan.correction_bits
-        correction = corrections.encode(model, self._average, self._layout, bits)
+        correction = corrections.encode(model, self._average, self._layout, bits, bounded_in_raw_units(self.model))
         judge, steadiness = self.judge, self.notes.steadiness
         if judge.loss_in and judge.loss_in > 0:
             steadiness += (min(1.0, 1 - judge.gain / judge.loss_in) - steadiness) / 3
@@ -281,6 +282,8 @@ class SharedModel:
         """Through `.data`, since a user's loop may hold a forward pass open, whose backward pass must not raise."""
         for name, values in weights.items():
             self._tensors[name].data.copy_(values.view(self._tensors[name].shape))
+        if weights:  # the shared ones stay free, and follow from the totals alone
+            constrain(self.model)
         torch.clear_autocast_cache()  # or a model that uses autocast would go on with its copies of the old weights
         self._size = max(self._size, self._norm() if weights else 0.0)
         for copy, original in self._teachers.items() if weights else ():
