@@ -88,12 +88,19 @@ def test_a_reading_that_is_there_twice_counts_once(tmp_path, names, turbines):
     for name, times in zip(names, (range(200), range(100, 300)), strict=True):
         with (tmp_path / name).open("a") as file:
             file.write("time,n,y\n" + "".join(f"{t},{t * turbines + n},0\n" for t in times for n in range(turbines)))
-    assert numbers(read(tmp_path, time="time")) == list(range(300 * turbines))
+    remedy = {"duplicates": "drop"} if turbines > 1 and names[0] == names[1] else {}
+    assert numbers(read(tmp_path, time="time", **remedy)) == list(range(300 * turbines))
+
+
+def settled(folder, **remedy):
+    with pytest.raises(BadInput, match=f"{next(iter(remedy))}="):
+        read(folder, time="time")
+    return read(folder, time="time", **remedy)
 
 
 def test_equal_readings_of_one_date_are_no_copies(tmp_path):
     (tmp_path / "a.csv").write_text("time,n,y\n" + "".join(f"2026-03-01,{n},0\n" for n in (0, 0, 1, 0, 1)))
-    assert numbers(read(tmp_path, time="time")) == [0, 0, 1, 0, 1]
+    assert numbers(settled(tmp_path, duplicates="keep")) == [0, 0, 1, 0, 1]
 
 
 @pytest.fixture
@@ -223,16 +230,16 @@ def test_rows_stay_the_same_when_a_newer_copy_takes_their_place(tmp_path):
 def test_turbines_that_all_stand_still_and_have_no_names_are_read(tmp_path):
     text = "".join(f"{time},{(3 * time + n) * bool(time % 5)},0\n" for time in range(1, 20) for n in range(3))
     (tmp_path / "a.csv").write_text("time,n,y\n" + text)
-    assert len(read(tmp_path, time="time")) == 57
+    assert len(settled(tmp_path, duplicates="keep")) == 57
 
 
 def test_turbines_that_all_stand_still_are_no_copies(tmp_path):
     text = "".join(f"{time},{(3 * time + n) * bool(time % 5)},0,{n}\n" for time in range(1, 20) for n in range(3))
     (tmp_path / "a.csv").write_text("time,n,y,turbine\n" + text)
-    assert len(read(tmp_path, time="time")) == 57
+    assert len(settled(tmp_path, group="turbine")) == 57
 
 
 def test_a_repeated_export_counts_once_however_many_readings_a_date_has(tmp_path):
     text = "".join(f"{day},{100 * day + n},0\n" for day in range(20) for n in range(2 + day))
     (tmp_path / "a.csv").write_text("time,n,y\n" + 2 * text)
-    assert len(read(tmp_path, time="time")) == text.count("\n")
+    assert len(settled(tmp_path, duplicates="drop")) == text.count("\n")

@@ -306,15 +306,25 @@ LOGGER = "# Wind Power Temp Logger v2\n7,20,1000\n"
 
 
 def test_a_title_that_could_be_a_list_is_passed_with_names_that_it_lacks(tmp_path):
-    with pytest.raises(BadInput, match="use names that it lacks"):
+    with pytest.raises(BadInput, match=r"line 1: .* skip_lines=1"):
         read(tmp_path, LOGGER, names=["wind", "temp", "power"])
     rows = read_rows(tmp_path, "c3", features={"wind": "c1"}, names=["c1", "c2", "c3"], regression=True)
     assert (winds(rows), rows[0][1].item()) == ([7], 1000)
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="it reads like a list of the columns with a remark after it")
 def test_a_title_that_begins_with_the_names_in_another_order_is_read(tmp_path):
-    assert winds(read(tmp_path, LOGGER, names=["wind", "temp", "power"])) == [7]
+    rows = read(tmp_path, LOGGER, names=["wind", "temp", "power"], skip_lines=1)
+    assert winds(rows) == [7]
+    assert rows.notes == ["lines that skip_lines= names, left out: 1 (a.csv)"]
+
+
+@pytest.mark.parametrize("names", [None, ["time", "wind", "power"]])
+def test_the_lines_that_a_refusal_says_to_skip_are_skipped(tmp_path, names):
+    text = ("Exported,by,hand\n\nfrom,the,logger\n" if names else "2026-03-01,1,2\n" + HEADER) + lines(range(3))
+    count = 3 if names else 1
+    with pytest.raises(BadInput, match=f"skip_lines={count} "):
+        read(tmp_path, text, names=names)
+    assert winds(read(tmp_path, text, names=names, skip_lines=count)) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("other", ["0.csv", "z.csv"])

@@ -22,6 +22,14 @@ def values(folder, **options):
     return sorted(rows.take(torch.arange(len(rows)))[0].flatten().tolist())
 
 
+def settled(folder, **remedy):
+    """The values, once the refusal that names this argument has been heeded."""
+    ((name, value),) = remedy.items()
+    with pytest.raises(BadInput, match=f'{UNCLEAR}.*{name}="{value}"'):
+        values(folder)
+    return values(folder, **remedy)
+
+
 def farm(turbines, value, times=60):
     return [(time, turbine, value(time, turbine)) for time in range(times) for turbine in range(turbines)]
 
@@ -45,19 +53,34 @@ def test_readings_that_are_alike_by_chance_are_never_thinned(tmp_path, kind):
     readings, times_over = FARMS[kind]
     for column in ("", "who"):
         write(tmp_path / "a.csv", readings * times_over, column)
-        if kind in ("four and two alike", "three and three alike", "stops"):  # most times show all the turbines
-            assert values(tmp_path) == sorted(n for *_, n in readings)
-        else:
-            with pytest.raises(BadInput, match=UNCLEAR):
-                values(tmp_path)
+        assert settled(tmp_path, duplicates="keep") == sorted(n for *_, n in readings * times_over)
     assert values(tmp_path, group="who") == sorted(n for *_, n in readings)
 
 
-@pytest.mark.parametrize("kind", sorted(FARMS.keys() - {"no alarm"}))
-def test_a_column_of_turbines_tells_equal_readings_apart(tmp_path, kind):
+@pytest.mark.parametrize("kind", FARMS)
+def test_a_column_of_turbines_tells_equal_readings_apart_once_it_is_named(tmp_path, kind):
     readings, times_over = FARMS[kind]
     write(tmp_path / "a.csv", readings * times_over, "Turbine ID")
-    assert values(tmp_path) == sorted(n for *_, n in readings)
+    with pytest.raises(BadInput, match=r"a column names different turbines.*group="):
+        values(tmp_path)
+    assert values(tmp_path, group="Turbine ID") == sorted(n for *_, n in readings)
+
+
+def test_turbines_that_read_alike_all_along_are_no_copies_if_a_column_names_them(tmp_path):
+    write(tmp_path / "a.csv", farm(3, lambda time, turbine: time), "turbine")
+    assert len(settled(tmp_path, duplicates="keep")) == len(values(tmp_path, group="turbine")) == 180
+
+
+@pytest.mark.parametrize("turbines", [1, 3])
+def test_readings_that_all_differ_need_no_group(tmp_path, turbines):
+    write(tmp_path / "a.csv", farm(turbines, lambda time, turbine: 10 * time + turbine), "turbine")
+    assert len(values(tmp_path)) == 60 * turbines
+
+
+def test_daily_exports_may_share_a_midnight_that_always_reads_the_same(tmp_path):
+    for day in range(5):
+        write(tmp_path / f"{day}.csv", [(time, 0, time % 24) for time in range(24 * day, 24 * day + 25)], "")
+    assert len(values(tmp_path)) == 121
 
 
 @pytest.mark.parametrize("options", [{}, {"window": 1}])
@@ -74,14 +97,18 @@ def test_one_turbines_file_is_no_copy_of_anothers(tmp_path, kind, options):
 def test_a_clock_that_is_put_back_does_not_make_a_logs_repeats_unclear(tmp_path):
     readings = [(time, 0, place) for place, time in enumerate([*range(100), *range(94, 200)])]
     write(tmp_path / "a.csv", readings + readings[150:], "")
+    assert settled(tmp_path, group="<folder>") == sorted(n for *_, n in readings)
+    write(tmp_path / "a.csv", readings, "")
+    write(tmp_path / "b.csv", readings[50:], "")
     assert values(tmp_path) == sorted(n for *_, n in readings)
 
 
 def test_events_of_one_date_and_turbine_are_not_thinned_by_chance(tmp_path):
     draw = random.Random(0)
     write(tmp_path / "a.csv", [(day, 0, draw.randrange(2)) for day in range(50) for _ in range(6)], "turbine")
-    with pytest.raises(BadInput, match="Without time=, every row counts"):
+    with pytest.raises(BadInput, match='duplicates="keep" if every row counts'):
         values(tmp_path, group="turbine")
+    assert len(values(tmp_path, group="turbine", duplicates="keep")) == 300
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -109,8 +136,11 @@ def test_any_farms_exports_give_each_reading_once_or_are_refused(tmp_path, seed)
     try:
         assert values(tmp_path) == expected
     except BadInput:
-        if turbines == 1 or (not by_turbine and column == "turbine") or (states > 2 and not stops and not outages):
+        is_plain = states > 2 and not stops and not outages and (len(spans) == 1 or (by_export and not by_turbine))
+        if (turbines == 1 and stops < 0.9) or is_plain:
             raise
+    if turbines == 1:
+        assert values(tmp_path, group="<folder>") == expected
     if column or by_turbine:
         assert values(tmp_path, group=column or "<file>") == expected
 
@@ -135,19 +165,20 @@ def test_one_turbines_exports_may_revise_a_few_readings(tmp_path, names, first, 
     exports[names[1]] += log(second, (), stop)
     for name, readings in exports.items():
         write(tmp_path / f"{name}.csv", readings, "")
-    assert values(tmp_path) == sorted(n for *_, n in log(range(1000), (), stop) + log(revised, revised, stop))
+    expected = log(range(1000), (), stop) + log(revised, revised, stop)
+    assert settled(tmp_path, group="<folder>") == sorted(n for *_, n in expected)
 
 
 def test_one_turbines_exports_may_revise_thirty_readings(tmp_path):
     write(tmp_path / "a.csv", log(range(600), range(570, 600), ()), "")
     write(tmp_path / "b.csv", log(range(500, 1000), (), ()), "")
-    assert len(values(tmp_path)) == 1030
+    assert len(settled(tmp_path, group="<folder>")) == 1030
 
 
 def test_a_clock_may_be_put_back_at_the_end_of_a_stop(tmp_path):
     readings = [(time - 6 * (time >= 500), 0, n) for time, _, n in log(range(1000), stop=range(490, 503))]
     write(tmp_path / "a.csv", readings, "")
-    assert values(tmp_path) == sorted(n for *_, n in set(readings))
+    assert settled(tmp_path, duplicates="drop") == sorted(n for *_, n in set(readings))
 
 
 def test_a_refusal_says_what_to_pass_for_one_turbine(tmp_path):
@@ -167,7 +198,7 @@ def test_exports_may_revise_every_other_reading_of_their_overlap(tmp_path, names
     exports[names[1]] += readings[500:]
     for name, lines in exports.items():
         write(tmp_path / f"{name}.csv", lines, "")
-    assert values(tmp_path) == sorted(n for *_, n in readings + revised)
+    assert settled(tmp_path, group="<folder>") == sorted(n for *_, n in readings + revised)
 
 
 def test_files_that_agree_in_part_all_along_could_be_one_turbines_or_two(tmp_path):
@@ -194,7 +225,9 @@ def test_a_farms_repeated_lines_do_not_pass_for_turbines_in_a_stop(tmp_path, aga
 def test_a_turbine_whose_name_is_spelt_in_two_ways_counts_once(tmp_path, spelling, options):
     readings = [(time, "WTG01", time) for time in range(60)] + [(time, spelling, time) for time in range(30, 90)]
     write(tmp_path / "a.csv", readings, "turbine")
-    assert values(tmp_path, **options) == list(range(90))
+    with pytest.raises(BadInput, match=r'row 61, .*similar_names="same"' if options else UNCLEAR):
+        values(tmp_path, **options)
+    assert values(tmp_path, **options, similar_names="same") == list(range(90))
 
 
 def test_names_that_differ_in_more_than_their_spelling_are_other_turbines(tmp_path):
@@ -203,30 +236,20 @@ def test_names_that_differ_in_more_than_their_spelling_are_other_turbines(tmp_pa
     assert len(values(tmp_path, group="turbine")) == 9 * len(names)
 
 
-def test_equal_readings_that_are_kept_are_counted(tmp_path):
+def test_two_turbines_of_three_that_read_alike_once_are_no_copies(tmp_path):
     write(tmp_path / "a.csv", farm(3, lambda time, turbine: 10 * time + (turbine if time else turbine // 2)), "")
-    notes = read_rows(tmp_path, None, features=["n"], time="time").notes
-    assert "equal readings of one time, taken for readings of their own: 1" in notes
+    assert len(settled(tmp_path, duplicates="keep")) == 180
 
 
-def all_or_refused(folder, readings):
-    try:
-        found = values(folder)
-    except BadInput:
-        return True
-    return found == sorted(n for *_, n in readings)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files read like one turbine's overlapping exports")
 def test_unnamed_turbines_that_stand_still_while_their_files_overlap_both_count(tmp_path):
     first = [(time, 0, time * (time < 20)) for time in range(60)]
     second = [(time, 1, time * (time >= 80)) for time in range(40, 100)]
     write(tmp_path / "a.csv", first, "")
     write(tmp_path / "b.csv", second, "")
-    assert all_or_refused(tmp_path, first + second)
+    assert settled(tmp_path, group="<file>") == sorted(n for *_, n in first + second)
 
 
-@pytest.mark.parametrize("options", [{}, {"group": "turbine"}])
+@pytest.mark.parametrize("options", [{"duplicates": "drop"}, {"group": "turbine"}])
 @pytest.mark.parametrize("revised", [[99], [51], range(70, 75), range(83, 88)])
 @pytest.mark.parametrize("again", [1, 2])
 def test_a_reading_that_a_file_holds_twice_beside_its_revision_counts_once(tmp_path, again, revised, options):
@@ -237,20 +260,34 @@ def test_a_reading_that_a_file_holds_twice_beside_its_revision_counts_once(tmp_p
 
 def test_turbines_that_rarely_report_and_stand_still_are_no_copies_beside_a_revision(tmp_path):
     readings = log(range(100)) + [(time, turbine, 0) for time in range(10, 15) for turbine in (1, 2)]
-    write(tmp_path / "a.csv", readings + log(range(50, 100)), "")
-    assert values(tmp_path) == sorted(n for *_, n in readings)
+    write(tmp_path / "a.csv", readings + log(range(50, 100)), "who")
+    with pytest.raises(BadInput, match=UNCLEAR):
+        values(tmp_path)
+    assert values(tmp_path, group="who") == sorted(n for *_, n in readings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like three turbines, two of them alike")
 def test_a_copy_beside_its_revision_counts_once_though_the_reading_before_it_has_none(tmp_path):
     readings = log(range(100)) + log([99], [99])
     write(tmp_path / "a.csv", readings + log([99]), "")
-    assert all_or_refused(tmp_path, readings)
+    assert settled(tmp_path, group="<folder>") == sorted(n for *_, n in readings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they read like one turbine that is spelt in two ways")
 def test_no_window_spans_turbines_whose_names_differ_only_by_a_zero(tmp_path):
     readings = [(time, name, n) for time in range(30) for n, name in enumerate(["A1", "A01"])]
     write(tmp_path / "a.csv", readings, "turbine")
-    rows = read_rows(tmp_path, None, features=["n"], group="turbine", window=2)
+    with pytest.raises(BadInput, match='similar_names="different"') as refusal:
+        read_rows(tmp_path, None, features=["n"], group="turbine", window=2)
+    assert "a01" not in str(refusal.value)
+    rows = read_rows(tmp_path, None, features=["n"], group="turbine", window=2, similar_names="different")
+    assert len(rows) == 58
     assert not rows.take(torch.arange(len(rows)))[0].diff(dim=1).any()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"duplicates": "last"}, {"duplicates": "keep", "window": 2}, {"similar_names": True}, {"skip_lines": -1}],
+)
+def test_a_remedy_that_means_nothing_is_refused(tmp_path, options):
+    write(tmp_path / "a.csv", log(range(9)), "")
+    with pytest.raises(BadInput, match="wrong argument"):
+        values(tmp_path, **options)

@@ -32,6 +32,10 @@ _MIXED = (
     '{}: the rows seem to be of several turbines. Name the column that tells them apart, as in group="{}". If each '
     'file or folder is one turbine\'s, pass group="<file>" or group="<folder>".'
 )
+_SIMILAR = (
+    'differs from an earlier name only by zeros or marks, as A01 from A1. Pass similar_names="same" if such names are '
+    'one turbine\'s, and similar_names="different" if not'
+)
 _GAP = 'is empty or not finite. Pass missing="drop" to leave such rows out, or missing="fill"'
 
 
@@ -44,6 +48,7 @@ class Converter:
         self.gaps: dict[str, int] = {}  # by column
         self.files: list[Path] = []  # by number
         self._groups: dict[tuple[str, int], int] = {}
+        self._spellings: dict[str, str] = {}  # the first of each group's name, by its plainest
         self._turbines: dict[str, set[str]] = {}  # the values of each unread column that may name one
         self._file, self._files_done, self._rows_done, self._has_decimal_point = Path(), -1, 0, False
         self._nameless_rows = 0
@@ -206,6 +211,7 @@ class Converter:
         elif options.group:
             with self._column(chunk, options.group, "") as column:
                 names, places = fields.distinct_names(column, options.for_column(options.group))
+                self._check_spellings(names, places)
                 places = self._stored(options.group, places, "float64")
         keys = [(name, 0 if options.time else self._files_done) for name in names]  # only times can order files
         numbers = np.array([*(self._groups.setdefault(key, len(self._groups)) for key in keys), np.nan], np.float32)
@@ -217,6 +223,12 @@ class Converter:
         elif not options.group:
             order["turbine"] = self._named_turbines(chunk)
         return order
+
+    def _check_spellings(self, names: list[str], places: NDArray[np.float64]) -> None:
+        plain = [] if self._options.similar_names else fields.plain_names(pa.array(names, pa.string())).to_pylist()
+        for place, key in enumerate(plain):
+            if self._spellings.setdefault(key, names[place]) != names[place]:
+                raise BadField(int(np.argmax(places == place)), _SIMILAR)
 
     def _named_turbines(self, chunk: Chunk) -> NDArray[np.int64]:
         """A number for each row, which differs where a column that is called after turbines does."""

@@ -21,7 +21,7 @@ from skerry.data.columns import Converter, Records
 from skerry.data.fields import Chunk
 from skerry.data.files import label_files
 from skerry.data.options import BY_FILE, BY_FOLDER, Notes, Options
-from skerry.data.repeats import NoCopiesWithinFiles, Repeats
+from skerry.data.repeats import Repeats
 from skerry.data.snapshot import Snapshot
 from skerry.data.sources import read_chunks
 from skerry.data.summaries import Averages, AveragesAmongRows
@@ -31,7 +31,7 @@ from skerry.fleet.units import list_names
 from skerry.storage.files import opened, replacing
 
 COPY_VERSION = 6
-RULES_VERSION = 3  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
+RULES_VERSION = 4  # of which lines are rows. Raising it replaces each copy, where a new COPY_VERSION adds one
 COMPARED_ROWS = 32  # at the top of each file
 LENGTH_BYTES = 8
 CHECKED_BYTES = 1 << 20  # at a time
@@ -56,14 +56,10 @@ class Summary(msgspec.Struct):
 
 
 def make_copy(copy: Path, sources: str, source: str, files: list[Path], snapshot: Snapshot, options: Options) -> None:
-    thins_files = may_be_rows = True
-    while True:  # neither is raised twice
-        try:
-            return _copy(copy, sources, source, files, snapshot, options, Averages(may_be_rows), thins_files)
-        except NoCopiesWithinFiles:
-            thins_files = False
-        except AveragesAmongRows:
-            may_be_rows = False
+    try:
+        _copy(copy, sources, source, files, snapshot, options, Averages())
+    except AveragesAmongRows:
+        _copy(copy, sources, source, files, snapshot, options, Averages(may_be_rows=False))
 
 
 def _copy(
@@ -74,7 +70,6 @@ def _copy(
     snapshot: Snapshot,
     options: Options,
     averages: Averages,
-    thins_files: bool,
 ) -> None:
     shutil.rmtree(copy.parent)  # an older copy, or what a crash left of one
     copy.parent.mkdir(0o700)
@@ -84,7 +79,7 @@ def _copy(
         read = _records(_chunks(files, snapshot, options, notes, Path(scratch), averages), converter, options)
         chunks = _without_copies(read, options, notes)
         if options.needs_order:
-            repeats = Repeats(options, notes, thins_files)
+            repeats = Repeats(options, notes)
             _write_in_order((each for _, each in chunks), writer, repeats, source, options, notes, Path(scratch))
             repeats.check(converter.files)
         else:

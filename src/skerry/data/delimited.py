@@ -50,6 +50,9 @@ def read_delimited(
     try:
         with io.TextIOWrapper(content, options.encoding, "skerry-cut-letter") as text:
             head = list(itertools.islice(iter(lambda: _read_line(text, shown), ""), MOST_HEAD_LINES))
+            skipped = head[: options.skip_lines]
+            notes.add("lines that skip_lines= names, left out", sum(bool(line.strip()) for line in skipped), shown)
+            head[: len(skipped)] = ["\n"] * len(skipped)
             if not any(line.strip() for line in head):
                 notes.add("empty files", file=shown)
                 return

@@ -179,13 +179,19 @@ def positions(column: Column, known: Sequence[str], problem: str, options: Optio
 
 
 def distinct_names(column: Column, options: Options) -> tuple[list[str], NDArray[np.float64]]:
-    """The names that occur, and each cell's position among them. 1, 01 and 1.0 are one name, as are T 1 and t01."""
+    """The names that occur, and each cell's position among them. 1, 01 and 1.0 are one name, as are T1 and t1."""
     spelt = _arrow(column).cast(pa.string()).dictionary_encode()
     words = _present(_folded(spelt.dictionary), options)
     words = _present(pc.replace_substring_regex(words, r"^(-?)0*(\d+)([.,]0+)?$", r"\1\2"), options)
-    words = pc.replace_substring_regex(words, r"^([\pL\pM]+)[ _-]*0*(\d+)$", r"\1\2")
+    if options.similar_names == "same":
+        words = plain_names(words)
     encoded = words.dictionary_encode()
     return encoded.dictionary.to_pylist(), _numpy(encoded.indices.take(spelt.indices).cast(pa.float64()))
+
+
+def plain_names(names: Any) -> Any:
+    """Without the marks and zeros before a number, so that t01, t-1 and t1 are alike."""
+    return pc.replace_substring_regex(names, r"^([\pL\pM]+)[ _-]*0*(\d+)$", r"\1\2")
 
 
 def seconds(given: Column, options: Options) -> tuple[NDArray[np.float64], bool]:

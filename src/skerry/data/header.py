@@ -61,21 +61,20 @@ def find_header(head: list[str], shown: Path, options: Options, notes: Notes) ->
         elif options.names and is_comment and lists_another_order(head[line - 1], names, header.delimiter):
             raise BadInput(
                 f"{shown}, line {line}: a comment lists the columns in another order than names=[...]. "
-                "Put the columns in that order. If it is no such list, delete it, or use names that it lacks, as in "
-                'names=["c1", ...] and features={"wind": "c1", ...}.'
+                f"Give the names in that order, or pass skip_lines={line} if it is only a title."
             )
     words = [cells for _, cells in under if not cells[0].startswith("#")]
     if options.names and names is header.names and words and not any(_confirms(each, names, options) for each in words):
         raise BadInput(
             f"{shown}: it begins with words that may be a header, in another order than names=[...]. Drop names= and "
-            "give features={...} the file's own names, or begin those lines with #."
+            f"give features={{...}} the file's own names, or pass skip_lines={under[-1][0]} to pass over those lines."
         )
     timed = [line for line, cells in above[:-1] if re.match(STAMP, cells[0]) and any(map(_NUMBER.fullmatch, cells[1:]))]
     for line, cells in above[:-1]:
         if line in timed[:-1] or _could_be_row(cells, names, first, options):  # one such line may date the export
             raise BadInput(
                 f"{shown}, line {line}: this could be a row, but stands above the header. Move the header to the top, "
-                "or begin the line with #."
+                f"or pass skip_lines={line} if it is only a title."
             )
     notes.add("lines above a header, left out", max(0, place), shown)
     notes.add("lines of words above the first row, taken as units", len(above) + len(under) - place - 1, shown)
@@ -189,7 +188,7 @@ def _stated_header(head: list[str], shown: Path, options: Options) -> Header:
         rows = (cells for _, cells in split_rows(head, delimiter) if not re.match("#+ ", " ".join(cells)))
         for cells in itertools.islice(rows, 1):
             if len(cells) >= len(names) and not any(cells[len(names) :]) and (len(names) > 1 or delimiter in ", "):
-                return Header(delimiter, names, 0)
+                return Header(delimiter, names, options.skip_lines)
     raise BadInput(f"{shown}: the first row does not have the {len(names)} columns of names=[...]. Name each one.")
 
 

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 from typing import Literal, Self
 
@@ -36,10 +36,18 @@ class Options:
     encoding: str
     decimal: str | None
     names: Sequence[str] | None
+    duplicates: Literal["drop", "keep"] | None = None
+    similar_names: Literal["same", "different"] | None = None
+    skip_lines: int = 0
 
     def for_column(self, name: str) -> Self:
         own = self.missing_by_column.get(column_key(name))
         return replace(self, missing_values=own) if own else self
+
+    @property
+    def stated(self) -> dict[str, object]:
+        """All but those that stand at their defaults, so that a new option leaves no copy behind."""
+        return {each.name: value for each in fields(self) if (value := getattr(self, each.name)) != each.default}
 
     @property
     def labels(self) -> list[str]:

@@ -20,6 +20,7 @@ from blake3 import blake3
 
 from skerry.data import agreement
 from skerry.data.copying import COPY_VERSION, RULES_VERSION, first_features, make_copy
+from skerry.data.delimited import MOST_HEAD_LINES
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
 from skerry.data.options import Notes, Options, column_key
@@ -48,9 +49,12 @@ def read_rows(
     time_format: str | None = None,
     every: str | float | None = None,
     group: str | None = None,
+    duplicates: Literal["drop", "keep"] | None = None,
+    similar_names: Literal["same", "different"] | None = None,
     encoding: str = "utf-8",
     decimal: str | None = None,
     names: Sequence[str] | None = None,
+    skip_lines: int = 0,
     cache: str | Path | None = None,
 ) -> FileRows:
     """A Dataset of (features, label) from a Parquet, CSV or NumPy file, a folder of them, or a pattern.
@@ -70,9 +74,12 @@ def read_rows(
         time_format: how times are written, as for `strptime`, if not as in ISO 8601.
         every: the time between two readings of a window, such as "10 min". By default the files' median.
         group: the column that names each reading's turbine, or "<file>" or "<folder>". No window spans two.
+        duplicates: for equal readings of one group and time that need not be copies. "drop" keeps one of them.
+        similar_names: whether groups such as A1, A01 and A-1 are the "same" turbine or "different" ones.
         encoding: of text files.
         decimal: the decimal mark of text files.
         names: the columns of text files that have no header.
+        skip_lines: how many lines at the top of each text file are a title, whatever they look like.
         cache: the folder for the copy, which is made again when the files change. By default ~/.cache/skerry.
     """
     by_column = missing_values if isinstance(missing_values, Mapping) else {}
@@ -95,6 +102,9 @@ def read_rows(
             encoding=codecs.lookup(encoding).name,
             decimal=decimal,
             names=_listed(names),
+            duplicates=duplicates,
+            similar_names=similar_names,
+            skip_lines=range(skip_lines).stop,
         )
         _check(options)
     except (LookupError, TypeError, ValueError) as error:
@@ -103,7 +113,7 @@ def read_rows(
     if agreement.only_meaning.get():
         columns = stated or first_features(find_files(source, options, Notes()), options)
         raise agreement.MeaningFound(agreement.Meaning.of(columns, options))
-    key = _digest([COPY_VERSION, str(Path(source or "").absolute()), options])
+    key = _digest([COPY_VERSION, str(Path(source or "").absolute()), options.stated])
     rows = _copy_of(source, key, options, cache)
     rows.columns = list(stated or rows.columns)
     agreement.record(key, str(source), agreement.Meaning.of(rows.columns, options), stated is not None, rows.notes)
@@ -125,6 +135,14 @@ def _check(options: Options) -> None:
         raise ValueError(f'missing={options.missing!r}; pass "drop" or "fill"')
     if options.decimal not in (None, ".", ","):
         raise ValueError(f'decimal={options.decimal!r}; pass "." or ","')
+    if options.duplicates not in (None, "drop", "keep"):
+        raise ValueError(f'duplicates={options.duplicates!r}; pass "drop" or "keep"')
+    if options.similar_names not in (None, "same", "different"):
+        raise ValueError(f'similar_names={options.similar_names!r}; pass "same" or "different"')
+    if options.duplicates == "keep" and options.window:
+        raise ValueError('a window holds one reading of each time; tell them apart with group="...", not duplicates=')
+    if not 0 <= options.skip_lines < MOST_HEAD_LINES:
+        raise ValueError(f"skip_lines={options.skip_lines}; pass 0 to {MOST_HEAD_LINES - 1}")
     if options.window is not None and options.window < 1:
         raise ValueError(f"window={options.window}; pass 1 or more")
     for name in options.missing_by_column.keys() - map(column_key, options.named_columns):
@@ -134,8 +152,8 @@ def _check(options: Options) -> None:
             raise ValueError("a class or category is listed twice, whatever its letter case; list each once")
     if options.features == []:
         raise ValueError("features=[]; name at least one column")
-    if not options.time and (options.every_s or options.time_format):
-        raise ValueError('every= and time_format= need a column of times; name it with time="..."')
+    if not options.time and (options.every_s or options.time_format or options.duplicates):
+        raise ValueError('duplicates=, every= and time_format= need a column of times; name it with time="..."')
 
 
 def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path | None) -> FileRows:
