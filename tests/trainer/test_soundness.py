@@ -64,11 +64,6 @@ def test_weights_that_swell_by_two_percent_a_step_are_stopped_before_they_double
     assert growth_let_through(model, start, lambda: grow(model, 1.02)) < 2
 
 
-@pytest.mark.xfail(strict=True, reason="in the first hundred steps, honest weights may grow by 2% a step too")
-def test_weights_that_swell_from_the_first_step_are_stopped_before_they_triple(model):
-    assert growth_let_through(model, 1, lambda: grow(model, 1.02)) < 3
-
-
 def test_honest_weights_may_swell_from_the_first_step():
     """A layer that learns outputs of unit variance grows by 2% a step, along the direction that it starts with."""
     torch.manual_seed(0)

@@ -12,7 +12,7 @@ from rich.progress import Progress
 
 from skerry.cli.options import bundle_argument, json_option, out_option
 from skerry.cli.output import console, print_json
-from skerry.daemon.snapshot import scorecard_of, withheld_scores
+from skerry.daemon.snapshot import scorecard_of, suspects_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, Bundle
 from skerry.fleet.units import list_names
@@ -107,6 +107,8 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
         click.echo(note)
     for label, text in seal_rows(withheld_scores(plan, manifest, fetched.summaries.values()), manifest.cut_short):
         click.echo(f"{label}: {text}.")
+    for suspect in suspects_of(fetched.summaries.values(), scorecard_of(plan, manifest, fetched.summaries.values())):
+        click.echo(f"Suspect: {suspect.site}: {suspect.reason}.")
     metric = headline(next(iter(scores), None), plan.training.metric)
     if metric and (values := [value for each in scores if (value := metric.of(each)) is not None]):
         figures = metric.of(pooled_scores(scores)), statistics.median(values), min(values, key=metric.merit)

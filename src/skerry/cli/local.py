@@ -115,6 +115,8 @@ def print_summary(summary: Summary) -> None:
         ),
     ]
     rows += grouped("Excluded", summary.exclusions.items(), MOST_ROWS)
+    suspects = summary.scorecard.suspects if summary.scorecard else None
+    rows += grouped("Suspect", ((each.site, each.reason) for each in suspects or ()), MOST_ROWS)
     rows += grouped("Data", ((site, note) for site, notes in summary.data_notes.items() for note in notes), MOST_ROWS)
     if summary.passes_planned and summary.contributors:
         sealed = describe_losses(summary.correction) if summary.correction else "the final model is the plain average"

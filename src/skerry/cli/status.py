@@ -93,6 +93,8 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
     if site.unreachable:
         yield "Unreachable", list_names(site.unreachable)
     yield from (("Problem", problem) for problem in problems(snapshot))
+    if trainer.suspicion:
+        yield "Suspect", trainer.suspicion
 
 
 def _show_fleet(bundle: Bundle, every_site: bool, as_json: bool) -> None:
@@ -146,6 +148,7 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
     yield from grouped("Excluded", fleet.excluded.items(), most)
     yield from grouped("Problem", troubles, most)
+    yield from grouped("Suspect", ((each.site, each.reason) for each in fleet.suspects), most)
     notes = ((name, note) for name, snapshot in fleet.sites.items() for note in snapshot.trainer.data_notes)
     yield from grouped("Files", notes, most)
     yield from grouped("No answer", fleet.unreachable.items(), most)

@@ -1,6 +1,6 @@
 """`status.json`: all that a site says about itself at one moment."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -11,8 +11,9 @@ from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import Scorecard, WithheldScores
+from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores
 from skerry.formats.status import SiteStatus
+from skerry.formats.suspects import by_errors, by_rollbacks
 from skerry.formats.withheld import Withheld, pool
 from skerry.storage.records import Record
 
@@ -38,6 +39,7 @@ class TrainerStatus(Struct, frozen=True, kw_only=True):
     state: TrainerState = "absent"
     problem: str | None = None  # the last thing that went wrong, kept after training resumes
     warning: str | None = None  # set while the drift is too large, and names the remedy
+    suspicion: str | None = None  # why the site has had to hold itself to its peers
     steps: int = 0
     checkpoint_steps: int = 0
     step_s: float = 0.0  # how long the last step took
@@ -97,9 +99,18 @@ def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Sna
 
 
 def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> Scorecard | None:
-    """Likewise."""
-    names = [site.name for site in plan.sites]
-    return (sealed.scorecard if sealed else None) or scorecard(_pooled(snapshots), plan.training, names)
+    """Likewise, and with its suspects."""
+    names, reports = [site.name for site in plan.sites], [each for each in snapshots if each]
+    card = (sealed.scorecard if sealed else None) or scorecard(_pooled(reports), plan.training, names)
+    return card and msgspec.structs.replace(card, suspects=suspects_of(reports, card))
+
+
+def suspects_of(snapshots: Collection[Snapshot], card: Scorecard | None = None) -> tuple[Suspect, ...]:
+    """Each site once, with the most direct evidence."""
+    found = [Suspect(each.site.site, each.trainer.suspicion) for each in snapshots if each.trainer.suspicion]
+    found += by_rollbacks({each.site.site: each.trainer.rollbacks for each in snapshots})
+    found += by_errors(card) if card else ()
+    return tuple(sorted({each.site: each for each in reversed(found)}.values(), key=lambda each: each.site))
 
 
 def _pooled(snapshots: Iterable[Snapshot | None]) -> Withheld:

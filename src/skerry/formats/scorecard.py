@@ -39,6 +39,11 @@ class Unjudged(Struct, frozen=True):
         return replace(self, classes=self.classes[:most], sites=self.sites[:most])
 
 
+class Suspect(Struct, frozen=True):
+    site: str
+    reason: str
+
+
 class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Classes are scored by their recall. Both lists begin with the worst."""
 
@@ -49,6 +54,7 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sites_beside_parent: int  # that have scored the parent too, whether or not they are listed
     sites_behind_parent: int  # of those, where the final model is clearly worse
     left_out: int = 0  # lines that the seal had no bytes for
+    suspects: tuple[Suspect, ...] | None = None  # a manifest has none: they come from the sites' own reports
 
     def first(self, most: int) -> "Scorecard":
         """So many of the worst, and as many of those that the parent leads most clearly."""

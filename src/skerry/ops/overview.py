@@ -7,11 +7,11 @@ from dataclasses import dataclass
 
 import msgspec
 
-from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot, withheld_scores
+from skerry.daemon.snapshot import Progress, Snapshot, read_snapshot, suspects_of, withheld_scores
 from skerry.fleet.bundle import Bundle
 from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
-from skerry.formats.scorecard import WithheldScores
+from skerry.formats.scorecard import Suspect, WithheldScores
 from skerry.formats.status import as_ordered
 
 TREND_POINTS = 8
@@ -57,6 +57,7 @@ class Overview:
     cut_short: str | None
     withheld: WithheldScores | None
     no_gain: bool
+    suspects: tuple[Suspect, ...] = ()
 
 
 def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict[str, str]) -> Overview:
@@ -76,6 +77,7 @@ def overview_of(plan: Plan, snapshots: Mapping[str, Snapshot], unreachable: dict
         cut_short=next((s.cut_short for s in [s for s in sites if s.model_digest] or sites if s.cut_short), None),
         withheld=withheld_scores(plan, None, snapshots.values()),
         no_gain=any(site.no_gain for site in sites),
+        suspects=suspects_of(snapshots.values()),
     )
 
 

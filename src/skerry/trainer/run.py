@@ -359,6 +359,7 @@ class Run(Recording):
         self._reporter.enter("freezing")
         self._exchanges.drop_all()
         self._trainee.mixer.scales.stop()
+        self._trainee.mixer.strides.finish()
         if changed:
             self._checkpoint(at_cutoff=True)
         self._checkpointer.wait()

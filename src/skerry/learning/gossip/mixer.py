@@ -114,6 +114,7 @@ class Mixer:
         self._outer_step.on_correction = self.strides.excuse
         self._tally, self._progress = Tally(float(rows)), 0.0
         self.on_mix: Callable[[int, Greeting], None] = lambda round, peer: None
+        self.pass_suspicion: str | None = None  # for the trainer to set, from its aligner
         self.classes: Callable[[], bytes] = bytes
 
     @property
@@ -149,7 +150,7 @@ class Mixer:
     @property
     def suspicion(self) -> str | None:
         """Why the site has had to hold itself to its peers."""
-        return (self._gauge.suspicion if self._gauge else None) or self.strides.suspicion
+        return (self._gauge.suspicion if self._gauge else None) or self.strides.suspicion or self.pass_suspicion
 
     def share(self, statistic: SharedStatistic) -> None:
         """One that every site of the run has, whether it trains a task or a loop."""
@@ -185,7 +186,7 @@ class Mixer:
         self._catch_up.after_step(progress, is_alone=silence > SILENT_ROUNDS)
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
         rate = float(self._optimizer.param_groups[0].get("lr") or 0)
-        self._outer_step.after_step(progress, rate, trust if momentum else 0.0)
+        self._outer_step.after_step(progress, rate, trust if momentum and not self.strides.is_held else 0.0)
 
     def stop(self) -> None:
         """Call when the model goes back to its user."""

@@ -56,7 +56,7 @@ class Strides:
 
     def after_step(self) -> None:
         self._steps += 1
-        if self._is_held:
+        if self.is_held:
             self.hold()
 
     def excuse(self, block: Block, move: Tensor, times: float) -> None:
@@ -98,9 +98,9 @@ class Strides:
         return not (self._is_astray or is_peer_astray)
 
     def hold(self) -> None:
-        """Call before the weights leave the site."""
+        """Does nothing but measure, unless the site is held."""
         self._measure()
-        if not (self._is_held and self._is_astray):
+        if not (self.is_held and self._is_astray):
             return
         if self._has_swollen:
             self._taken = "made its weights swell or shrink far faster than its peers' did"
@@ -108,6 +108,13 @@ class Strides:
         if self._runs_ahead:
             self._taken = "were far longer than its peers'"
             self._shorten()
+
+    def finish(self) -> None:
+        """No meeting is left that could clear a last stride, and it would go into the average."""
+        self._measure()
+        if self._is_astray:
+            self._strikes = MOST_STRIKES
+            self.hold()
 
     def state_dict(self) -> dict[str, Any]:
         heard = [[each.length, each.swelling, list(each.shares)] for each in self._heard]
@@ -118,7 +125,7 @@ class Strides:
         (self._longest, self._strikes, self._takings), self.suspicion = state["numbers"], state["reason"]
 
     @property
-    def _is_held(self) -> bool:
+    def is_held(self) -> bool:
         return self._strikes >= STRIKES
 
     @property
@@ -127,13 +134,13 @@ class Strides:
 
     @property
     def _has_swollen(self) -> bool:
-        if self._is_held:
+        if self.is_held:
             return self.own.swelling > max(SLOW, HELD * max(each.swelling for each in self._heard))
         return _swells(self.own, self._heard)
 
     @property
     def _runs_ahead(self) -> bool:
-        if self._is_held and self._bounds_length:
+        if self.is_held and self._bounds_length:
             return self.own.length > HELD * max(each.length for each in self._heard)
         return self._is_too_long(self.own, self._heard)
 

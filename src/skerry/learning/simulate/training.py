@@ -34,7 +34,12 @@ def train(fleet: Fleet) -> None:
             if not any(letters := fleet.each_shard(_open, round, True)):
                 break
             _deliver_all(fleet, letters)
-    fleet.each_site(Site.train_until, 1.0)
+    fleet.each_site(_finish)
+
+
+def _finish(site: Site) -> None:
+    site.train_until(1.0)
+    site.mixer.strides.finish()
 
 
 def average(fleet: Fleet) -> dict[str, Tensor]:
