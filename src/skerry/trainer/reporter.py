@@ -89,6 +89,7 @@ class Reporter:
             state=self.state,
             problem=printable(refusal or "; ".join(filter(None, problems))) or None,
             warning=warning,
+            suspicion=self._trainee.mixer.suspicion,
             steps=self._trainee.steps,
             checkpoint_steps=self._checkpointer.durable_steps,
             step_s=self.step_s,
