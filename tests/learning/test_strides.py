@@ -4,6 +4,9 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.learning.core import Core
+from skerry.learning.gossip.blocks import blocks_of
+from skerry.learning.gossip.strides import Strides
 from skerry.trainer.tree import flatten, unflatten
 from tests.learning.fleet import Site, mlp, plan_for, play_round
 
@@ -89,3 +92,27 @@ def test_a_restarted_site_is_still_held_and_named():
     again.mixer.after_step(0.2)
     assert growth(again, mlp()) == pytest.approx(1, abs=1e-3)
     assert again.mixer.suspicion == sites[0].mixer.suspicion
+
+
+def test_a_site_may_step_as_far_as_its_peers_did_before_it_lost_its_disk():
+    """Their rates have fallen since, and its own schedule begins again."""
+    sites = fleet_after(lambda site, number, count: count < 40 and site.wander(0.01, 10**6 + 4 * count + number))
+    plan, weights = plan_for(mlp()), sites[0].model.state_dict()
+    sites[0] = Site(mlp(), plan)
+    sites[0].model.load_state_dict(weights)
+    sites[0].mixer.strides.restart()
+    for round in range(12):
+        sites[0].wander(0.01, round)
+        sites[0].mixer.strides.after_step()
+        assert sites[0].mixer.strides.meet(sites[1 + round % 3].mixer.strides.own)
+
+
+def test_a_loop_is_not_held_to_the_warm_up_of_its_peers_tasks():
+    loop, task = (Site(mlp(), plan_for(mlp())) for _ in range(2))
+    task.mixer.strides = Strides(blocks_of(task.model, Core(task.model)), bounds_length=False)
+    for round in range(4):
+        for site, size in ((loop, 0.01), (task, 0.0001)):
+            site.wander(size, round)
+            site.mixer.strides.after_step()
+            site.mixer.strides.hold()
+        assert loop.mixer.strides.meet(task.mixer.strides.own) and task.mixer.strides.meet(loop.mixer.strides.own)

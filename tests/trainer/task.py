@@ -56,7 +56,10 @@ def loss(model, batch):
     if steps >= MISCHIEF_AT:
         misbehave(model)
     features, labels = batch
-    return nn.functional.cross_entropy(model(features), labels)
+    outputs = model(features)
+    if steps >= MISCHIEF_AT and os.environ.get("MISCHIEF") == "loud" and outputs.requires_grad:
+        outputs.register_hook(lambda gradient: 256 * gradient)
+    return nn.functional.cross_entropy(outputs, labels)
 
 
 def misbehave(model):

@@ -37,7 +37,8 @@ class Stride(Struct, frozen=True, array_like=True):
     swelling: float = 0.0
     is_long: bool = False  # enough to do harm
     is_along: bool = False  # likewise, in the direction of the weights
-    shares: bytes = b""  # of the length, by block, in 255ths
+    shares: bytes = b""  # of the length, by block, in 255ths. None from a site whose length is not bound
+    longest: float = 0.0  # of the site's strides that a peer has accepted
 
 
 class Strides:
@@ -47,7 +48,8 @@ class Strides:
         self._bounds_length = bounds_length
         self._starts = {block: block.matrix().clone() for block in blocks}
         self._heard: deque[Stride] = deque(maxlen=RECENT_MEETINGS)
-        self._longest, self._strikes, self._takings = 0.0, 0, 0
+        self._longest = self._own_longest = 0.0
+        self._strikes = self._takings = 0
         self._steps = self._measured_steps = 0
         self._sums = np.zeros((len(blocks), 3))  # the stride's square, its product with the start, the start's square
         self._taken: str | None = None  # what has been taken back since the last meeting
@@ -76,6 +78,7 @@ class Strides:
         moves = [block.matrix() - start for block, start in self._starts.items()] if self._is_astray else []
         yield
         if not moves:
+            self._own_longest = max(self._own_longest, self.own.length)
             return self.restart()
         for (block, start), move in zip(self._starts.items(), moves, strict=True):
             start.copy_(block.matrix() - move)
@@ -85,9 +88,13 @@ class Strides:
         self._measure()
         known = [each for each in (self.own, *self._heard) if each.length]
         is_peer_astray = bool(known) and (self._is_too_long(peer, known) or _swells(peer, known))
-        if peer.length > 0 and math.isfinite(peer.length + peer.swelling):
+        if (
+            len(peer.shares) in (0, len(self._starts))
+            and peer.length > 0
+            and math.isfinite(peer.length + peer.swelling + peer.longest)
+        ):
             self._heard.append(peer)
-            self._longest = max(self._longest, min(peer.length, LONGER * self.own.length))
+            self._longest = max(self._longest, peer.longest if peer.shares else 0.0)
         if self._steps and not self._taken:
             self._strikes = self._strikes + 1 if self._is_astray else max(self._strikes - 1, 0)
         self.hold()
@@ -118,11 +125,15 @@ class Strides:
 
     def state_dict(self) -> dict[str, Any]:
         heard = [[each.length, each.swelling, list(each.shares)] for each in self._heard]
-        return {"heard": heard, "numbers": [self._longest, self._strikes, self._takings], "reason": self.suspicion}
+        numbers = [self._longest, self._own_longest, self._strikes, self._takings]
+        return {"heard": heard, "numbers": numbers, "reason": self.suspicion}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._heard.extend(Stride(length, swelling, shares=bytes(each)) for length, swelling, each in state["heard"])
-        (self._longest, self._strikes, self._takings), self.suspicion = state["numbers"], state["reason"]
+        (self._longest, self._own_longest, self._strikes, self._takings), self.suspicion = (
+            state["numbers"],
+            state["reason"],
+        )
 
     @property
     def is_held(self) -> bool:
@@ -140,13 +151,13 @@ class Strides:
 
     @property
     def _runs_ahead(self) -> bool:
-        if self.is_held and self._bounds_length:
-            return self.own.length > HELD * max(each.length for each in self._heard)
+        if self.is_held and self._bounds_length and (lengths := _lengths(self._heard)):
+            return self.own.length > HELD * max(lengths)
         return self._is_too_long(self.own, self._heard)
 
     def _is_too_long(self, stride: Stride, others: Sequence[Stride]) -> bool:
-        longest = max(self._longest, *(each.length for each in others))
-        return self._bounds_length and stride.is_long and stride.length > LONGER * longest
+        longest = max(self._longest, *_lengths(others), 0.0)
+        return bool(stride.shares) and stride.is_long and stride.length > LONGER * longest > 0
 
     def _undo_swelling(self) -> None:
         for (block, start), (_, product, square) in zip(self._starts.items(), self._sums.tolist(), strict=True):
@@ -156,9 +167,8 @@ class Strides:
 
     def _shorten(self) -> None:
         """Each block's stride, to no more than its usual length among recent peers."""
-        even = np.full(len(self._starts), len(self._starts) ** -0.5)
-        shares = (np.array(list(e.shares)) / 255 if len(e.shares) == len(even) else even for e in self._heard)
-        usual = np.median([each.length * share for each, share in zip(self._heard, shares, strict=True)], axis=0)
+        heard = [each.length * np.array(list(each.shares)) / 255 for each in self._heard if each.shares]
+        usual = np.median(heard, axis=0) if heard else np.full(len(self._starts), self._longest)
         lengths = np.sqrt(self._sums[:, 0]) / self._steps**STEPS_POWER
         for (block, start), length, most in zip(self._starts.items(), lengths.tolist(), usual.tolist(), strict=True):
             if length > most:
@@ -184,7 +194,13 @@ class Strides:
             is_long=moved > SHORT**2 * square,
             is_along=swelling > SLOW and product * product > ALONG**2 * moved * square,
             shares=shares.tobytes() if self._bounds_length else b"",
+            longest=self._own_longest,
         )
+
+
+def _lengths(strides: Sequence[Stride]) -> list[float]:
+    """A task's rate has its own warm-up and tail, so it says nothing of a loop's."""
+    return [each.length for each in strides if each.shares]
 
 
 def _swells(stride: Stride, others: Sequence[Stride]) -> bool:
