@@ -16,7 +16,7 @@ from skerry.formats.gossip import GossipPlan
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import FleetScales
 from skerry.planning.gossip import leads, partner_in
-from skerry.tasks.conversion import convert, scalers_of, screened
+from skerry.tasks.conversion import convert, scalers_of
 from skerry.tasks.model import layout_of
 from skerry.tasks.tracing.layout import traced
 
@@ -31,7 +31,7 @@ for index in range(SITES):
     scales.before_step(0)
     readings = 1000 + 10 * (torch.randn(256, features) + 0.5 * torch.randn(features))
     readings[:, 0] *= 1000 if is_bad[index] else 1
-    model(screened(model, readings))
+    model(readings)
     scales.after_step(0.1)
     sites.append((scales, model))
 sent_bytes, times = np.zeros(SITES), {}

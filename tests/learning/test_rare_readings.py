@@ -4,8 +4,9 @@ import pytest
 import torch
 from torch import nn
 
-from skerry.tasks.conversion import screened
-from tests.learning.test_scales import fleet, play, scales
+from skerry.tasks.conversion import readings_of
+from skerry.tasks.targets import FarTargets, Targets
+from tests.learning.test_scales import play, scales, trained, unexplained
 
 
 def stops(lost=lambda: 300 + 3000 * torch.rand(64, 1), pitch=60.0, share=0.03):
@@ -29,35 +30,38 @@ def derated(share=0.02):
     return source
 
 
-def largest_target(site, source):
-    return max(abs(screened(site.model, source())[1].numpy()).max() for _ in range(30))
+def with_real_targets(*sources, rounds=range(30)):
+    """As with any `target_range`."""
+    for site in (sites := trained(*sources, rounds=())):
+        readings_of(site.model).has_real_targets = True
+    play(sites, rounds)
+    return sites
 
 
-def unexplained(source):
-    """The share of the targets' variance, for a fleet whose sites all have such rows."""
-    sites = fleet(*[source] * 4)
-    for site in sites:
-        site.optimizer = torch.optim.Adam(site.model.parameters(), 0.01)
-    play(sites, range(30))
-    x, y = map(torch.cat, zip(*(source() for _ in range(64)), strict=True))
-    return nn.functional.mse_loss(sites[0].model.eval()(x), y) / y.var()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells them from a fault that goes with a stop")
 def test_rare_far_targets_train_if_they_are_real():
-    assert unexplained(stops()) < 0.4
+    assert unexplained(with_real_targets(*[stops()] * 4)[0], stops()) < 0.4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their targets' mean does not show that they are real")
 def test_a_features_rare_far_readings_train_as_they_are_if_most_sites_have_them():
-    assert unexplained(derated()) < 0.05
+    assert unexplained(trained(*[derated()] * 4)[0], derated()) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile leaves out a site's wild readings")
-def test_a_site_with_a_few_more_of_those_readings_is_not_far_from_the_fleet():
-    sites = fleet(*[derated(0.02)] * 3, derated(0.08))
-    play(sites, range(12))
-    assert sites[-1].mixer.may_contribute
+@pytest.mark.parametrize("state", [derated, stops])
+def test_a_site_with_a_few_more_of_those_readings_is_not_far_from_the_fleet(state):
+    sites = with_real_targets(*[state(share=0.02)] * 3, state(share=0.08), rounds=range(12))
+    assert all(site.mixer.may_contribute for site in sites)
+
+
+def test_a_site_with_many_more_spikes_than_the_others_does_not_set_the_scales():
+    def spiking(share):
+        def source():
+            x = 8 + 3 * torch.randn(64, 2)
+            return torch.where(torch.rand(64, 2) < share, 6553.5 * torch.rand(64, 2), x), x[:, :1]
+
+        return source
+
+    sites = trained(*[spiking(0.02)] * 3, spiking(0.1), rounds=range(12))
+    assert scales(sites[0])[1, 0] < 130
 
 
 def counter_resets():
@@ -76,17 +80,20 @@ FAULTS = {
 }
 
 
+FAULTS["varied, in a few more of one site's rows"] = [stops(pitch=0, share=0.045), *[SOUND] * 3]
+
+
+def targets(real=None):
+    return Targets(lambda: nn.Linear(2, 1), None, real)
+
+
 @pytest.mark.parametrize("name", FAULTS)
-def test_faulty_targets_are_left_out_whatever_state_they_go_with(name):
-    sites = fleet(*FAULTS[name])
-    play(sites, range(30))
-    for site in sites:
-        assert site.mixer.may_contribute and scales(site)[1, -1] < 4 and largest_target(site, site.source) < 20
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the range leaves out only a twentieth of the values")
-def test_varied_wild_targets_in_a_few_more_of_one_sites_rows_stay_out_too():
-    sites = fleet(*[SOUND] * 4)
-    play(sites, range(12))
-    faulty = stops(pitch=0, share=0.045)
-    assert max(largest_target(sites[0], faulty) for _ in range(10)) < 20
+def test_faulty_targets_stop_a_site_and_a_range_leaves_them_out_whatever_state_they_go_with(name):
+    torch.manual_seed(0)
+    far, limited = FarTargets(targets()), targets(((-20, 20),))
+    for _ in range(30):
+        far.see(FAULTS[name][0]())
+    assert far.are_many
+    sources = [lambda source=source: limited.within(source())[0] for source in FAULTS[name]]
+    for site in with_real_targets(*sources, rounds=range(12)):
+        assert site.mixer.may_contribute and scales(site)[1, -1] < 4

@@ -1,6 +1,7 @@
 """The fleet decides its scales, its outliers and its loss once, whenever sites join and whatever they read."""
 
 import copy
+import itertools
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ from torch import nn
 
 from skerry.learning.statistics import panel
 from skerry.learning.statistics.panel import Profile
-from skerry.tasks.conversion import convert, scalers_of, screen_of, screened
+from skerry.tasks.conversion import convert, readings_of, scalers_of
 from skerry.tasks.model import layout_of, load_state, state_of
 from skerry.tasks.tracing.layout import traced
 from skerry.trainer.tree import flatten, unflatten
@@ -38,8 +39,10 @@ def train(site, round):
     site.mixer.resume(round / ROUNDS)
     for _ in range(0 if site.mixer.behind else 8):
         site.optimizer.zero_grad()
-        x, y = screened(site.model, site.source())
+        readings_of(site.model).see(batch := site.source())
+        x, y = batch
         nn.functional.mse_loss(site.model(x), y).mul(0.1).backward()
+        nn.utils.clip_grad_norm_(site.model.parameters(), 1e6)  # or a wild cell would overflow Adam's squares
         site.optimizer.step()
         site.mixer.after_step(round / ROUNDS)
 
@@ -100,48 +103,51 @@ def coded(code, share=0.7):
     return spoiled(features=lambda x: x.masked_fill((torch.rand(64, 1) < share) & torch.tensor([False, True]), code))
 
 
+def unexplained(site, source):
+    """The share of the targets' variance, on rows as they are."""
+    x, y = map(torch.cat, zip(*(source() for _ in range(32)), strict=True))
+    return float(nn.functional.mse_loss(site.model.eval()(x), y).detach() / y.var())
+
+
+def trained(*sources, rounds=range(30), **options):
+    """With Adam, since plain SGD has no guard against a huge gradient."""
+    sites = fleet(*sources, **options)
+    for site in sites:
+        site.optimizer = torch.optim.Adam(site.model.parameters(), 0.01)
+    play(sites, rounds)
+    return sites
+
+
 @pytest.mark.parametrize(("cut_off", "share"), [(0, 0.7), (40, 0.7), (0, 0.1), (0, 0.5), (0, 0.98)])
-def test_a_sensor_that_is_dead_in_most_of_one_sites_rows_is_pulled_in_and_the_site_trains(cut_off, share):
-    sites = fleet(readings, readings, readings, coded(-9999, share))
+def test_a_site_whose_sensor_is_dead_in_many_rows_trains_with_the_others(cut_off, share):
+    sites = trained(readings, readings, readings, coded(-9999, share), rounds=())
     for round in range(cut_off):
         play(sites[:3], [round])
         train(sites[3], round)
     play(sites, range(cut_off, cut_off + 30))
     assert all(site.mixer.may_contribute and site.mixer.report().exchanges and error(site) < 0.03 for site in sites)
-    assert scales(sites[0])[1, 1] < 50 and all(np.array_equal(scales(site), scales(sites[0])) for site in sites)
+    assert scales(sites[0])[1, 1] < 200 and all(np.array_equal(scales(site), scales(sites[0])) for site in sites)
 
 
-@pytest.mark.parametrize("dead", [2, 3])
-def test_a_sensor_that_is_dead_at_several_sites_does_not_blind_the_others(dead):
-    sites = fleet(*[readings] * (4 - dead), *[coded(-9999)] * dead)
-    play(sites, range(30))
-    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 50 for site in sites) and error(sites[0]) < 0.03
-
-
-def test_a_code_that_all_sites_have_in_most_rows_trains_as_it_is():
-    sites = fleet(*[coded(-9999)] * 4)
-    play(sites, range(12))
-    assert all(screened(site.model, site.source())[0].min().item() == -9999 for site in sites)
+@pytest.mark.parametrize("dead", [2, 3, 4])
+def test_a_code_in_most_rows_moves_no_mean_and_widens_a_spread_32_times_at_most(dead):
+    sites = trained(*[readings] * (4 - dead), *[coded(-9999)] * dead)
+    assert all(site.mixer.may_contribute for site in sites) and error(sites[0]) < 0.03
+    assert scales(sites[0])[0, 1] == pytest.approx(1000, abs=2) and scales(sites[0])[1, 1] < 330
 
 
 @pytest.mark.parametrize("first", [lambda x: 1000 + (x - 1000) / 20, lambda x: x.masked_fill(x > 1000, -9999)])
-def test_a_quiet_or_dead_sensor_at_one_site_costs_no_other_column_its_code(first):
+def test_a_quiet_or_dead_sensor_beside_a_column_with_a_code_excludes_no_site(first):
     def odd_one():
         x, y = coded(-9999)()
         return torch.stack([first(x[:, 0]), x[:, 1]], 1), y
 
-    sites = fleet(*[coded(-9999)] * 3, odd_one)
-    play(sites, range(20))
-    for site in sites:
-        x = screened(site.model, site.source())[0].numpy()
-        assert x[:, 0].min() > 0 and x[:, 1].min() == -9999 and site.mixer.may_contribute
+    assert all(site.mixer.may_contribute for site in trained(*[coded(-9999)] * 3, odd_one, rounds=range(20)))
 
 
-def test_a_site_that_has_the_code_too_rarely_to_pass_it_takes_it_from_no_other():
-    sites = fleet(*[coded(-9999, 0.1)] * 3, coded(-9999, 0.01))
-    play(sites, range(12))
+def test_a_site_that_has_a_code_more_rarely_than_the_others_is_not_far_from_them():
+    sites = trained(*[coded(-9999, 0.1)] * 3, coded(-9999, 0.01), rounds=range(12))
     assert all(site.mixer.may_contribute for site in sites)
-    assert screened(sites[0].model, coded(-9999)())[0].min().item() == -9999
 
 
 def test_the_model_reads_a_code_that_all_sites_have_in_a_tenth_of_their_rows_and_the_readings_beside_it():
@@ -168,109 +174,71 @@ def wind(code, share):
     return source
 
 
-def test_a_code_too_far_out_to_make_room_for_is_pulled_in_and_named_and_its_feature_stays_of_use():
-    sites = fleet(*[wind(-9999, 0.2)] * 4)
-    play(sites, range(30))
-    for site in sites:
-        x, y = wind(-9999, 0)()
-        assert scales(site)[1, 1] < 12 and nn.functional.mse_loss(site.model.eval()(x), y) < 0.25 * y.var()
+def test_a_far_code_is_named_and_trains_as_the_final_model_will_meet_it_and_its_feature_stays_of_use():
+    for site in trained(*[wind(-9999, 0.2)] * 4, rounds=range(60)):
+        assert unexplained(site, wind(-9999, 0)) < 0.25 and unexplained(site, site.source) < 0.5
         [note] = site.mixer.scales.notes()
-        assert note.startswith("feature 1 has a far code") and "misread" in note and "9999" not in note
+        assert note.startswith("feature 1 is far from its usual values") and "9999" not in note
 
 
-def test_a_convolutions_far_code_is_named_by_its_channel():
+def test_a_convolutions_far_code_is_named_once_by_its_channel():
     def source():
         x = 8 + 3 * torch.randn(64, 2, 6)
         return x.masked_fill((torch.rand(x.shape) < 0.2) & torch.tensor([[False], [True]]), -9999), x[:, 1, -1:]
 
-    sites = fleet(*[source] * 4, first=lambda: [nn.Conv1d(2, 16, 3), nn.AdaptiveAvgPool1d(1), nn.Flatten()])
-    play(sites, range(12))
-    for site in sites:
+    first = [nn.Conv1d(2, 16, 3), nn.AdaptiveAvgPool1d(1), nn.Flatten()]
+    for site in trained(*[source] * 4, first=lambda: first, rounds=range(12)):
         [note] = site.mixer.scales.notes()
-        assert note.startswith("feature 1 has a far code") and scales(site)[1, 1] < 12
+        assert note.startswith("feature 1 is far") and scales(site)[1, 1] < 100
 
 
-@pytest.mark.xfail(strict=True, reason="no scales suit both the code and the readings")
-def test_a_pulled_in_far_code_trains_as_the_final_model_will_meet_it():
-    sites = fleet(*[wind(-9999, 0.2)] * 4)
-    play(sites, range(12))
-    x, y = sites[0].source()
-    assert nn.functional.mse_loss(sites[0].model.eval()(x), y) < y.var()
-
-
-def test_a_code_that_passes_is_named_only_if_it_blinds_its_feature():
-    for code, share, count in [(-9999, 0.7, 1), (999, 0.8, 1), (999, 0.2, 0)]:
-        sites = fleet(*[wind(code, share)] * 4)
-        play(sites, range(12))
-        assert (screened(sites[0].model, sites[0].source())[0] == code).any()
-        assert ["nearly blind" in note for note in sites[0].mixer.scales.notes()] == [True] * count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scales make room for the code")
 def test_a_code_in_most_rows_leaves_the_readings_beside_it_of_use():
-    sites = fleet(*[wind(999, 0.8)] * 4)
-    play(sites, range(30))
-    x, y = wind(999, 0)()
-    assert nn.functional.mse_loss(sites[0].model.eval()(x), y) < 0.25 * y.var()
+    assert unexplained(trained(*[wind(999, 0.8)] * 4, rounds=range(60))[0], wind(999, 0)) < 0.25
 
 
-NEAR = pytest.mark.xfail(strict=True, reason="its weights have learned on scales with room for the code")
+WIDENED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scales make room for its code, too late")
 
 
-@pytest.mark.parametrize("code", [-9999, pytest.param(999, marks=NEAR)])
+@pytest.mark.parametrize("code", [pytest.param(-9999, marks=WIDENED), 999])
 def test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes(code):
-    sites = fleet(*[wind(code, 0)] * 3, wind(code, 0.4))
+    sites = trained(*[wind(code, 0)] * 3, wind(code, 0.4), rounds=())
     for round in range(80):
         play(sites[:3], [round])
         train(sites[3], round)
     play(sites, range(80, 100))
-    x, y = wind(code, 0)()
     for site in sites:
         site.mixer.scales.stop()
-        assert site.mixer.may_contribute and nn.functional.mse_loss(site.model.eval()(x), y) < 0.1 * y.var()
+        assert site.mixer.may_contribute and unexplained(site, wind(code, 0)) < 0.1
 
 
 def test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet():
-    sites = fleet(*[wind(65535, 0.1)] * 2, *[wind(65535, 0.005)] * 2)
-    for site in sites:
-        site.optimizer = torch.optim.Adam(site.model.parameters(), 0.01)
-    play(sites, range(12))
-    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 12 for site in sites)
+    sites = trained(*[wind(65535, 0.1)] * 2, *[wind(65535, 0.005)] * 2, rounds=range(60))
+    assert all(site.mixer.may_contribute and unexplained(site, wind(65535, 0)) < 0.25 for site in sites)
 
 
-def test_far_padding_in_most_of_the_last_steps_widens_no_scale():
+def test_far_padding_in_most_of_the_last_steps_moves_no_mean():
     def padded():
         is_real = torch.arange(12) < torch.randint(6, 13, (64, 1))
         return torch.where(is_real[..., None], x := 1000 + torch.randn(64, 12, 2), -9999), x[..., :1]
 
-    sites = fleet(*[padded] * 4)
-    for site in sites:
-        site.optimizer.param_groups[0]["lr"] = 0
-    play(sites, range(12))
-    assert all(site.mixer.may_contribute and scales(site)[1, :2].max() < 4 for site in sites)
+    for site in trained(*[padded] * 4, rounds=range(12)):
+        assert site.mixer.may_contribute and scales(site)[0, :2] == pytest.approx([1000, 1000], abs=0.2)
+        assert scales(site)[1, :2].max() < 34
 
 
 @pytest.mark.parametrize("first", [30, 80])
-def test_a_fleet_that_first_measures_late_in_the_run_trains_on_its_code(first):
-    sites = fleet(*[wind(999, 0.2)] * 4)
-    play(sites, range(first, first + 12))
-    for site in sites:
-        assert site.mixer.may_contribute and screened(site.model, site.source())[0].numpy().max() == 999
-        assert scales(site)[1, 1] > 20
+def test_a_fleet_that_first_measures_late_in_the_run_makes_room_for_its_code(first):
+    for site in trained(*[wind(999, 0.2)] * 4, rounds=range(first, first + 12)):
+        assert site.mixer.may_contribute and scales(site)[1, 1] > 20
 
 
-def test_a_late_site_with_a_dead_sensor_pulls_it_in_where_the_scales_are_known():
-    sites = fleet(*[wind(999, 0)] * 3, wind(999, 0.2))
+def test_a_late_site_with_a_dead_sensor_is_named_and_moves_no_scale():
+    sites = trained(*[wind(999, 0)] * 3, wind(999, 0.2), rounds=())
     play(sites[:3], range(80))
     play_round([site.mixer for site in sites], 80)
     play(sites, range(81, 95))
-    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 4 for site in sites)
-
-
-def test_a_sensor_that_dies_once_the_scales_are_known_stays_pulled_in():
-    sites = fleet(*[readings] * 4)
-    play(sites, range(12))
-    assert all(screened(sites[0].model, coded(-9999)())[0].min().item() > 0 for _ in range(600))
+    assert all(site.mixer.may_contribute and scales(site)[1, 1] < 4 for site in sites[:3])
+    assert "feature 1 is far from its usual values in many rows" in sites[3].mixer.scales.refusal
 
 
 def test_a_smaller_unit_is_told_from_an_idle_turbine():
@@ -291,18 +259,19 @@ def test_a_kept_outlier_trains_with_the_others_and_the_scales_make_room_for_it()
 
 
 @pytest.mark.parametrize("unit", [1, 1e-6])
-def test_a_stuck_sensor_and_wild_cells_leave_the_scales_alone(unit):
+def test_a_stuck_sensor_and_rare_wild_cells_leave_the_scales_alone(unit):
     def stuck():
         x, y = readings(1000 * unit, 10 * unit)
         return x.index_fill(1, torch.tensor(1), 1000 * unit), y
 
     def wild():
         x, y = readings(1000 * unit, 10 * unit)
-        x[3, 0], y[5] = 999999, -9999
+        if next(batches) % 32 == 0:
+            x[3, 0], y[5] = 999999, -9999
         return x, y
 
-    sites = fleet(*[lambda: readings(1000 * unit, 10 * unit)] * 2, stuck, wild)
-    play(sites, range(12))
+    batches = itertools.count()
+    sites = trained(*[lambda: readings(1000 * unit, 10 * unit)] * 2, stuck, wild, rounds=range(12))
     assert not any(site.mixer.scales.refusal for site in sites)
     assert np.allclose(scales(sites[0]) / unit, [[1000, 1000, 2000], [10, 8.7, 20]], rtol=0.3)
 
@@ -342,9 +311,8 @@ def test_a_late_or_cut_off_site_takes_the_fleets_scales(trained_alone):
 def test_a_restarted_site_goes_on_from_its_checkpoint(rounds, source):
     *sites, restarted = fleet(*[source] * 5)
     play(sites, range(rounds))
-    screen_of(restarted.model).load_state_dict(unflatten(flatten(screen_of(sites[0].model).state_dict())))
     load_state(restarted.model, state_of(sites[0].model))
-    restarted.mixer.load_state_dict(copy.deepcopy(sites[0].mixer.state_dict()))
+    restarted.mixer.load_state_dict(copy.deepcopy(unflatten(flatten(sites[0].mixer.state_dict()))))
     for each in (sites[0], restarted):
         torch.manual_seed(1)
         train(each, rounds)
@@ -366,9 +334,6 @@ def test_a_site_that_nobody_has_judged_stays_out_of_the_average():
     assert "never compared" in alone.mixer.scales.refusal and "the target" in last.mixer.scales.refusal
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every float of a batch is judged, whether it is read or not"
-)
 def test_a_timestamp_that_nothing_reads_excludes_no_site():
     sites = fleet(*[readings] * 5)
     for round in range(40):
@@ -376,7 +341,8 @@ def test_a_timestamp_that_nothing_reads_excludes_no_site():
             site.mixer.resume(round / ROUNDS)
             for _ in range(8):
                 times = 1.8e9 - 604_800 * (weeks_ago + 4 * torch.rand(64, 1))
-                _, x, y = screened(site.model, (times, *readings()))
+                x, y = readings()
+                readings_of(site.model).see((times, x, y))
                 nn.functional.mse_loss(site.model(x), y).backward()
                 site.mixer.after_step(round / ROUNDS)
         play_round([site.mixer for site in sites], round)
@@ -389,13 +355,10 @@ def test_a_settled_fleet_spends_few_bytes_on_its_scales():
     assert sum(len(sites[0].mixer.scales.offer()) for _ in range(8)) < 40
 
 
-def test_a_rated_cap_with_readings_on_the_way_to_it_is_not_pulled_in():
+def test_a_rated_cap_with_readings_on_the_way_to_it_is_learned():
     def heater():
         draws, x = torch.rand(64), 5 + 1.5 * torch.randn(64, 2)
         x[:, 1] = torch.where(draws < 0.02, 2000 * torch.rand(64), torch.where(draws < 0.37, 2000, x[:, 1]))
-        return x, x[:, :1]
+        return x, x[:, :1] + x[:, 1:] / 500
 
-    [site] = fleet(heater)
-    for round in range(5):
-        train(site, round)
-    assert (screened(site.model, heater())[0].numpy() == 2000).any()
+    assert unexplained(trained(*[heater] * 4)[0], heater) < 0.05

@@ -7,7 +7,6 @@ import torch
 
 from skerry.daemon.checkpoints import Checkpoints
 from skerry.merge.learner import NothingToContribute
-from skerry.tasks.conversion import screened
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
 from tests.daemon.test_own_disk import learner_of
@@ -79,7 +78,7 @@ def test_no_checkpoint_contributes_raw_readings_that_nobody_has_judged(run, step
     trainee.size.rows = None  # as for a task, whose rows have been counted
     trainee.mixer.resume(0.0)
     for trainee.steps in range(1, steps + 1):
-        model(screened(model, (1e6 + 1e5 * torch.randn(32, 3), torch.randn(32, 1)))[0])
+        model(1e6 + 1e5 * torch.randn(32, 3))
         trainee.mixer.after_step(trainee.steps / 1000)
     Checkpoints.of(bundle).write(trainee.capture(steps / 1000))
     with pytest.raises(NothingToContribute, match="never compared"):

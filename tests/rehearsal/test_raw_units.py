@@ -70,7 +70,7 @@ def test_a_site_that_logs_watts_is_named_and_gets_the_model_and_a_wild_cell_is_n
     assert excluded.site == "site-3" and "far from the fleet's: the target" in excluded.reason
     assert not failed(run.out) and run.summary["score"]["r2"] > 98 and run.summary["withheld"]["final"] > 98
     assert "far from the fleet's" in (run.out / "sites/site-3/status.json").read_text()
-    assert "first in feature 1" in (run.out / "sites/site-0/status.json").read_text()
+    assert "feature 1 is far from its usual values" in (run.out / "sites/site-0/status.json").read_text()
 
 
 def test_an_idle_site_takes_the_fleets_word_that_its_zeros_are_quantities(tmp_path):
@@ -89,15 +89,11 @@ def site_data(site):
 """
 
 
-SCREENED = pytest.mark.xfail(strict=True, reason="training meets other rows than the shipped model does")
-
-
-@pytest.mark.parametrize(
-    ("targets", "status"), [pytest.param("y", "passed", marks=SCREENED), ("torch.randn(y.shape)", "failed")]
-)
+@pytest.mark.parametrize(("targets", "status"), [("y", "passed"), ("torch.randn(y.shape)", "failed")])
 def test_without_aligning_withheld_rows_still_tell_whether_the_model_is_of_use(tmp_path, targets, status):
     (task := tmp_path / "task.py").write_text(TASK + NO_HELDOUT.format(targets))
-    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 256}, merge={"align": False})
+    training = {"steps": 256, "target_range": [-100, 10_000]}
+    run = Rehearsal(tmp_path, run={"task": str(task)}, training=training, merge={"align": False})
     assert [check.status for check in verify(run.out).use] == [status]
     assert (run.summary["withheld"]["sites"], run.summary["withheld"]["sampled_rows"]) == (run.summary["sites"], 0)
 
@@ -110,17 +106,17 @@ def site_data(site):
         x[100:, 2] = -9999
     return x, y
 
-del heldout
+def heldout():
+    return site_data(type("Site", (), {"index": 99}))
 """
 
 
-@SCREENED
-def test_a_site_with_a_dead_sensor_contributes_and_judges_as_it_trained(tmp_path):
+def test_a_site_whose_dead_sensor_would_drown_its_other_readings_is_named_and_harms_no_other(tmp_path):
     (task := tmp_path / "task.py").write_text(TASK + DEAD_SENSOR)
     run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
-    assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
-    assert not failed(run.out) and run.summary["withheld"]["final"] > 95
-    assert "feature 2 has a far code" in (run.out / "sites/site-0/status.json").read_text()
+    [excluded] = read_manifest(run.out / "sites/site-0/final.safetensors").excluded
+    assert excluded.site == "site-0" and "feature 2 is far from its usual values in many rows" in excluded.reason
+    assert not failed(run.out) and run.summary["score"]["r2"] > 95 and run.summary["withheld"]["final"] > 95
 
 
 STUCK_SENSOR = """

@@ -43,10 +43,15 @@ def described(folder, code=-9999, share=0.2, mask="x", sites=4, more="", **train
 
 @pytest.mark.parametrize(
     ("case", "column"),
-    [({}, 1), ({"share": 0.7}, 1), ({"mask": "x.masked_fill((x == -9999) & (torch.arange(3) == 1), 0)"}, 2)],
+    [
+        ({}, 1),
+        ({"share": 0.7}, 1),
+        ({"code": 999, "share": 0.9}, 1),
+        ({"mask": "x.masked_fill((x == -9999) & (torch.arange(3) == 1), 0)"}, 2),
+    ],
 )
 def test_a_far_code_that_reaches_a_layer_is_refused_with_its_column_and_the_remedy(tmp_path, case, column):
-    with pytest.raises(BadInput, match=rf"feature {column} is -9999 in many rows.*missing_values=\[-9999\]"):
+    with pytest.raises(BadInput, match=rf"feature {column} is (-?9+) in many rows.*missing_values=\[\1\]"):
         described(tmp_path, **case)
 
 
@@ -54,7 +59,8 @@ def test_a_far_code_that_reaches_a_layer_is_refused_with_its_column_and_the_reme
     "case",
     [
         {"code": 999},
-        {"code": 999, "share": 0.9},
+        {"code": 999, "share": 0.5},
+        {"mask": "x.asinh()"},
         {"share": 0.005},
         {"sites": 1},
         {"more": MASKED_LOSS},
@@ -86,7 +92,7 @@ def test_one_sites_dead_sensor_does_not_blind_the_baseline(tmp_path):
     model, sites = fleets_model(fleet, task), [task.site_data(fleets_site(fleet, index)) for index in range(4)]
     Pool(sites, task.objective(model, sites[0])).measure_scales(model, 32)
     [inputs] = (each for each in scalers_of(model) if not each.scaling.outputs)
-    assert inputs.moments.mass.all() and inputs.values[1].max() < 12
+    assert inputs.fitting.mass.all() and inputs.values[1].max() < 100 and inputs.values[0].min() > 0
 
 
 @pytest.mark.parametrize("reading", [20_000, 30_000])
@@ -133,7 +139,6 @@ def test_a_convolution_that_masks_its_code_is_accepted(tmp_path):
     assert described(tmp_path, more=windows(mask=FIRST_MASKED))[0].size
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a standardised layer shows what it meets")
 def test_a_far_code_is_refused_if_the_first_layer_has_a_forward_of_its_own(tmp_path):
     with pytest.raises(BadInput, match="feature 0 is -9999"):
         described(tmp_path, more=windows("nn.Sequential(Last(2, 8, 3)"))

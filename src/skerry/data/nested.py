@@ -2,7 +2,7 @@
 
 import copy
 from collections import UserDict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 
@@ -20,15 +20,22 @@ def size_bytes(nested: object) -> int:
 
 def with_leaves(nested: Any, others: Iterator[Any]) -> Any:
     """The same nesting, around other leaves."""
+    if isinstance(nested, Mapping | list | tuple):
+        return with_parts(nested, lambda part: with_leaves(part, others))
+    return next(others)
+
+
+def with_parts(nested: Any, change: Callable[[Any], Any]) -> Any:
+    """The same list, tuple or dict, with each of its parts changed. Anything else stays as it is."""
     if isinstance(nested, Mapping):
         rebuilt = copy.copy(nested) if isinstance(nested, dict | UserDict) else {}  # a loop may call its methods
         for key, part in nested.items():
-            rebuilt[key] = with_leaves(part, others)
+            rebuilt[key] = change(part)
         return rebuilt
     if isinstance(nested, list | tuple):
-        parts = [with_leaves(part, others) for part in nested]
+        parts = [change(part) for part in nested]
         return type(nested)(*parts) if hasattr(nested, "_fields") else type(nested)(parts)
-    return next(others)
+    return nested
 
 
 def rows_in(batch: Any) -> int:

@@ -16,19 +16,21 @@ from skerry.errors import BadInput
 Collate = Callable[[list[Any]], Any]
 RAGGED = "its shape differs from that of other rows, and the task has no collate(rows)"
 GAP = "it holds NaN or infinity"
+OUTSIDE = "its target is outside training.target_range"
 
 
 class SkippedRows:
     """Which rows were left out, each counted once however many epochs meet it."""
 
     def __init__(self, rows: int) -> None:
-        self.count = 0
+        self.count = self.outside = 0  # all of them, and those that the user has asked to leave out
         self.first: tuple[int, Exception | str] | None = None  # a row's number, and why
         self.last_cause: Exception | str = ""
         self._marks = np.zeros(rows, bool)  # takes no memory until it is written to
 
     def add(self, row: int, cause: Exception | str) -> None:
-        self.first, self.last_cause = self.first or (row, cause), cause
+        self.first, self.last_cause = self.first or (None if cause is OUTSIDE else (row, cause)), cause
+        self.outside += cause is OUTSIDE and not self._marks[row]
         self.count += not self._marks[row]
         self._marks[row] = True
 
@@ -42,6 +44,8 @@ class SkippedRows:
         """What to raise when no row can be used."""
         if isinstance(self.last_cause, Exception):
             return self.last_cause
+        if self.last_cause is OUTSIDE:
+            return BadInput(f"{place} returned rows whose targets are all outside training.target_range.")
         return BadInput(f"{place} returned rows that all hold NaN or infinity. Drop that column, or fill it.")
 
 
@@ -49,6 +53,7 @@ class Guarded(Dataset[Any]):
     """A Dataset, and the function that makes a batch of its rows.
 
     `takes_gaps` says whether the model can learn from a batch that holds NaN or infinity, as a masked loss can.
+    `outside` says which rows of a batch have a target that is not in the user's range.
     """
 
     def __init__(
@@ -56,6 +61,10 @@ class Guarded(Dataset[Any]):
     ) -> None:
         self.dataset, self.place, self.collate, self.takes_gaps = dataset, place, collate, takes_gaps
         self.skipped = SkippedRows(len(self))
+        self.outside: Callable[[Any], Tensor] | None = None
+        self.take_all: Callable[[Tensor], Iterable[Tensor]] | None = None  # where that is quicker than row by row
+        if type(dataset) is TensorDataset:
+            self.take_all = dataset.__getitem__
         self.ragged_rows = 0
         self.last_rows = 0  # in the last batch that was made
         self._verdicts: dict[tuple[bool, ...], bool] = {}  # by which parts of a row hold gaps
@@ -68,11 +77,13 @@ class Guarded(Dataset[Any]):
 
     def take(self, indexes: Tensor) -> Any:
         """A batch of those rows that can be used, or None if none can."""
-        if type(self.dataset) is TensorDataset and self.collate is None:
-            batch = [tensor.index_select(0, indexes) for tensor in self.dataset.tensors]
-            if not any(_gaps(batch)):
-                self.last_rows = len(indexes)
-                return batch
+        if self.collate is None and self.take_all and not any(_gaps(batch := list(self.take_all(indexes)))):
+            if self.outside and (outside := self.outside(batch)).any():
+                for index in indexes[outside].tolist():
+                    self.skipped.add(index, OUTSIDE)
+                batch = [part[~outside] for part in batch]
+            self.last_rows = len(batch[0])
+            return batch if self.last_rows else None
         rows = []
         for index in indexes.tolist():
             try:
@@ -91,7 +102,7 @@ class Guarded(Dataset[Any]):
                 return None
             batch = self._collate([row for _, row in rows])
         self.last_rows = len(rows)
-        if not any(_gaps(batch)):
+        if not (any(_gaps(batch)) or (self.outside and self.outside(batch).any())):
             return batch
         usable = [row for index, row in rows if self._is_usable(index, row)]
         self.last_rows = len(usable)
@@ -116,6 +127,9 @@ class Guarded(Dataset[Any]):
 
     def _is_usable(self, index: int, row: Any) -> bool:
         pair = self._collate([row, row])  # BatchNorm refuses a single row
+        if self.outside and self.outside(pair).any():
+            self.skipped.add(index, OUTSIDE)
+            return False
         if not any(gaps := _gaps(pair)):
             return True
         if gaps not in self._verdicts:

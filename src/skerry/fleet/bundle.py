@@ -32,6 +32,7 @@ from skerry.fleet.task_folder import keep_only
 from skerry.formats.documents import Versioned, read_json
 from skerry.formats.migration import read_plan
 from skerry.formats.plan import OBSERVER, PLAN_VERSION, Plan
+from skerry.formats.target_range import TargetRange
 from skerry.linux import try_lock
 from skerry.storage.files import write_atomically
 from skerry.storage.spare_room import keep_or_give_up_room
@@ -95,6 +96,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     columns: list[str] | None = None  # the features that `read_rows` must give; see `data.agreement.check_reads`
     task_files: dict[str, str] | None = None  # each one's digest, by its path in TASK_DIR; None before version 3
     stuck: StuckPlace | None = None  # with `salvages`, from version 3 on
+    target_range: TargetRange = None
 
 
 class Bundle:

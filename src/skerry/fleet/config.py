@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
-from pydantic import Field, model_validator
+from pydantic import Field, PlainValidator, model_validator
 
 from skerry.errors import BadInput
 from skerry.fleet import units
@@ -25,6 +25,7 @@ from skerry.fleet.schema import (
     read_toml,
 )
 from skerry.formats.score import Metric
+from skerry.formats.target_range import TargetRange, parse_target_range
 
 Precision = float | Literal["lossless"]  # bits for each value of a contribution
 VPN_OVERHEAD_BYTES = 80  # what WireGuard adds to each packet over IPv6; over IPv4 it adds 60
@@ -87,6 +88,7 @@ class TrainingTable(Table):
     # Lets a true minority of sites train, such as a few at 60 Hz among many at 50. It is empty since one site in wrong
     # units can spoil the fleet's model. List a site once its readings have been checked. See journal/bad-data.md.
     keep_outliers: tuple[str, ...] = ()
+    target_range: Annotated[TargetRange, PlainValidator(parse_target_range)] = None
     checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
     metric: str | None = Field(None, min_length=1)
     better: Annotated[Literal["higher", "lower"], _lower] | None = None

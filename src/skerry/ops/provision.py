@@ -123,6 +123,7 @@ def as_salvage(inputs: Inputs, fleet: Fleet, stuck: Plan, sites: Sequence[SitePl
     names = {site.name for site in sites}
     gone = tuple(index for index, site in enumerate(stuck.sites) if site.name not in names)
     data = {site.name: site.data for site in fleet.sites} | inputs.data
+    inputs = msgspec.structs.replace(inputs, target_range=fleet.training.target_range)
     return msgspec.structs.replace(inputs, data=data, salvages=(stuck.name, stuck.digest), places=places, gone=gone)
 
 
@@ -221,7 +222,13 @@ def _inputs(fleet: Fleet, task: str, task_files: dict[str, bytes]) -> Inputs:
     manifest = read_manifest(init_from) if init_from else None
     is_comparable = manifest is None or manifest.version >= MANIFEST_VERSION
     parent = ParentFile(str(init_from), file_digest(init_from), is_comparable) if init_from else None
-    return Inputs(task, task_files, {site.name: site.data for site in fleet.sites}, parent)
+    return Inputs(
+        task,
+        task_files,
+        {site.name: site.data for site in fleet.sites},
+        parent,
+        target_range=fleet.training.target_range,
+    )
 
 
 def write_bundles(
@@ -282,6 +289,7 @@ class _Bundles:
             addresses=None if is_large else self.addresses,
             torch_version=torch_version(),
             columns=inputs.columns,
+            target_range=inputs.target_range,
             task_files={name: content_digest(content) for name, content in inputs.task_files.items()},
         )
         machines = [(observer_folder(self.out), observer)]

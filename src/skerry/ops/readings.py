@@ -1,4 +1,4 @@
-"""`doctor`'s look at a site's readings: whether any are wild, and whether the site is far from the fleet.
+"""`doctor`'s look at a site's readings: whether the site is far from the fleet.
 
 A run finds that out by gossip. Before it, the fleet is what can be read here: other sites' rows, or the held-out ones.
 """
@@ -8,30 +8,31 @@ from contextlib import suppress
 from dataclasses import replace
 
 from skerry.daemon.checkpoints import Checkpoints
-from skerry.data import agreement
-from skerry.data.batches import Data
+from skerry.data.batches import Data, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
-from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, packed
+from skerry.learning.statistics.panel import LEAST_JUDGES, Panel, Profile, far_reason, summed_up
 from skerry.tasks.loading import FleetInfo, Task
-from skerry.tasks.scaling.screen import Screen
+from skerry.tasks.scaling.readings import Readings
 from skerry.trainer.proof import sampled
 from skerry.trainer.scoring import site_info
 
 MOST_OTHERS = 8
 
 
-def check_readings(bundle: Bundle, task: Task, data: Data) -> list[str]:
-    """Returns notes. Call it last, since it reads other files than the site's."""
+def check_readings(bundle: Bundle, task: Task, data: Data) -> None:
+    """Call it last, since it reads other files than the site's."""
     if not bundle.holds_earlier_run:
         last = Checkpoints.of(bundle).last(weights_only=True, gives_up=True)
         if last and last.label.refused:
-            when = "That is its last checkpoint's word: a restart early in training judges it anew"
+            when = "That is its last checkpoint's word: a restart on mended data judges it anew"
             raise BadInput(f"{bundle.name} trains no shared weight: {last.label.refused}. {when}")
-    names, (screen, own) = [read.columns for read in agreement.reads.values()], profile_of(bundle.index, data)
-    notes = [] if screen.first_wild is None else [f"{screen.name(*screen.first_wild, names)} has wild readings"]
     if bundle.name in bundle.plan.training.keep_outliers:
-        return notes
+        return
+    readings, own = profile_of(bundle.index, data)
+    if len(own.parts) > 2:  # a tensor that nothing reads, such as timestamps, excludes no site
+        unused = task.targets.unused(next(shuffled(data, 2, [0])))
+        own = Profile(own.site, 1, {part: each for part, each in own.parts.items() if int(part) not in unused})
     panel = Panel()
     panel.add([own, *(profile_of(index, rows)[1] for index, rows in _others(bundle, task))])
     with suppress(BadInput):
@@ -39,17 +40,14 @@ def check_readings(bundle: Bundle, task: Task, data: Data) -> list[str]:
         if len(panel.judges) < LEAST_JUDGES and (heldout := task.heldout(fleet)) is not None:
             panel.add(profile_of(-1 - vote, heldout)[1] for vote in range(LEAST_JUDGES))
     if far := panel.far_column(own):
-        reason = far_reason(screen.name(int(far[0]), far[1], names), far[2])
+        reason = far_reason(readings.name(int(far[0]), far[1]), far[2])
         raise BadInput(f"{bundle.name} would train no shared weight: {reason}")
-    return notes
 
 
-def profile_of(site: int, data: Data) -> tuple[Screen, Profile]:
-    screen = Screen()
-    screen.measuring = True
-    for batch in sampled(data):
-        screen(batch)
-    return screen, Profile(site, 1, {str(place): packed(each.moments) for place, each in screen.columns.items()})
+def profile_of(site: int, data: Data) -> tuple[Readings, Profile]:
+    readings = Readings(sampled(data))
+    parts, far = summed_up({str(at): (each.measures, each.measures.usual) for at, each in readings.columns.items()})
+    return readings, Profile(site, 1, parts, far=far)
 
 
 def _others(bundle: Bundle, task: Task) -> Iterator[tuple[int, Data]]:

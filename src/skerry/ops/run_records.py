@@ -17,6 +17,7 @@ from skerry.fleet.config import Fleet, Start
 from skerry.formats.documents import read_file
 from skerry.formats.migration import decode_plan
 from skerry.formats.plan import Plan
+from skerry.formats.target_range import TargetRange
 from skerry.net.tls.identity import AUTHORITY_FILE, FLEET_FILE, Authority
 from skerry.planning.request import PlanRequest
 from skerry.storage.files import write_atomically
@@ -36,6 +37,7 @@ class Inputs(Struct, frozen=True):
     salvages: tuple[str, str] | None = None  # the name of the stuck run, and its plan's digest
     places: dict[str, tuple[int, int]] = {}  # each site's index in that run, and the number of its sites
     gone: tuple[int, ...] = ()  # the indexes there of the sites that are left out
+    target_range: TargetRange = None
 
 
 @dataclass(frozen=True)

@@ -3,19 +3,20 @@
 from collections import deque
 
 from skerry.data import agreement
-from skerry.data.batches import Data, in_order, row_count
+from skerry.data.batches import Data, in_order, row_count, skipped_rows
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
-from skerry.tasks.code_check import code_problem
+from skerry.tasks.data_check import code_problem, far_targets
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model
 from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, checked_headline, score
 from skerry.trainer.initial import planned_model, site_task
+from skerry.trainer.left_out import LeftOut
 from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.scoring import site_info
 from skerry.trainer.trial_run import time_batch_s, training_device
@@ -39,7 +40,12 @@ def check_data(bundle: Bundle) -> str:
             deque(in_order(data, BATCH_ROWS), maxlen=0)
         if data.skipped.first is not None:
             row, cause = data.skipped.first
-            raise BadInput(f"Training would skip {data.skipped.count:,} rows of {place}, such as row {row}: {cause}")
+            count = data.skipped.count - data.skipped.outside
+            raise BadInput(f"Training would skip {count:,} rows of {place}, such as row {row}: {cause}")
+    with task.blamed(f"reading {place}"):
+        if (far := far_targets(task, data)).far_rows:
+            raise far.refusal(bundle.name)
+    (left_out := LeftOut()).rows = skipped_rows(data).outside
     if heldout is not None:
         if task.loss is None:
             check_fit(task, model, heldout, f"the held-out rows of {bundle.name}")
@@ -51,7 +57,9 @@ def check_data(bundle: Bundle) -> str:
         counts += f"; the site will not train or contribute: {bundle.plan.training.too_few_rows}"
     else:
         counts += f"; {_compute(bundle, task, data, objective)}"
-    return "; ".join([counts, *agreement.notes(), *check_readings(bundle, task, data)])
+    notes = [counts, *agreement.notes(), *left_out.notes()]
+    check_readings(bundle, task, data)
+    return "; ".join(notes)
 
 
 def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> str:

@@ -27,7 +27,6 @@ from skerry.fleet.config import Fleet
 from skerry.formats.score import IN_POINTS, Metric, Scores, numbers
 from skerry.ops.feature_columns import require_same_columns
 from skerry.rehearsal.pooled import Pool, PooledTrainer, Setting
-from skerry.tasks.conversion import screen_of
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, Task, fleets_site, fleets_task
 from skerry.tasks.model import fleets_model
@@ -112,7 +111,6 @@ def train_baseline(
     has_flags = sum(each.flags_vote for each in objectives) >= 0
     objective = next((each for each in objectives if (each.kind == "flags") == has_flags), objectives[0])
 
-    screen_of(model).has_own_loss = task.loss is not None
     pool = Pool(sites, objective)
     rows = len(pool.places)
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))

@@ -15,10 +15,9 @@ from torch.utils.data import ConcatDataset
 from skerry.data.batches import Data, Rows, for_model, label_counts, row_count, shuffled, take
 from skerry.data.skipping import Guarded, GuardedStream
 from skerry.learning.statistics.scales import LEAST_BATCHES
-from skerry.tasks.conversion import measure_scales, scalers_of, screen_of, screened
+from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis
-from skerry.tasks.scaling.far_codes import pull_in, unusual_far_codes
 
 WARM_UP_STEPS = 30
 CLIP = 1.0
@@ -59,9 +58,6 @@ class Pool:
         drawn = islice(shuffled(self.places, batch_size, [0]), LEAST_BATCHES)
         batches = (for_model(batch, model) for each in drawn if (batch := self.take(*each)[0]) is not None)
         measure_scales(model, self.objective.loss, batches)
-        screen, scalers = screen_of(model), scalers_of(model)
-        if pull_in(screen, scalers, unusual_far_codes(screen, scalers)):
-            self.measure_scales(model, batch_size)
 
 
 def _label_counts(sites: Sequence[Data]) -> Tensor | None:
@@ -109,7 +105,7 @@ class PooledTrainer:
         batch, sites = self._pool.take(*next(self._places))
         if batch is None:
             return
-        torch.autograd.backward(self._loss(for_model(screened(self.model, batch), self.model), sites))
+        torch.autograd.backward(self._loss(for_model(batch, self.model), sites))
         if nn.utils.clip_grad_norm_(self._parameters, CLIP).isfinite():
             self._optimizer.step()
         self._optimizer.zero_grad()

@@ -11,7 +11,7 @@ from pathlib import Path
 from rich.console import Console
 
 from skerry.errors import BadInput
-from skerry.fleet.bundle import PLAN_FILE, SITES_DIR
+from skerry.fleet.bundle import PLAN_FILE, SITES_DIR, Bundle
 from skerry.fleet.config import Fleet, with_budget
 from skerry.fleet.units import Budget
 from skerry.formats.plan import Plan
@@ -89,10 +89,9 @@ def conclude(out: Path, task_ref: str, peak_memory_bytes: int) -> Summary:
     run = RunRecord(out)
     fleet = FleetInfo(len(run.sites), run.plan.seed)
     holder = run.finished[0] if run.finished else run.sites[0]
+    training, real = run.plan.training, Bundle.open(holder.folder).settings.target_range
     score, average_score = (
-        score_model(task_ref, fleet, path, run.plan.training.loss, bool(run.plan.training.metric))
-        if path.is_file()
-        else {}
+        score_model(task_ref, fleet, path, training.loss, bool(training.metric), real) if path.is_file() else {}
         for path in (holder.final_path, holder.average_path)
     )
     summary = summarise(run, score, average_score, peak_memory_bytes)
@@ -166,7 +165,14 @@ def _run_sites(fleet: Fleet, setup: Setup, start_in_s: float, options: Options, 
 def _start_baseline(fleet: Fleet, out: Path) -> Job[Baseline]:
     info = FleetInfo(len(fleet.sites), fleet.run.seed)
     if not numbers(
-        score_model(fleet.run.task, info, out / record.INITIAL_FILE, fleet.training.loss, bool(fleet.training.metric))
+        score_model(
+            fleet.run.task,
+            info,
+            out / record.INITIAL_FILE,
+            fleet.training.loss,
+            bool(fleet.training.metric),
+            fleet.training.target_range,
+        )
     ):
         raise BadInput(f"{fleet.run.task}: a baseline needs a score. Give the task heldout() rows.")
 

@@ -11,6 +11,7 @@ from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Kind, Plan, TrainingPlan
+from skerry.formats.target_range import TargetRange
 from skerry.ops.feature_columns import require_same_columns
 from skerry.planning.planner import make_plan
 from skerry.rehearsal.forks import free_cores, in_fork
@@ -88,14 +89,20 @@ def survey(fleet: Fleet, *, own_loop: bool = False) -> Survey:
 
 
 def score_model(
-    task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None = None, has_metric: bool = False
+    task_ref: str,
+    fleet: FleetInfo,
+    path: Path,
+    kind: Kind | None = None,
+    has_metric: bool = False,
+    real: TargetRange = None,
 ) -> dict[str, Any]:
-    """On the fleet's held-out rows. Empty if the task has none. `kind` is the fleet file's `loss`."""
-    return in_fork(lambda: _score(task_ref, fleet, path, kind, has_metric))
+    """On the fleet's held-out rows. Empty if the task has none. The last three are from the fleet file."""
+    return in_fork(lambda: _score(task_ref, fleet, path, kind, has_metric, real))
 
 
 def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     require_same_columns(fleet)
+    layout, initial_digest, parent = describe_run(fleet)
     began_s = time.process_time()
     model = fleets_model(fleet, task := fleets_task(fleet))
     initial, info = state_of(model), fleets_site(fleet, 0)
@@ -110,13 +117,14 @@ def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
         step_s = time_batch_s(task, model.to(training_device()), data, objective, fleet.training.batch_size)
     if fleet.training.headline and (heldout := task.site_heldout(info)) is not None:
         checked_headline(score(task, model, heldout), fleet.training.headline, task.name)
-    layout, initial_digest, parent = describe_run(fleet)
     return Survey(layout, initial, initial_digest, parent, load_s, step_s, len(fleet.sites), cores, rows)
 
 
-def _score(task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None, has_metric: bool) -> dict[str, Any]:
+def _score(
+    task_ref: str, fleet: FleetInfo, path: Path, kind: Kind | None, has_metric: bool, real: TargetRange
+) -> dict[str, Any]:
     task = load_task(task_ref)
-    task.kind, task.has_metric = kind, has_metric
+    task.kind, task.has_metric, task.targets.real = kind, has_metric, real
     if (data := task.heldout(fleet)) is None:
         return {}
     model = task.build_model()

@@ -8,20 +8,19 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from skerry.data import agreement
 from skerry.formats.layout import Layout
 from skerry.tasks.batchnorm import accept_single_rows
 from skerry.tasks.objective import Loss, split
-from skerry.tasks.scaling.roles import place_of_targets
+from skerry.tasks.roles import place_of_targets
+from skerry.tasks.scaling.readings import Readings, tensors_by_place, with_tensors
 from skerry.tasks.scaling.scaler import InputScaler, OutputScaler
-from skerry.tasks.scaling.screen import Screen
 from skerry.tasks.scaling.spreads import Spreads
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.scaling.targets import Nesting
 from skerry.tensors.scales import is_identity
 
 # Attributes of the model, so that a deep copy has them too.
-_LAYOUT, _SCALERS, _SCREEN = "_skerry_layout", "_skerry_scalers", "_skerry_screen"
+_LAYOUT, _SCALERS, _READINGS = "_skerry_layout", "_skerry_scalers", "_skerry_readings"
 _SPREADS = "_skerry_spreads"
 _HOOKS = ("_forward_pre_hooks", "_forward_hooks", "_load_state_dict_post_hooks")
 
@@ -30,9 +29,9 @@ def convert(model: nn.Module, layout: Layout) -> nn.Module:
     """In place. The model keeps its parameters, its state dict, and what it computes in eval mode."""
     vars(model)[_LAYOUT] = layout
     accept_single_rows(model)
-    nesting, screen = Nesting(), Screen()
-    scalers = [(OutputScaler if each.outputs else InputScaler)(each, screen) for each in layout.scalings]
-    vars(model).update({_SCALERS: scalers, _SCREEN: screen})
+    nesting, readings = Nesting(), Readings()
+    scalers = [(OutputScaler if each.outputs else InputScaler)(each, readings) for each in layout.scalings]
+    vars(model).update({_SCALERS: scalers, _READINGS: readings})
     vars(model)[_SPREADS] = Spreads([each for each in scalers if isinstance(each, OutputScaler)], nesting)
     for scaler in scalers:
         for path in scaler.scaling.modules:
@@ -59,13 +58,12 @@ def scales_inputs(model: nn.Module) -> bool:
     return any(not (scaler.scaling.outputs or scaler.scaling.fixed) for scaler in scalers_of(model))
 
 
-def screen_of(model: nn.Module) -> Screen:
-    return vars(model).get(_SCREEN) or Screen()
+def readings_of(model: nn.Module) -> Readings:
+    return vars(model).get(_READINGS) or Readings()
 
 
 def screened(model: nn.Module, batch: Any) -> Any:
-    """The batch without its wild readings."""
-    return screen_of(model)(batch)
+    return batch
 
 
 def spreads_of(model: nn.Module) -> Spreads:
@@ -82,19 +80,15 @@ def column_name(model: nn.Module, part: str, column: int) -> str:
     for scaling in (scaler.scaling for scaler in scalers_of(model) if scaler.scaling.name == part):
         return f"{'target' if scaling.outputs else 'input'} {column} of the layer {scaling.modules[0] or 'itself'}"
     sizes = {scaler.scaling.size for scaler in scalers_of(model) if not scaler.scaling.outputs}
-    return screen_of(model).name(int(part), column, [read.columns for read in agreement.reads.values()], sizes)
+    return readings_of(model).name(int(part), column, sizes)
 
 
-def measure_scales(
-    model: nn.Module, loss: Loss, batches: Iterable[Any], *, adopt: bool = True, are_screened: bool = False
-) -> None:
+def measure_scales(model: nn.Module, loss: Loss, batches: Iterable[Any], *, adopt: bool = True) -> None:
     """Outside any fleet. No weight moves."""
     for scaler in scalers_of(model):
         scaler.measuring, scaler.follows_own = True, adopt
-    screen_of(model).has_room = scales_inputs(model)
     for batch in batches:
-        torch.autograd.backward(loss(model, batch if are_screened else screened(model, batch)))
-    screen_of(model).has_room = False
+        torch.autograd.backward(loss(model, batch))
     for scaler in scalers_of(model):
         scaler.measuring = False
     model.zero_grad()
@@ -111,19 +105,19 @@ def within_standardized(loss: Loss, places: dict[tuple[bool, ...], int], model: 
     if model.targets is not None:
         floats = tuple(isinstance(each, Tensor) and each.is_floating_point() for each in rows)
         if len(rows) > 2 and floats not in places:
-            places[floats] = place_of_targets(partial(loss, model.model), model, rows)
+            places[floats] = place_of_targets(loss, model.model, rows) or -1
         place, units = places.get(floats, -1), model.targets
-        targets = (rows[place] - units.bias.view(units.shape)) / units.weight.view(units.shape)
+        targets = (tensors_by_place(rows)[place] - units.bias.view(units.shape)) / units.weight.view(units.shape)
         for scaler in scalers_of(model):
             targets = scaler.standardised(units, targets) if isinstance(scaler, OutputScaler) else targets
-        rows[place] = targets if len(rows) > 1 else rows[place]
+        rows = with_tensors(rows, {place: targets}) if len(rows) > 1 else rows
     rows[0] = model.features(rows[0])
     return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows)
 
 
 def release(model: nn.Module) -> None:
     """Afterwards the model can be scripted, exported, or pickled and loaded without skerry."""
-    for name in (_LAYOUT, _SCALERS, _SCREEN, _SPREADS):
+    for name in (_LAYOUT, _SCALERS, _READINGS, _SPREADS):
         vars(model).pop(name, None)
     for module in model.modules():
         if _is_ours(vars(module).get("forward")):

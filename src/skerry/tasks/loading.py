@@ -30,6 +30,7 @@ from skerry.tasks.conversion import within_standardized
 from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.targets import Targets
 from skerry.tasks.undo import random_state_kept
 
 
@@ -68,6 +69,7 @@ class Task:
         self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name), {})
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.has_metric = False  # whether the fleet file names one
+        self.targets = Targets(self.build_model, self.loss)
         self._types = BatchTypes(self._trial)
         self.metrics: Callable[[nn.Module, Data], Mapping[str, Any]] | None = self._hook("metrics")
 
@@ -84,7 +86,8 @@ class Task:
 
     def site_data(self, site: SiteInfo) -> Data:
         with agreement.reading_for(site.name, site.data):
-            return self._data(f"site_data() for {site.name}", self._module.site_data, site)
+            doing = f"site_data() for {site.name}"
+            return self.targets.guarded(self._data(doing, self._module.site_data, site), f"{self.name}: {doing}")
 
     def heldout(self, fleet: FleetInfo) -> Data | None:
         """The rows that the whole fleet's model is scored on."""
@@ -92,7 +95,7 @@ class Task:
             return None
         arguments = [fleet] if _takes_an_argument(heldout) else []
         with agreement.reading_for(agreement.WHOLE_FLEET):
-            return self._data("heldout()", heldout, *arguments)
+            return self._heldout("heldout()", heldout, *arguments)
 
     @property
     def has_site_heldout(self) -> bool:
@@ -103,7 +106,7 @@ class Task:
         if (site_heldout := self._hook("site_heldout")) is None:
             return self.heldout(FleetInfo(site.count, site.seed))
         with agreement.reading_for(site.name, site.data):
-            return self._data(f"site_heldout() for {site.name}", site_heldout, site)
+            return self._heldout(f"site_heldout() for {site.name}", site_heldout, site)
 
     @contextmanager
     def blamed(self, doing: str) -> Iterator[None]:
@@ -113,6 +116,9 @@ class Task:
 
     def _hook(self, name: str) -> Callable[..., Any] | None:
         return find_hook(self._module, name)
+
+    def _heldout(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
+        return self.targets.cut(self._data(doing, function, *arguments), f"{self.name}: {doing}")
 
     def _data(self, doing: str, function: Callable[..., object], *arguments: object) -> Data:
         with self.blamed(doing):
@@ -159,6 +165,7 @@ class Task:
 def fleets_task(fleet: Fleet) -> Task:
     task = load_task(fleet.run.task)
     task.kind, task.has_metric = fleet.training.loss, fleet.training.headline is not None
+    task.targets.real = fleet.training.target_range
     return task
 
 

@@ -23,8 +23,8 @@ from skerry.data.batches import Data, for_model, shuffled
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.layout import Layout, TensorSpec
-from skerry.tasks.code_check import check_fleets_codes
-from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, release, scalers_of
+from skerry.tasks.conversion import convert, converted_for, is_scaled, measure_scales, readings_of, release, scalers_of
+from skerry.tasks.data_check import check_fleets_rows
 from skerry.tasks.loading import FleetInfo, SiteInfo, Task, fleets_site, fleets_task, load_task
 from skerry.tasks.observers import start_observers
 from skerry.tasks.overlaps import check_no_overlaps
@@ -65,6 +65,7 @@ def initial_model(
     layout = layout.with_scalings(each for each in scalings if each.given or each.weights[0][0] not in loaded)
     state = parent.state(layout) if parent else unfold(layout, state_of(model), {})
     load_state(convert(model, layout), state)
+    readings_of(model).has_real_targets = task.targets.real is not None
     return model
 
 
@@ -105,7 +106,7 @@ def fleets_model(fleet: Fleet, task: Task) -> nn.Module:
 
 def describe_run(fleet: Fleet) -> tuple[Layout, str, str | None]:
     model = fleets_model(fleet, task := fleets_task(fleet))
-    check_fleets_codes(fleet, task, model)
+    check_fleets_rows(fleet, task, model)
     return _described(task, model, fleet.training.init_from)
 
 
@@ -221,6 +222,7 @@ def _measured(task: Task, model: nn.Module, layout: Layout, sources: Iterable[Ca
         with suppress(BadInput), task.blamed("measuring the scales"), torch.random.fork_rng(devices=[]):
             if (data := read()) is not None:
                 trial = convert(copy.deepcopy(model), layout).train()
+                readings_of(trial).has_real_targets = task.targets.real is not None
                 batches = (for_model(batch, model) for batch in islice(shuffled(data, 32, [0]), MEASURED_BATCHES))
                 measure_scales(trial, task.objective(model, data).loss, batches, adopt=False)
                 for scaler in scalers_of(trial):

@@ -10,7 +10,7 @@ from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.storage.records import Record
-from skerry.tasks.conversion import convert, converted_for, release
+from skerry.tasks.conversion import convert, converted_for, readings_of, release
 from skerry.tasks.loading import Task, load_task
 from skerry.tasks.model import initial_state, layout_of, load_state, state_of, unconverted_model
 from skerry.tasks.observers import start_observers
@@ -28,7 +28,7 @@ def site_task(bundle: Bundle) -> Task:
     task = load_task(bundle.task, check_names=False)
     decided = Record(StateFolder(bundle.salvaged_state_dir or bundle.state_dir).targets, bundle.trained_stamp).read()
     task.kind = bundle.plan.training.loss or (decided or {}).get("kind")
-    task.has_metric = bundle.plan.training.metric is not None
+    task.has_metric, task.targets.real = bundle.plan.training.metric is not None, bundle.settings.target_range
     return task
 
 
@@ -107,6 +107,7 @@ def _convert_checked(bundle: Bundle, task: Task, model: nn.Module, place: str, i
     check_layout(start_observers(model), layout, place)
     state = initial()
     load_state(convert(model, layout), state)
+    readings_of(model).has_real_targets = task.targets.real is not None
     if layout.probe and (problem := difference(model, task.loss, layout.probe)):
         release(model)
         raise BadInput(f"{place} at {bundle.name} computes another function than the planned one: {problem}. {_ADVICE}")

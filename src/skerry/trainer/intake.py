@@ -1,8 +1,9 @@
 """What each batch passes on its way to the loop, and the site's votes on the fleet's loss and scales."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import cached_property
 from itertools import islice
 from typing import Any, cast
 
@@ -10,14 +11,16 @@ import torch
 
 from skerry.daemon.folder import StateFolder
 from skerry.data.batches import Rows, labels_of
+from skerry.data.nested import rows_in
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import Kind
 from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.storage.records import Record
-from skerry.tasks.conversion import is_scaled, scalers_of, screen_of, screened
+from skerry.tasks.conversion import is_scaled, readings_of, scalers_of
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.scaling.scaler import OutputScaler
+from skerry.tasks.targets import FarTargets, Targets
 from skerry.tasks.undo import random_state_kept
 from skerry.trainer.bounds import Bounds
 from skerry.trainer.initial import build_model, site_task
@@ -34,17 +37,28 @@ class Intake:
         self._bundle, self._trainee, self._loss, self._bounds = bundle, trainee, loss, bounds
         self._objective, self._has_flags = Objective(None), cast(bool | None, None)
         self._sample: list[Any] | None = []
-        screen_of(trainee.model).has_own_loss = True  # until a task says otherwise
+        self._is_loop = True
 
-    def take_task(self, objective: Objective, *, unscaled: bool) -> None:
+    @cached_property
+    def _far(self) -> FarTargets:
+        """A loop's. Its loss is the one that it gave to `join`, or else the task's."""
+        with random_state_kept():
+            task = site_task(self._bundle)
+        return FarTargets(Targets(task.build_model, self._loss or task.loss, task.targets.real))
+
+    def take_task(self, objective: Objective, far: FarTargets, *, unscaled: bool) -> None:
+        """`far` has seen a sample of its rows."""
+        self._far = far
+        self._check_targets()
         self._objective, self._sample = objective, None
         self._trainee.size.rows = None  # a task's rows have been counted
-        screen_of(self._trainee.model).has_own_loss = objective.own_loss is not None
+        self._is_loop = False
         self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)
 
     def batches(self, source: Iterator[Any]) -> Iterator[Any]:
-        for batch in source:
+        for given in source:
             self._follow_fleet()
+            batch = given if isinstance(given, Exception) else self._admitted(given)
             if (sample := self._sample) is not None and not isinstance(batch, Exception):
                 sample.append(batch)
                 if self._trainee.mixer.scales.own.batches:
@@ -54,13 +68,36 @@ class Intake:
                     self._check_loop(sample)
             self._trainee.classes.see(batch, has_flags=self._objective.kind == "flags")
             self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
-            yield screened(self._trainee.model, batch)
+            yield batch
+
+    def in_range(self, batches: Iterable[Any]) -> Iterator[Any]:
+        """A loop's batches that do not train, without the rows outside `target_range`."""
+        found = (each if isinstance(each, Exception) else self._far.targets.within(each)[0] for each in batches)
+        return (batch for batch in found if batch is not None)
 
     def measure(self, batches: Iterator[Any]) -> None:
         """For a site that has never trained, and so knows nothing of its own readings."""
-        screen_of(self._trainee.model).measuring = True
+        readings_of(self._trainee.model).measuring = True
         deque(islice(batches, UNJUDGED_BATCHES), maxlen=0)
-        screen_of(self._trainee.model).measuring = False
+        readings_of(self._trainee.model).measuring = False
+
+    def _admitted(self, given: Any) -> Any:
+        """A task's batch follows its rows' indexes, and its Dataset has left out the rows outside the range."""
+        batch = given if self._is_loop else given[1]
+        if self._is_loop:
+            batch, count = self._far.targets.within(batch)
+            self._trainee.left_out.count(count, rows_in(given), self._trainee.rows)
+            if batch is None:
+                return BadInput("all of its targets are outside training.target_range")
+        self._far.see(batch)
+        self._check_targets()
+        readings_of(self._trainee.model).see(batch)
+        return batch if self._is_loop else given
+
+    def _check_targets(self) -> None:
+        self._trainee.left_out.far_rows = self._far.far_rows
+        if self._far.are_many:
+            raise self._far.refusal(self._bundle.name)
 
     def _follow_fleet(self) -> None:
         has_flags = self._trainee.mixer.scales.has_flags

@@ -22,6 +22,7 @@ from skerry.learning.recipe import Recipe
 from skerry.tasks.failures import describe_error
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
+from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import build_model, site_task
@@ -73,9 +74,12 @@ def train(bundle: Bundle, device: str) -> None:
             rows = _usable_rows(bundle, data)
     objective = check_fit(task, model, data, f"the data of {bundle.name}")
     with task.blamed("preparing to train"):
-        unscaled = plan.training.standardize and is_better_unscaled(
-            task, model, objective, sampled(data), trial_s(plan)
-        )
+        far = FarTargets(task.targets, sample := sampled(data))
+        for batch in sample:
+            far.see(batch)
+        is_in_doubt = plan.training.standardize and not far.are_many  # which the site will say once it has joined
+        unscaled = is_in_doubt and is_better_unscaled(task, model, objective, sample, trial_s(plan))
+        del sample
         pretrained = bundle.settings.parent is not None
         counts = label_counts(data) if objective.kind == "classes" else None
         if skipped_rows(data).count and rows == row_count(data):  # counting the labels has met bad rows
@@ -93,7 +97,7 @@ def train(bundle: Bundle, device: str) -> None:
             return  # and the supervisor starts another trainer
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
-        run.intake.take_task(objective, unscaled=unscaled)
+        run.intake.take_task(objective, far, unscaled=unscaled)
         loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
         for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:

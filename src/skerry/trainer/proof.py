@@ -27,7 +27,8 @@ from skerry.tasks.conversion import measure_scales, scalers_of
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, split
 from skerry.tasks.own_losses import aims_at_targets
-from skerry.tasks.scaling.screen import Columns, Screen
+from skerry.tasks.scaling.meter import are_codes
+from skerry.tasks.scaling.readings import Columns, Readings, tensors_by_place, with_tensors
 from skerry.tasks.tracing.passes import floats_in
 from skerry.tasks.undo import buffers_kept, modes_kept, random_state_kept
 from skerry.tensors.scales import is_identity
@@ -36,6 +37,7 @@ BATCHES, BATCH_ROWS, MOST_BYTES = 128, 32, 64 << 20
 SAME_GRADIENT = 0.15  # of its length; the two ways of measuring differ by chance
 TRIAL_STEPS = (256, 1024)
 AS_GOOD, TOO_BAD = 0.01, 0.05  # in R², or in shares of the first loss
+FAR_CODE = 5.0  # in spreads
 LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
@@ -74,19 +76,19 @@ def is_better_unscaled(
 def _is_better_unscaled(
     task: Task, model: nn.Module, objective: Objective, batches: Sequence[Any], most_s: float, in_loop: nn.Module | None
 ) -> bool:
-    screen, trials = Screen(), None
-    screen.measuring, screen.passes_codes = True, False  # no scales by hand would suit a code
+    columns, trials = dict[int, Columns](), None
     with tolerated(), random_state_kept(), torch.enable_grad():
-        raw = [screen(for_model(batch, model)) for batch in batches]
-        if screen.first_wild:  # which may have passed for tame in the first batches
-            screen.measuring = False
-            raw = [screen(for_model(batch, model)) for batch in batches]
+        columns = Readings(raw := [for_model(batch, model) for batch in batches]).columns
         with modes_kept(model), buffers_kept(model):
             aims = len(list(nested.leaves(batches[0]))) < 2 or aims_at_targets(objective, model, batches[0])
         if not aims:  # such a loss converts its targets itself, as by a logarithm, and needs them raw
-            screen.columns.pop(-1, None)
-        if not all(is_identity(columns.moments.scales()) for columns in screen.columns.values()):
-            trials = _Trials(task, model, objective, raw, [_by_hand(batch, screen) for batch in raw], aims)
+            columns.pop(-1, None)
+        fitting = {place: each.measures.roomy for place, each in columns.items()}
+        if -1 in columns and len(tensors_by_place(raw[0])) > 1:
+            fitting[-1] = columns[-1].measures.of_targets(are_real=task.targets.real is not None)
+        scales = {at: torch.from_numpy(each.scales()).view(2, *columns[at].shape) for at, each in fitting.items()}
+        if not all(is_identity(each.numpy()) for each in scales.values()):
+            trials = _Trials(task, model, objective, raw, [_by_hand(batch, scales) for batch in raw], aims)
     if trials is None:
         return False
     if any(scaler.is_too_coarse for scaler in scalers_of(in_loop or trials.models["scaled"])):
@@ -101,9 +103,9 @@ def _is_better_unscaled(
             "and skerry cannot standardise them inside this model. In a short trial it scored "
             f"{100 * wanted:.0f} on standardised rows, and at best {100 * best:.0f} on these"
         )
-    arguments = [_argument("features", "axis", screen.columns[min(screen.columns)])]
-    if objective.kind in ("quantities", None) and -1 in screen.columns:
-        arguments.append(_argument("targets", "target_axis", screen.columns[-1]))
+    arguments = [_argument("features", "axis", columns[min(columns)])]
+    if objective.kind in ("quantities", None) and -1 in columns:
+        arguments.append(_argument("targets", "target_axis", columns[-1]))
     remedy = f"End build_model with: return skerry.Standardized(model, {', '.join(arguments)})"
     if objective.own_loss and len(arguments) > 1:
         remedy = (
@@ -115,7 +117,8 @@ def _is_better_unscaled(
 
 def _argument(name: str, axis_name: str, columns: Columns) -> str:
     """The signals lie along the axis on which the readings' sizes differ most."""
-    sizes = np.log(np.hypot(columns.moments.mean, columns.moments.spread) + 1e-30).reshape(columns.shape or (1,))
+    usual = columns.measures.usual
+    sizes = np.log(np.hypot(usual.mean, usual.spread) + 1e-30).reshape(columns.shape or (1,))
     axis = max(range(-1, -1 - sizes.ndim, -1), key=lambda axis: sizes.var(axis).mean())
     return f"{name}={sizes.shape[axis]}" + f", {axis_name}={axis}" * (axis != -1)
 
@@ -133,20 +136,20 @@ class _Trials:
                 scaler.measuring = False
                 if way == "by hand" or not scaler.scaling.given:
                     scaler.values.copy_(torch.tensor([[0.0], [1.0]]))
-        measure_scales(self.models["scaled"], objective.loss, raw[:BATCH_ROWS], are_screened=True)
+        measure_scales(self.models["scaled"], objective.loss, raw[:BATCH_ROWS])
         self._first_loss = self._loss("by hand", self.models["by hand"])
 
     def best_way(self, most_s: float) -> tuple[str, float, float]:
         """Which way to take, or "" for none. Also gives the merit by hand, and the best other.
 
-        The first batches' scales miss what a log begins without, and those of all can be widened by a spike.
+        The first batches' scales miss what a log begins without.
         """
         if self._is_equivalent("scaled"):
             return "scaled", 0.0, 0.0
         if rest := self._batches["scaled"][BATCH_ROWS:]:  # which the scales by hand have measured too
             self.models["scaled by all"] = copy.deepcopy(self.models["scaled"])
             self._batches["scaled by all"] = self._batches["scaled"]
-            measure_scales(self.models["scaled by all"], self._objective.loss, rest, are_screened=True)
+            measure_scales(self.models["scaled by all"], self._objective.loss, rest)
             if self._is_equivalent("scaled by all"):
                 return "scaled", 0.0, 0.0
         for steps in TRIAL_STEPS:
@@ -221,10 +224,11 @@ def _r2(model: nn.Module, batches: Sequence[Any], taught: Sequence[Tensor]) -> f
     return float((1 - errors / spreads)[spreads > 0].clamp_min(0).mean())
 
 
-def _by_hand(batch: Any, screen: Screen) -> Any:
-    leaves = list(nested.leaves(batch))
-    places = [place for place, leaf in enumerate(leaves) if isinstance(leaf, Tensor)]
-    for number, columns in screen.columns.items():
-        means, spreads = torch.from_numpy(columns.moments.scales()).view(2, *columns.shape).to(leaves[places[number]])
-        leaves[places[number]] = (leaves[places[number]] - means) / spreads
-    return nested.with_leaves(batch, iter(leaves))
+def _by_hand(batch: Any, scales: dict[int, Tensor]) -> Any:
+    """An error code stays as it is, so that a mask still finds it."""
+    raw, scaled = tensors_by_place(batch), {}
+    for place, each in scales.items():
+        standard = (raw[place] - each[0].to(raw[place])) / each[1].to(raw[place])
+        is_code = torch.from_numpy(are_codes(raw[place].float().numpy())) & (standard.abs() > FAR_CODE)
+        scaled[place] = torch.where(is_code, raw[place], standard)
+    return with_tensors(batch, scaled)

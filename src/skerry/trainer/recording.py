@@ -44,5 +44,6 @@ class Recording:
         self._reporter.note_skip(f"batch {self._trainee.feed.drawn:,}", cause)
 
     def record_skipped_rows(self, skipped: SkippedRows) -> None:
+        self._trainee.left_out.rows = max(self._trainee.left_out.rows, skipped.outside)
         if skipped.first is not None:
-            self._reporter.note_skip(f"row {skipped.first[0]}", skipped.first[1], skipped.count)
+            self._reporter.note_skip(f"row {skipped.first[0]}", skipped.first[1], skipped.count - skipped.outside)

@@ -22,14 +22,14 @@ from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.planning.compute import site_updates
 from skerry.planning.gossip import partner
-from skerry.tasks.conversion import column_name, scalers_of, screen_of
+from skerry.tasks.conversion import scalers_of
 from skerry.tasks.model import load_state, state_of
 from skerry.tasks.scaling.scaler import OutputScaler
-from skerry.tasks.scaling.screen import Screen
 from skerry.tasks.undo import random_state, set_random_state
 from skerry.tensors.state import State
 from skerry.trainer.class_counter import ClassCounter
 from skerry.trainer.feed import Feed
+from skerry.trainer.left_out import LeftOut
 from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.optimizers import wrapped_by
 from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
@@ -75,6 +75,7 @@ class Trainee:
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
         self.size, self.classes = LoopSize(plan.training.least_rows), ClassCounter()
+        self.left_out = LeftOut()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
         self._devices = _devices(model)
@@ -97,11 +98,7 @@ class Trainee:
         return self.steps > 0 and self.size.rows is not None
 
     def notes(self) -> list[str]:
-        codes = self.mixer.scales.notes()
-        if (first := (screen := screen_of(self.model)).first_wild) is None:
-            return codes
-        name = column_name(self.model, str(first[0]), first[1])
-        return [*codes, f"wild readings were kept out of training {screen.wild_rows:,} times, first in {name}"]
+        return [*self.left_out.notes(), *self.mixer.scales.notes()]
 
     def vote(self, *, flags: int = 0, unscaled: bool = False) -> None:
         """On the fleet's loss and scales. Call it before the first batch."""
@@ -186,7 +183,6 @@ class Trainee:
             self._loop_state = {**rest["loop"], "settings": _settings(self._optimizer)}
 
     def recall_readings(self, rest: Mapping[str, Any]) -> None:
-        screen_of(self.model).came_late = "readings" not in rest
         for each, state in zip(self._readings(), rest.get("readings", ()), strict=False):
             each.load_state_dict(state)
 
@@ -236,8 +232,6 @@ class Trainee:
             _apply(values, optimizer)
 
     def start_over(self) -> None:
-        """Forgets the weights, and all that it knows of its readings, as if its disk were empty."""
-        screen_of(self.model).load_state_dict(Screen().state_dict())
         self.roll_back(None)
 
     def _reset(self) -> None:
@@ -299,7 +293,7 @@ class Trainee:
     def _readings(self) -> list[Stateful]:
         """What has been learned of the data and the loss, which no rollback undoes."""
         scalers = (each for each in scalers_of(self.model) if isinstance(each, OutputScaler))
-        return [screen_of(self.model), *scalers, self.classes]
+        return [self.left_out, *scalers, self.classes]
 
     def _extra_state(self) -> dict[str, Any]:
         return {name: item.state_dict() for name, item in self._extra.items()}

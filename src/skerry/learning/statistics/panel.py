@@ -6,7 +6,7 @@ whatever order, and every decision is a function of the panel alone. Each profil
 behind it, and one that is far from the others has none.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import reduce
 from itertools import accumulate
 from typing import NamedTuple
@@ -14,9 +14,9 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from skerry.learning.coding import BadTurn
+from skerry.tasks.scaling.meter import Measures
 from skerry.tasks.scaling.moments import SPARSE_VARIANCE, Moments
 from skerry.tensors.scales import Floats, is_identity
 
@@ -24,6 +24,7 @@ ENOUGH_JUDGES, MOST_JUDGES, PANEL_BYTES = 15, 63, 16_000  # a panel has more tha
 MOST_KEPT = 4
 LEAST_JUDGES = 3  # of two sites that differ, neither can be blamed
 FAR_SPREADS = 12.0
+AS_WIDE = 6.0  # times the others' spread with their far values, as for a state that is 36 times as frequent
 SMALLER_UNIT = 100.0  # a column whose mean and spread have both shrunk by more is in another unit
 MANY_COLUMNS = 64  # a part with more is left out of a profile if it is about standard
 REFUSED_READINGS = "its readings are"  # how each reason to distrust a site's rows begins
@@ -38,7 +39,7 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
     unscaled: bool = False  # its check found that the model trains better on raw readings
     late: bool = False  # the fleet has long been training on scales that it must not move
     kept: bool = False  # by `keep_outliers`: it is not judged, judges nobody, and the scales make room for it
-    wild: dict[str, bytes] = {}  # for a tensor of a batch, a bit for each column: whether it may have a code
+    far: dict[str, bytes] = {}  # for a part with far values, which its table leaves out: see `with_far`
 
     @property
     def key(self) -> bytes:
@@ -46,18 +47,38 @@ class Profile(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @property
     def size_bytes(self) -> int:
-        return sum(map(len, [*self.parts.values(), *self.wild.values()]))
+        return sum(map(len, [*self.parts.values(), *self.far.values()]))
 
     def table(self, part: str) -> Floats:
         values = np.frombuffer(self.parts[part], np.float32)
         return values.astype(np.float64).reshape(2, -1) if len(values) else STANDARD
+
+    def with_far(self, part: str) -> Floats:
+        """The means and spreads to scale by, and the spreads of all that may be real. Up to 0.7.0, `far` held bits."""
+        table, far = self.table(part), self.far.get(part, b"")
+        if len(far) != 12 * table.shape[1]:
+            return table[[0, 1, 1]]
+        return np.nan_to_num(np.frombuffer(far, np.float32)).astype(np.float64).reshape(3, -1)
+
+
+def summed_up(measured: Mapping[str, tuple[Measures, Moments]]) -> tuple[dict[str, bytes], dict[str, bytes]]:
+    """A profile's `parts` and `far`, from each part's measures and the moments that it would scale by."""
+    parts, far = {name: packed(each.usual) for name, (each, _) in measured.items()}, {}
+    for name, (each, fitting) in measured.items():
+        if parts[name] and each.far_share.any():
+            far[name] = _floats([fitting.mean, fitting.spread, each.real.spread])
+    return parts, far
+
+
+def _floats(rows: list[Floats]) -> bytes:
+    return np.stack(rows).clip(-1e37, 1e37).astype(np.float32).tobytes()
 
 
 def packed(moments: Moments) -> bytes:
     is_tame = is_identity(moments.scales()) and np.hypot(moments.mean, moments.spread).max() < FAR_SPREADS / 2
     if is_tame and np.count_nonzero(moments.spread) > MANY_COLUMNS:
         return b""
-    return np.stack([moments.mean, moments.spread]).clip(-1e37, 1e37).astype(np.float32).tobytes()
+    return _floats([moments.mean, moments.spread])
 
 
 class _Usual(NamedTuple):
@@ -67,6 +88,7 @@ class _Usual(NamedTuple):
     spread: Floats
     widest: Floats
     narrowest: Floats
+    with_far: Floats  # the same with their far values, but for error codes
 
 
 class Panel:
@@ -92,48 +114,42 @@ class Panel:
     def judges(self) -> list[Profile]:
         return [profile for profile in self.profiles if not profile.kept]
 
-    def far_column(self, profile: Profile) -> tuple[str, int, str] | None:
+    def far_column(self, profile: Profile, *, is_strict: bool = False) -> tuple[str, int, str] | None:
         """The first part and column in which a site is far from the fleet, and how.
 
         The more sites differ in a column, beside how it varies within them, the more it describes them, as a position
-        or a rating does, and the further out one may lie.
+        or a rating does, and the further out one may lie. A state that is rare, and so far, at most sites may be usual
+        at one. Only a strict look finds that site far.
         """
         for part in () if profile.kept else profile.parts:
             mean, spread = profile.table(part)
             if (usual := self._usual_of(part, len(mean))) is None:
                 continue
-            distance = np.hypot(mean - usual.mean, spread) / usual.widest
+            reach = np.hypot(mean - usual.mean, spread)
+            distance = np.where(is_strict | (reach > AS_WIDE * usual.with_far), reach / usual.widest, 0)
             if (excess := distance * usual.spread / usual.widest).max() > FAR_SPREADS:
                 column = int(excess.argmax())
                 return part, column, f"is {distance[column]:,.0f} of the fleet's spreads away from it"
             is_alike = np.abs(mean * usual.spread - usual.mean * spread) < np.abs(usual.mean * spread) / 2
-            if (has_shrunk := is_alike & (usual.narrowest > SMALLER_UNIT * spread)).any():
+            if (has_shrunk := is_alike & (usual.narrowest > SMALLER_UNIT * profile.with_far(part)[2])).any():
                 column = int(has_shrunk.argmax())
                 return part, column, f"is {usual.spread[column] / spread[column]:,.0f} times smaller than the fleet's"
         return None
 
-    def dwarfs_a_judge(self, profile: Profile, part: str) -> NDArray[np.bool_]:
-        """Whether each column spreads far more here than at another site, however many sites it does so at."""
-        theirs = _tables(self.judges, part, len(spread := profile.table(part)[1]))[:, 1]
-        return np.asarray(((theirs > 0) & (spread > FAR_SPREADS * theirs)).any(0))
-
-    def wild_everywhere(self, part: str, size: int) -> NDArray[np.bool_]:
-        """Whether each column of a batch's tensor has had wild readings at every judge."""
-        bits = b"".join(each.wild.get(part, b"").ljust(size, b"\0")[:size] for each in self.judges)
-        return np.asarray(np.unpackbits(np.frombuffer(bits, np.uint8).reshape(-1, size), 1, size).all(0))
-
     def voters(self) -> list[Profile]:
-        near = [profile for profile in self.profiles if not self.far_column(profile)]
+        near = [profile for profile in self.profiles if not self.far_column(profile, is_strict=True)]
         return [profile for profile in near if not profile.late] or near
 
     def _usual_of(self, part: str, size: int) -> _Usual | None:
         if (part, size) not in self._usual and (
             count := len(tables := _tables(self.judges, part, size))
         ) >= LEAST_JUDGES:
-            few, (means, spreads) = min(count // 3, 2 + count // 12), tables.transpose(1, 0, 2)
+            few, (means, spreads, _, _, real) = min(count // 3, 2 + count // 12), tables.transpose(1, 0, 2)
             mean, ordered = np.sort(means, 0)[count // 2], np.sort(spreads, 0)
             widest = np.sort(np.hypot(means - mean, spreads), 0)[-1 - few].clip(1e-60)
-            self._usual[part, size] = _Usual(mean, ordered[count // 2], widest, ordered[few])
+            self._usual[part, size] = _Usual(
+                mean, ordered[count // 2], widest, ordered[few], np.sort(real, 0)[-1 - few]
+            )
         return self._usual.get((part, size))
 
 
@@ -143,7 +159,7 @@ def far_reason(column: str, how: str) -> str:
 
 
 def pooled(voters: Iterable[Profile], part: str, size: int) -> Moments:
-    tables = _tables(voters, part, size)
+    tables = _tables(voters, part, size)[:, 2:4]
     each = (Moments(np.ones(size), mean, spread**2) for mean, spread in tables)
     total = reduce(Moments.pooled, each, Moments.none(size))
     is_sparse = (2 * tables.any(1).sum(0) < len(tables)) & (total.variance > 0)  # it is 0 at most sites
@@ -151,6 +167,7 @@ def pooled(voters: Iterable[Profile], part: str, size: int) -> Moments:
 
 
 def _tables(profiles: Iterable[Profile], part: str, size: int) -> Floats:
-    tables = (profile.table(part) for profile in profiles if part in profile.parts)
-    fitting = [np.broadcast_to(table, (2, size)) for table in tables if table is STANDARD or table.shape[1] == size]
-    return np.array(fitting).reshape(-1, 2, size)
+    """Of each profile that has such a part: its table, and then that with its far values."""
+    having = (each for each in profiles if part in each.parts and len(each.parts[part]) in (0, 8 * size))
+    tables = [np.broadcast_to(np.vstack([each.table(part), each.with_far(part)]), (5, size)) for each in having]
+    return np.array(tables).reshape(-1, 5, size)

@@ -17,25 +17,31 @@ from torch import nn
 
 from skerry.formats.gossip import GossipPlan
 from skerry.learning.coding import decode
-from skerry.learning.statistics.panel import LEAST_JUDGES, REFUSED_READINGS, Panel, Profile, far_reason, packed, pooled
-from skerry.tasks.conversion import column_name, scalers_of, scales_inputs, screen_of
-from skerry.tasks.scaling.far_codes import far_codes, pull_in, unusual_far_codes
+from skerry.learning.statistics.panel import (
+    LEAST_JUDGES,
+    REFUSED_READINGS,
+    Panel,
+    Profile,
+    far_reason,
+    pooled,
+    summed_up,
+)
+from skerry.tasks.conversion import column_name, readings_of, scalers_of, scales_inputs
+from skerry.tasks.scaling.meter import Measures
 from skerry.tasks.scaling.moments import Moments
-from skerry.tasks.scaling.screen import Columns, Flags
 from skerry.tensors.scales import Floats, is_identity
 
 LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many is measured
-CODE_BATCHES = 16  # after which a far code is first looked for
 MEASURED_SHARE = 0.1  # of the run, since a loader may be in the order of time
 LATE_SHARE = 0.25  # of the run
-MEND_SHARE = 0.75  # of the run, after which too little is left to train anew without a dead sensor's code
+MEND_SHARE = 0.75  # of the run, after which too little is left to train anew on mended data
 QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
-FAR_CODE = "{} has a far code in many rows, {}. List it under missing_values, or mask it"
-MISREAD = "which is pulled in: unless a later mask drops it, the final model misreads it, and withheld scores hide that"
-BLINDED = "which leaves the model nearly blind to its other readings"
+FAR_READINGS = "{} is far from its usual values in {:.1%} of the rows. They train as they are, so mask a fault"
+CHANGED_SPREADS = 3.0  # a column whose mean has moved by more, or whose spread by a larger factor, holds other data
+DEAD_SHARE, DEAD_SPREADS, ROOM_MADE = 0.03, 256.0, 0.6  # of the rows, of the fleet's spreads, and of what they need
 MOST_NOTES = 3
 
 
@@ -46,7 +52,7 @@ class Offer(Struct, array_like=True):
 
 class FleetScales:
     def __init__(self, model: nn.Module, gossip: GossipPlan = NO_GOSSIP) -> None:
-        self._model, self._scalers, self._screen = model, scalers_of(model), screen_of(model)
+        self._model, self._scalers, self._readings = model, scalers_of(model), readings_of(model)
         self.own, self._panel, self._gossip = Profile(-1, 0, {}), Panel(), gossip
         self.refusal: str | None = None  # why the site must train no shared weight
         self.has_flags: bool | None = None  # whether the fleet's targets are flags, once any site can tell
@@ -55,11 +61,8 @@ class FleetScales:
         self._is_new = True  # its scales come from nowhere yet
         self._began: float | None = None
         self._progress = 0.0
-        self._has_room = scales_inputs(model) and gossip.rounds >= AMPLE_ROUNDS  # in which a dead sensor shows
-        for columns in self._screen.columns.values():
-            columns.moments = Moments.none(columns.size)
-        for scaler in self._scalers:
-            scaler.forget()
+        self._checks_left, self.has_new_data = 0, False  # see `check_anew`
+        self._forget()
         self.vote(self.own)
 
     def vote(self, blank: Profile) -> None:
@@ -78,7 +81,7 @@ class FleetScales:
 
     @property
     def has_raw_readings(self) -> bool:
-        return not all(is_identity(moments.scales()) for moments in self._moments().values())
+        return not all(is_identity(fitting.scales()) for _, fitting in self._measured().values())
 
     @property
     def is_unjudged(self) -> bool:
@@ -87,27 +90,36 @@ class FleetScales:
         return is_alone and self._gossip.rounds >= AMPLE_ROUNDS and self.has_raw_readings and not self.own.kept
 
     def notes(self) -> list[str]:
-        """They reach the observer, so they quote no code."""
-        found = self._screen.columns.items()
-        harms = {(str(place), int(column)): MISREAD for place, each in found for column in np.flatnonzero(each.doubted)}
-        harms |= {(far.part, far.column): BLINDED for far in far_codes(self._screen, self._scalers)}
-        named = {column_name(self._model, *column): harm for column, harm in harms.items()}
-        return [FAR_CODE.format(*each) for each in named.items()][:MOST_NOTES]
+        """They reach the observer, so they quote no value."""
+        shares = {
+            column_name(self._model, str(place), int(column)): columns.measures.far_share[column]
+            for place, columns in self._readings.columns.items()
+            for column in np.flatnonzero(columns.measures.far_share)
+            if place != -1 or len(self._readings.columns) == 1
+        }
+        return [FAR_READINGS.format(name, max(share, 0.001)) for name, share in shares.items()][:MOST_NOTES]
+
+    def check_anew(self) -> None:
+        """After a restart. A refused site measures its next batches, and `has_new_data` if they are unlike the last."""
+        if self.refusal and self.own.batches:
+            self._forget()
+            self._checks_left = LEAST_BATCHES
 
     def before_step(self, progress: float) -> None:
         self._began, was_early = progress if self._began is None else self._began, self._progress < LATE_SHARE
         self._progress = progress
         if was_early and progress >= LATE_SHARE:
             self._obey()
-        self._measure(not self.own.batches or progress < MEASURED_SHARE)
+        self._measure(not self.own.batches or progress < MEASURED_SHARE or self._checks_left > 0)
 
     def after_step(self, progress: float) -> None:
         self._batches += 1
         has_doubled = self._batches.bit_count() == 1
         is_due = (has_doubled and self._batches >= LEAST_BATCHES) or progress - (self._began or 0) >= MEASURED_SHARE
-        looks = not self.own.batches and (is_due or (has_doubled and self._batches >= CODE_BATCHES))
-        far = unusual_far_codes(self._screen, self._scalers) if looks else {}
-        if not self._pull_in(far) and self._is_measuring and is_due:
+        if self._checks_left:
+            self._checks_left -= 1
+            self.has_new_data = not self._checks_left and self._is_unlike_its_profile(widened_only=False)
+        elif self._is_measuring and is_due:
             self._sum_up(progress)
         self.before_step(progress)
 
@@ -144,20 +156,21 @@ class FleetScales:
             self._quiet += not self._hear(answered).profiles and self._is_decided
 
     def state_dict(self) -> dict[str, Any]:
-        moments = self._moments() | {each.scaling.name: each.moments for each in self._scalers if each.real}
-        own = {name: np.stack([each.mass, each.mean, each.variance]) for name, each in moments.items()}
-        real = {each.scaling.name: each.real.state_dict() for each in self._scalers if each.real}
+        meters = {each.scaling.name: each.meter.state_dict() for each in self._scalers}
         profiles = np.frombuffer(encode([self.own, *self._panel.profiles]), np.uint8).copy()
-        return {"own": own, "real": real, "profiles": profiles, "counts": [self._batches, self._began]}
+        counts = [self._batches, self._began]
+        return {"meters": meters, "readings": self._readings.state_dict(), "profiles": profiles, "counts": counts}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        """An earlier release's state has no profiles. Its scales stay until the site has measured anew."""
+        """An earlier release's has no meters. If it has no profiles, its scales stay until the site has measured."""
+        self._readings.load_state_dict(state.get("readings", {}))
         for scaler in self._scalers:
             self._is_new = scaler.follows_own = self._is_new and "profiles" in state
-            if (table := state.get("own", {}).get(scaler.scaling.name)) is not None:
-                scaler.moments = Moments(*np.asarray(table))
-            real = state.get("real", {}).get(scaler.scaling.name)
-            scaler.real = real and Columns.of_state(real)
+            if "meters" in state:
+                scaler.meter.load_state_dict(state["meters"][scaler.scaling.name])
+            elif (table := state.get("own", {}).get(scaler.scaling.name)) is not None:
+                scaler.forget()
+                scaler.meter.all = Moments(*np.asarray(table))
         if "profiles" in state:
             self.own, *profiles = decode(np.asarray(state["profiles"]).tobytes(), list[Profile])
             self._batches, self._began = state["counts"]
@@ -167,34 +180,46 @@ class FleetScales:
     def _measure(self, is_measuring: bool) -> None:
         """Compiled code can neither measure readings nor find targets, so compiling waits for the first steps."""
         self._is_measuring = is_measuring
-        self._screen.measuring = is_measuring and not (self.own.batches and self._batches % MEASURE_EVERY)
-        may_move_scales = self._progress < LATE_SHARE or all(each.late for each in self._panel.profiles)
-        is_first = is_measuring and not self.own.batches and may_move_scales
-        self._screen.has_room = self._has_room and is_first and not self.own.unscaled
+        skips = self.own.batches and not self._checks_left and self._batches % MEASURE_EVERY
+        self._readings.measuring = is_measuring and not skips
         for scaler in self._scalers:
-            scaler.measuring = self._screen.measuring
-        is_eager = is_measuring and bool(self._scalers) and not self.own.batches
+            scaler.measuring = self._readings.measuring
+        is_eager = is_measuring and bool(self._scalers) and bool(self._checks_left or not self.own.batches)
         if is_eager != self._is_eager and "torch._dynamo" in sys.modules:
             torch.compiler.set_stance("force_eager" if is_eager else "default")
             self._is_eager = is_eager
 
-    def _moments(self) -> dict[str, Moments]:
-        """The batches' columns come first, since a user knows those by name."""
-        found = {str(place): columns.moments for place, columns in self._screen.columns.items()}
-        found |= {scaler.scaling.name: scaler.fitting for scaler in self._scalers}
-        return {name: moments for name, moments in found.items() if moments.mass.any()}
+    def _forget(self) -> None:
+        self._readings.columns.clear()
+        for scaler in self._scalers:
+            scaler.forget()
+
+    def _measured(self) -> dict[str, tuple[Measures, Moments]]:
+        """With the moments to scale by. The batches' columns come first, since a user knows those by name."""
+        found = {str(place): (each.measures, each.measures.usual) for place, each in self._readings.columns.items()}
+        found |= {each.scaling.name: (each.meter.measures, each.fitting) for each in self._scalers}
+        return {name: each for name, each in found.items() if each[1].mass.any()}
+
+    def _is_unlike_its_profile(self, *, widened_only: bool) -> bool:
+        now = Profile(0, 0, summed_up(self._measured())[0])
+        for part in now.parts:
+            if part not in self.own.parts or len(now.parts[part]) != len(self.own.parts[part]):
+                return True
+            (mean, spread), (old_mean, old_spread) = now.table(part), self.own.table(part)
+            has_moved = np.abs(mean - old_mean) > CHANGED_SPREADS * np.maximum(spread, old_spread) + 1e-6 * np.abs(mean)
+            has_shrunk = old_spread > CHANGED_SPREADS * spread
+            if (spread > CHANGED_SPREADS * old_spread).any() or (not widened_only and (has_moved | has_shrunk).any()):
+                return True
+        return False
 
     def _sum_up(self, progress: float) -> None:
         """A profile is replaced only if later batches turn out to be unlike the first."""
-        moments, own = self._moments(), self.own
-        if own.batches and not any(_differ(own, name, each) for name, each in moments.items()):
+        measured, own = self._measured(), self.own
+        if own.batches and not self._is_unlike_its_profile(widened_only=True):
             return
-        sample = blake3(b"".join(each.mean.tobytes() for each in moments.values())).digest(4)
-        site = own.site if own.site >= 0 else int.from_bytes(sample)
-        parts = {name: packed(each) for name, each in moments.items()}
-        found = {str(place): each.had_wild for place, each in self._screen.columns.items()}
-        wild = {part: np.packbits(each).tobytes() for part, each in found.items() if each.any()}
-        self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE, wild=wild)
+        sample = blake3(b"".join(each.mean.tobytes() for _, each in measured.values())).digest(4)
+        site, (parts, far) = own.site if own.site >= 0 else int.from_bytes(sample), summed_up(measured)
+        self.own = replace(own, site=site, batches=self._batches, parts=parts, late=progress > LATE_SHARE, far=far)
         self._is_announced, self._quiet = False, 0
         self._panel.add([self.own])
         self._obey()
@@ -210,41 +235,43 @@ class FleetScales:
         """A site that finds too few others does not wait for ever."""
         return len(self._panel.judges) >= LEAST_JUDGES or (self._progress >= LATE_SHARE and self.own.batches > 0)
 
-    def _dead_sensors(self, *, is_far: bool) -> dict[int, Flags]:
-        """The columns whose codes set this site apart. One that the model masks has widened no layer's scales."""
-        own, panel = self.own, self._panel
-        widened = {each.scaling.name: each.real.had_wild for each in self._scalers if each.real}
-        dwarfing = ((panel.dwarfs_a_judge(own, part) & widened[part]).any() for part in own.parts if part in widened)
-        coded = {place: each.coded for place, each in self._screen.columns.items() if each.codes}
-        if not (is_far or any(dwarfing)):
-            return {}
-        unshared = {place: each & ~panel.wild_everywhere(str(place), len(each)) for place, each in coded.items()}
-        return unshared if any(each.any() for each in unshared.values()) else coded if is_far else {}
+    def _far_column(self) -> tuple[str, int, str] | None:
+        """Where first layers show what the model reads, other floats of a batch, such as timestamps, do not count."""
+        parts, far = self.own.parts, self._panel.far_column(self.own)
+        if far and far[0].startswith("-") and scales_inputs(self._model):
+            used = {name: each for name, each in parts.items() if name == "-1" or not name.startswith("-")}
+            return far if self._panel.far_column(replace(self.own, parts=used)) else None
+        return far
 
-    def _pull_in(self, coded: dict[int, Flags]) -> bool:
-        if must_measure := pull_in(self._screen, self._scalers, coded):
-            self.own = replace(self.own, batches=0, parts={})
-        return must_measure
+    def _dead_sensor(self) -> tuple[str, int, str] | None:
+        """Far readings in many rows, which the fleet's scales make no room for. They would drown all others."""
+        for scaler in () if self.own.kept else self._scalers:
+            found, spreads = scaler.meter.measures, scaler.values[1].numpy()
+            is_many = (found.far_share >= DEAD_SHARE) & (spreads < ROOM_MADE * found.roomy.spread)
+            if not scaler.scaling.outputs and (is_many & (_reach(found) > DEAD_SPREADS * spreads)).any():
+                named = {str(at): each.measures for at, each in self._readings.columns.items() if at != -1}
+                reaches = {part: _reach(each) / each.usual.spread.clip(1e-30) for part, each in named.items()}
+                part = max(reaches, key=lambda part: reaches[part].max(), default=scaler.scaling.name)
+                column = int((reaches[part] if reaches else is_many).argmax())
+                return part, column, "is far from its usual values in many rows, as with a dead sensor"
+        return None
 
     def _obey(self) -> None:
-        far = self._panel.far_column(self.own)
-        if self._progress < MEND_SHARE and self._pull_in(self._dead_sensors(is_far=bool(far))):
-            far = None
+        far = self._far_column()
+        if not far and self._is_decided:
+            self._adopt()
+            far = self._dead_sensor()
         self.refusal = (self.refusal or far_reason(column_name(self._model, *far[:2]), far[2])) if far else None
-        if far or not self._is_decided:
-            return
+
+    def _adopt(self) -> None:
         voters = self._panel.voters()
         self.has_flags = None if not (votes := sum(voter.flags for voter in voters)) else votes > 0
-        for part in filter(lambda part: part.startswith("-"), self.own.parts):
-            self._screen.fleet_spreads[int(part)] = pooled(voters, part, self.own.table(part).shape[1]).spread
         is_unscaled = 2 * sum(voter.unscaled for voter in voters) > len(voters)
         for scaler in self._scalers:
             self._is_new = scaler.follows_own = False
             scaler.adopt(pooled([] if is_unscaled else voters, scaler.scaling.name, scaler.scaling.size))
 
 
-def _differ(profile: Profile, part: str, moments: Moments) -> bool:
-    if not profile.parts.get(part):
-        return part not in profile.parts or bool(packed(moments))
-    table: Floats = profile.table(part)
-    return table.shape[1] != len(moments.mean) or bool((moments.spread > 3 * table[1]).any())
+def _reach(found: Measures) -> Floats:
+    """What the far values add to a column's spread."""
+    return np.sqrt(found.far_share) * found.distance

@@ -28,22 +28,21 @@ class Moments:
         return Moments(np.zeros(size), np.zeros(size), np.zeros(size))
 
     @staticmethod
-    def of(values: Tensor, columns: Tensor, size: int) -> "Moments":
-        """`columns` says which one each value belongs to. Values that are not finite are left out.
+    def of(rows: Tensor) -> "Moments":
+        """Values that are not finite are left out.
 
         Dividing a flag that is rarely set by its deviation would give huge values. So a spread below 1 counts as what
         the fourth moment suggests, which is the same for a normal distribution. And the few values seen of a column
         that is mostly zero, such as a pixel at the edge, are no reason to magnify it.
         """
-        finite = values.isfinite()
-        numbers, places = values[finite].double().cpu().numpy(), columns.expand_as(values)[finite].cpu().numpy()
-        counts = np.bincount(places, minlength=size).astype(np.float64)
+        finite = np.isfinite(numbers := rows.double().numpy())
+        counts, numbers = finite.sum(0).astype(np.float64), np.where(finite, numbers, 0)
 
         def mean_of(terms: Floats) -> Floats:
-            return np.bincount(places, terms, size) / np.maximum(counts, 1)
+            return np.asarray(terms.sum(0, where=finite) / np.maximum(counts, 1))
 
         mean = mean_of(numbers)
-        variance = mean_of(squares := (numbers - mean[places]) ** 2)
+        variance = mean_of(squares := (numbers - mean) ** 2)
         guarded = np.maximum(variance, np.minimum(1, mean_of(squares**2) / np.maximum(3 * variance, 1e-300)))
         is_sparse = (mean_of((numbers == 0).astype(np.float64)) > SPARSE_SHARE) & (variance > 0)
         return Moments(counts, mean, np.maximum(guarded, is_sparse * SPARSE_VARIANCE))
@@ -59,16 +58,6 @@ class Moments:
     def where(self, columns: NDArray[np.bool_], other: "Moments") -> "Moments":
         pairs = zip(vars(self).values(), vars(other).values(), strict=True)
         return Moments(*(np.where(columns, ours, theirs) for ours, theirs in pairs))
-
-    def around(self, real: "Moments") -> "Moments":
-        """For columns that have a far code beside their `real` readings.
-
-        The plain spread would leave those too close to tell apart, and their own would put the code too far to learn.
-        The geometric mean of the two shares that burden, as far as the mean of all rows stays near.
-        """
-        offset = self.mean - real.mean
-        variance = np.maximum(np.hypot(offset, self.spread) * real.spread, (offset / FURTHEST_MEAN) ** 2)
-        return Moments(self.mass, real.mean, variance).where(real.spread > 0, self)
 
     @property
     def spread(self) -> Floats:

@@ -10,13 +10,13 @@ from torch import Tensor, nn
 from torch.nn.utils.rnn import PackedSequence
 
 from skerry.formats.structure import Scaling
+from skerry.tasks.scaling.meter import MOST_VALUES, Meter
 from skerry.tasks.scaling.moments import Moments
-from skerry.tasks.scaling.screen import Columns, Screen
+from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.scaling.standardized import Units
 from skerry.tasks.scaling.targets import Nesting, Output
 from skerry.tensors.scales import is_identity, shrinking
 
-MOST_MEASURED_VALUES = 2**18  # of one batch
 STALE_WIDER, STALE_NARROWER = 8.0, 64.0  # past these a column is in other units than its parent knew
 DEAD = 64.0  # of its parent's spreads: no layer trains beside a constant column that is further out
 COARSEST_STEP = 0.25  # of a spread, between the neighbouring values of a type
@@ -26,7 +26,7 @@ WATCHED_BATCHES = 2  # an output that no loss has compared with a target by then
 class Scaler:
     """`values` holds the means and the spreads in use, and is one of the layout's tensors.
 
-    While it is `measuring`, each training batch adds to its own `moments`, which it uses while it `follows_own`.
+    While it is `measuring`, each training batch adds to its own `meter`, which it uses while it `follows_own`.
     """
 
     _means: Tensor  # on the model's device, like the next three
@@ -34,9 +34,8 @@ class Scaler:
     _directions: Tensor
     _lost: Tensor
 
-    def __init__(self, scaling: Scaling, screen: Screen) -> None:
-        self.scaling, self.moments, self._screen = scaling, Moments.none(scaling.size), screen
-        self.real: Columns | None = None  # tells the layer's readings from codes, once the screen lets any pass
+    def __init__(self, scaling: Scaling, readings: Readings) -> None:
+        self.scaling, self.meter, self._readings = scaling, Meter(scaling.size), readings
         self.measuring = self.follows_own = False
         self._autocast: torch.dtype | None = None  # the type that its layer has computed in
         self.values = torch.stack([torch.zeros(scaling.size), torch.ones(scaling.size)]).float()
@@ -45,19 +44,18 @@ class Scaler:
     @property
     def fitting(self) -> Moments:
         """The moments to scale by."""
-        if self.real is None:
-            return self.moments
-        return self.moments.around(self.real.moments).where(self.real.had_wild, self.moments)
+        return self.meter.measures.roomy
 
     def forget(self) -> None:
-        self.moments, self.real = Moments.none(self.scaling.size), None
+        self.meter = Meter(self.scaling.size)
 
     @property
     def is_too_coarse(self) -> bool:
         """Whether the layer's autocast will lose the readings once it meets them raw, as bfloat16 does 50 ± 0.05."""
         if self._autocast is None or is_identity(self.values.numpy()):
             return False
-        limits, size, spread = torch.finfo(self._autocast), np.abs(self.moments.mean), self.moments.spread
+        usual = self.meter.measures.usual
+        limits, size, spread = torch.finfo(self._autocast), np.abs(usual.mean), usual.spread
         is_blurred = (spread > 0) & (size * limits.eps > COARSEST_STEP * spread)
         return bool(is_blurred.any() or (size + 4 * spread).max() > limits.max)
 
@@ -91,11 +89,10 @@ class Scaler:
             self._directions = torch.from_numpy(directions).float().to(device)
             self._lost = torch.from_numpy(directions * (1 - kept)).float().to(device)
 
-    def _measure(self, values: Tensor, features: Tensor) -> None:
-        self.moments = self.moments.pooled(Moments.of(values, features, self.scaling.size))
+    def _follow(self, device: torch.device) -> None:
         if self.follows_own:
             self.adopt(self.fitting)
-            self.refresh(values.device)
+            self.refresh(device)
 
 
 class InputScaler(Scaler):
@@ -146,13 +143,11 @@ class InputScaler(Scaler):
     def _measure_readings(self, rows: Tensor) -> None:
         """A row of nothing but zeros is padding, unless a row is a single number."""
         rows = rows[rows.any(1)] if rows.shape[1] > 1 and rows.any() else rows
-        rows = rows[:: rows.numel() // MOST_MEASURED_VALUES | 1].clone()
+        rows = rows[:: rows.numel() // MOST_VALUES | 1].clone()
         for start, end in self.scaling.learned:
             rows[:, start:end] = torch.nan
-        if self._screen.has_codes and (real := self.real or Columns(rows.shape)).size == self.scaling.size:
-            self.real = real
-            real.see(rows, measuring=True)
-        self._measure(rows, torch.arange(self.scaling.size, device=rows.device))
+        self.meter.add(rows)
+        self._follow(rows.device)
 
 
 class OutputScaler(Scaler):
@@ -166,6 +161,10 @@ class OutputScaler(Scaler):
         self._nesting, self.trained_batches, self._has_target = nesting, 0, False
         module.register_forward_hook(self._after)
 
+    @property
+    def fitting(self) -> Moments:
+        return self.meter.measures.of_targets(are_real=self._readings.has_real_targets)
+
     def state_dict(self) -> dict[str, Any]:
         """What it has seen of the loss."""
         seen = {"slopes": self.slopes, "batches": self.trained_batches, "has_target": self._has_target}
@@ -178,7 +177,8 @@ class OutputScaler(Scaler):
     def standardised(self, units: Units, targets: Tensor) -> Tensor:
         """For a loss that is given the model inside a `Standardized`."""
         if self.measuring and torch.is_grad_enabled():
-            self._measure(targets, torch.arange(self.scaling.size, device=targets.device).view(units.shape))
+            self.meter.add_to_columns(targets, torch.arange(self.scaling.size).view(units.shape))
+            self._follow(targets.device)
         scales = self.values.to(targets.device).view(2, *units.shape)
         return (targets - scales[0]) / scales[1]
 
@@ -188,7 +188,8 @@ class OutputScaler(Scaler):
         if not self.measuring:
             return outputs
         before = self.values.to(outputs.device, copy=True)[:, units]
-        self._measure(targets, units)
+        self.meter.add_to_columns(targets, units)
+        self._follow(targets.device)
         after = self.values.to(outputs.device)[:, units]
         return outputs if after.equal(before) else (outputs - before[0]) / before[1] * after[1] + after[0]
 

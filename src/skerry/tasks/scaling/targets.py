@@ -15,8 +15,6 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves, tree_map_only
 
-from skerry.tasks.scaling.tamed import note_comparison
-
 # The slope of each loss is the size of its error, held between these limits.
 SLOPES = {"mse_loss": (0.0, math.inf), "l1_loss": (1.0, 1.0), "smooth_l1_loss": (0.0, 1.0), "huber_loss": (0.0, 1.0)}
 SUBTRACTIONS = {"sub", "subtract", "__sub__", "__rsub__"}
@@ -124,7 +122,6 @@ def _compare(
 ) -> Any:
     is_first = getattr(args[0], "origin", None) is origin
     outputs, targets = args[:2] if is_first else args[1::-1]
-    note_comparison(targets, outputs)
     is_for_each_row = targets.ndim == outputs.ndim and targets.shape[:1] == outputs.shape[:1]
     fits = is_for_each_row and all(size in (1, full) for size, full in zip(targets.shape, outputs.shape, strict=True))
     if not fits or targets.grad_fn is not None:

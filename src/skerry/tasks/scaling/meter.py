@@ -1,0 +1,145 @@
+"""Measures some columns, so that neither a few far values nor a code in most rows sets their scales.
+
+A far value that recurs widens its column's spread a little, since a network cannot learn beside inputs of thousands.
+A value is *far* if it lies many times the width of its column's range outside that range. The range holds nine tenths
+of the distinct values in a sample. So a code counts once however often it occurs, and so do the zeros of a column that
+is mostly zero. Being far only bears on the scales: every row trains as it is. See journal/rows-as-they-are.md.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from skerry.tasks.scaling.moments import Moments
+from skerry.tensors.scales import Floats
+
+Values = NDArray[np.float32]  # rows of columns
+Flags = NDArray[np.bool_]
+
+FAR_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
+ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # with either sign, these are far from one width on
+TRIMMED = 0.05  # of the distinct values, at each end
+FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
+USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
+LEARNED_SPREADS = 10.0  # a network learns a value that lies so far out, beside the others
+MOST_WIDENING, WIDENING_A_SHARE = 32.0, 1000.0  # of the usual spread; far values in 1% of the rows widen it 11 times
+MOST_COLUMNS, MOST_VALUES, LEAST_ROWS, MOST_ROWS = 4096, 2**18, 128, 2048  # of a sample
+
+
+@dataclass(frozen=True)
+class Range:
+    """Of each column."""
+
+    low: Floats
+    high: Floats
+    width: Floats
+
+    @staticmethod
+    def of(sample: Values) -> "Range":
+        ordered = np.sort(np.where(np.isfinite(sample), sample, np.nan), 0).astype(np.float64)
+        ranks = np.cumsum(np.diff(ordered, axis=0, prepend=-np.inf) > 0, 0)  # among the distinct values, from 1
+        distinct, each = ranks[-1], np.arange(sample.shape[1])
+        trimmed = np.where(distinct > 2, np.ceil(TRIMMED * distinct), 0)
+        low, high = (ordered[(ranks >= rank).argmax(0), each] for rank in (trimmed + 1, distinct - trimmed))
+        least = (distinct < FEW_VALUES) * np.maximum(1, np.abs(low) * (low == high))
+        rests = np.count_nonzero(sample == 0, axis=0) >= max(LEAST_ZEROS, USUAL_ZEROS * len(sample))
+        low, high = np.where(rests, np.minimum(low, 0), low), np.where(rests, np.maximum(high, 0), high)
+        return Range(low, high, np.maximum(high - low, least))
+
+    def far(self, rows: Values) -> Flags:
+        """NaN and infinity are gaps, and not far."""
+        margin = np.where(are_codes(rows), 1, FAR_WIDTHS) * self.width
+        return np.asarray(((rows < self.low - margin) | (rows > self.high + margin)) & np.isfinite(rows))
+
+
+def are_codes(rows: Values) -> Flags:
+    return np.isin(np.abs(rows), ERROR_CODES)
+
+
+class Sample:
+    """Any row that was added is as likely to be in it as any other."""
+
+    def __init__(self, size: int) -> None:
+        self.rows: Values = np.zeros((0, size), np.float32)
+        self.seen, self._lots = 0, np.zeros(0)
+        self._room = min(MOST_ROWS, max(LEAST_ROWS, MOST_VALUES // size))
+
+    def add(self, rows: Values) -> None:
+        lots = np.concatenate([self._lots, np.random.default_rng(self.seen).random(len(rows))])
+        kept = np.argsort(lots, kind="stable")[: self._room]
+        self.rows, self._lots, self.seen = np.concatenate([self.rows, rows])[kept], lots[kept], self.seen + len(rows)
+
+
+@dataclass(frozen=True)
+class Measures:
+    """Of each column. They are all alike for one without far values."""
+
+    usual: Moments  # without those
+    real: Moments  # without the error codes among them
+    roomy: Moments  # the usual mean, and a spread that makes room for the far values as far as the usual ones allow
+    far_share: Floats
+    distance: Floats  # of the far values from the usual mean
+
+    def of_targets(self, *, are_real: bool) -> Moments:
+        """Far ones that nobody has vouched for are masked or very rare. A model must be able to reach real ones."""
+        return self.real if are_real else self.usual
+
+
+class Meter:
+    def __init__(self, size: int) -> None:
+        self.size, self.all, self.sample = size, Moments.none(size), Sample(size)
+        self._ends = np.full((2, size), np.nan, np.float32)  # the least and the greatest
+
+    def add(self, values: Tensor) -> None:
+        """Rows of its columns, in which NaN stands for no value."""
+        values = values.detach()[:: values.numel() // MOST_VALUES | 1].float().cpu()
+        self.all = self.all.pooled(Moments.of(values))
+        if self.size <= MOST_COLUMNS and len(values):
+            self.sample.add(rows := values.numpy())
+            ends = np.concatenate([self._ends, np.where(np.isfinite(rows), rows, np.nan)])
+            self._ends = np.stack([np.fmin.reduce(ends), np.fmax.reduce(ends)])
+        vars(self).pop("measures", None)
+
+    def add_to_columns(self, values: Tensor, columns: Tensor) -> None:
+        """`columns` says which one each value belongs to."""
+        places, order = columns.expand_as(values).flatten().cpu().sort(stable=True)
+        ranks = torch.arange(len(places)) - torch.searchsorted(places, places)
+        rows = torch.full((int(ranks.max()) + 1 if len(ranks) else 0, self.size), math.nan)
+        self.add(rows.index_put_((ranks, places), values.detach().flatten().float().cpu()[order]))
+
+    @cached_property
+    def measures(self) -> Measures:
+        rows = self.sample.rows
+        if not len(rows) or not (has_far := np.asarray((usual_range := Range.of(rows)).far(self._ends).any(0))).any():
+            return Measures(self.all, self.all, self.all, *np.zeros((2, self.size)))
+        far = usual_range.far(rows)
+        usual, real = (_without(rows, cells) for cells in (far, far & are_codes(rows)))
+        share = far.sum(0) / np.maximum(1, np.isfinite(rows).sum(0))
+        distance = np.sqrt((np.where(far, rows - usual.mean, 0) ** 2).sum(0) / np.maximum(1, far.sum(0)))
+        widest = usual.spread * np.minimum(MOST_WIDENING, 1 + WIDENING_A_SHARE * share)
+        spread = (distance / LEARNED_SPREADS).clip(usual.spread, np.where(usual.spread > 0, widest, np.inf))
+        roomy = Moments(usual.mass, usual.mean, spread**2)
+        real = real.where(self._has_far_codes(usual_range, far), self.all)
+        return Measures(usual.where(has_far, self.all), real, roomy.where(has_far, self.all), share, distance)
+
+    def _has_far_codes(self, usual_range: Range, far: Flags) -> Flags:
+        at_ends = usual_range.far(self._ends) & are_codes(self._ends)
+        return np.asarray(at_ends.any(0) | (far & are_codes(self.sample.rows)).any(0))
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"all": vars(self.all), "sample": dict(vars(self.sample)), "ends": self._ends}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.all, self._ends = Moments(**state["all"]), state["ends"]
+        vars(self.sample).update(state["sample"])
+        vars(self).pop("measures", None)
+
+
+def _without(rows: Values, cells: Flags) -> Moments:
+    return Moments.of(torch.from_numpy(np.where(cells, np.nan, rows)))

@@ -1,0 +1,78 @@
+"""The columns of a site's batches, which is how a user knows its readings. It knows nothing of the model."""
+
+from collections.abc import Container, Iterable
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from skerry.data import agreement, nested
+from skerry.tasks.scaling.meter import MOST_COLUMNS, Meter
+
+
+class Columns(Meter):
+    """Of one tensor of the batches: the last axes that have had the same size in all of them."""
+
+    def __init__(self, shape: torch.Size) -> None:
+        """`shape` is that of a row."""
+        self.shape = next(shape[axis:] for axis in range(len(shape) + 1) if shape[axis:].numel() <= MOST_COLUMNS)
+        super().__init__(self.shape.numel())
+
+    def fitted(self, shape: torch.Size) -> "Columns":
+        tails = (self.shape[axis:] for axis in range(len(self.shape) + 1))
+        shared = next(tail for tail in tails if shape[len(shape) - len(tail) :] == tail)
+        return self if shared == self.shape else Columns(shared)
+
+
+class Readings:
+    """`columns` has the tensors of floats, by their places from a batch's end. They grow while it is `measuring`."""
+
+    def __init__(self, batches: Iterable[Any] = (), *, has_real_targets: bool = False) -> None:
+        self.columns: dict[int, Columns] = {}
+        self.has_real_targets = has_real_targets  # `target_range` vouches for the far ones
+        self.measuring = True
+        for batch in batches:
+            self.see(batch)
+        self.measuring = False
+
+    def see(self, batch: Any) -> None:
+        for place, values in floats_by_place(batch).items() if self.measuring else ():
+            shape = values.shape[1:]
+            columns = self.columns[place] = (self.columns.get(place) or Columns(shape)).fitted(shape)
+            columns.add(values.reshape(-1, columns.size))
+
+    def state_dict(self) -> dict[int, Any]:
+        return {place: [list(each.shape), each.state_dict()] for place, each in self.columns.items()}
+
+    def load_state_dict(self, state: dict[int, Any]) -> None:
+        self.columns = {place: Columns(torch.Size(shape)) for place, (shape, _) in state.items()}
+        for place, columns in self.columns.items():
+            columns.load_state_dict(state[place][1])
+
+    def name(self, place: int, column: int, read: Container[int] = ()) -> str:
+        """First layers `read` so many features."""
+        shape = self.columns[place].shape if place in self.columns else torch.Size()
+        width = shape[-1] if shape else 1
+        if place == -1 and len(self.columns) > 1:
+            return "the target" if width == 1 else f"target {column % width}"
+        if axes := [axis for axis, length in enumerate(shape) if length in read]:  # a convolution's steps come last
+            width, column = shape[axes[-1]], column // shape[axes[-1] + 1 :].numel()
+        names = next((each.columns for each in agreement.reads.values() if len(each.columns) == width), None)
+        return f"the feature {names[column % width]}" if names else f"feature {column % width}"
+
+
+def tensors_by_place(batch: Any) -> dict[int, Tensor]:
+    """The last one has the place -1."""
+    tensors = [leaf for leaf in nested.leaves(batch) if isinstance(leaf, Tensor)]
+    return dict(enumerate(tensors, -len(tensors)))
+
+
+def floats_by_place(batch: Any) -> dict[int, Tensor]:
+    dense = ((place, each) for place, each in tensors_by_place(batch).items() if each.layout == torch.strided)
+    return {place: each for place, each in dense if each.is_floating_point() and each.ndim and each.numel()}
+
+
+def with_tensors(batch: Any, others: dict[int, Tensor]) -> Any:
+    """The batch with those tensors in their places."""
+    tensors = iter((tensors_by_place(batch) | others).values())
+    return nested.with_leaves(batch, (next(tensors) if isinstance(x, Tensor) else x for x in nested.leaves(batch)))
