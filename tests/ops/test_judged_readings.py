@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from skerry.daemon.checkpoints import Checkpoints
+from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.merge.learner import NothingToContribute
 from skerry.trainer.initial import build_model, initial_weights, site_task
 from skerry.trainer.trainee import Trainee
@@ -46,8 +47,8 @@ def excluded_at_the_finish(project):
     return {entry["site"]: entry["reason"] for entry in manifest["excluded"]}
 
 
-@pytest.mark.parametrize("is_mended", [True, False])
-def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart(run, is_mended):
+def restarted_after_its_refusal(run, *, is_mended):
+    """Returns the steps that it resumed from."""
     for name in SITES:
         run.start(name)
     wait_until(lambda: (label := last_label(run, "north")) and label.refused, "the refusal")
@@ -55,8 +56,15 @@ def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart(run, is_m
     if is_mended:
         (run.folder / "mended").touch()
     run.start("north")
+    run.await_event("north", "resumed")
+    resumed = run.events("north", "resumed")[-1]
+    assert resumed["is_refused"]
+    return resumed["steps"]
+
+
+def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart_on_mended_data(run):
+    restarted_after_its_refusal(run, is_mended=True)
     run.await_event("north", "started_over")
-    assert run.events("north", "resumed")[-1]["is_refused"]
 
     def is_judged():
         label = last_label(run, "north")
@@ -64,8 +72,16 @@ def test_a_site_whose_readings_were_far_is_judged_anew_after_a_restart(run, is_m
         return is_new and label.steps and not label.doubted and (label.refused or not label.behind)
 
     wait_until(is_judged, "a new verdict")
-    wait_until(lambda: ("far from" in str(run.status("north")["trainer"]["problem"])) != is_mended, "a true status")
-    assert list(excluded_at_the_finish(run)) == ([] if is_mended else ["north"])
+    wait_until(lambda: "far from" not in str(run.status("north")["trainer"]["problem"]), "a true status")
+    assert not excluded_at_the_finish(run)
+
+
+def test_a_site_whose_readings_are_still_far_keeps_its_steps_and_its_refusal(run):
+    steps = restarted_after_its_refusal(run, is_mended=False)
+    wait_until(lambda: (label := last_label(run, "north")) and label.steps > steps + 2 * LEAST_BATCHES, "more steps")
+    assert not run.events("north", "started_over") and last_label(run, "north").refused
+    assert "far from" in run.status("north")["trainer"]["problem"]
+    assert list(excluded_at_the_finish(run)) == ["north"]
 
 
 @pytest.mark.parametrize("steps", [8, 40])

@@ -18,6 +18,7 @@ from skerry.learning.statistics.scales import LEAST_BATCHES
 from skerry.tasks.conversion import measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis
+from skerry.tasks.projection import constrain
 
 WARM_UP_STEPS = 30
 CLIP = 1.0
@@ -108,6 +109,7 @@ class PooledTrainer:
         torch.autograd.backward(self._loss(for_model(batch, self.model), sites))
         if nn.utils.clip_grad_norm_(self._parameters, CLIP).isfinite():
             self._optimizer.step()
+            constrain(self.model)
         self._optimizer.zero_grad()
         if self.steps % AVERAGE_EVERY == 0:
             self._update_average(min(1.0, 6 * AVERAGE_EVERY / self.steps))

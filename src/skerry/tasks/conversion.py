@@ -62,10 +62,6 @@ def readings_of(model: nn.Module) -> Readings:
     return vars(model).get(_READINGS) or Readings()
 
 
-def screened(model: nn.Module, batch: Any) -> Any:
-    return batch
-
-
 def spreads_of(model: nn.Module) -> Spreads:
     return vars(model).get(_SPREADS) or Spreads((), Nesting())
 

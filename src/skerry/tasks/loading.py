@@ -31,6 +31,7 @@ from skerry.tasks.failures import blamed
 from skerry.tasks.hooks import as_loss, find_hook, refuse_near_misses
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.targets import Targets
+from skerry.tasks.tracing.rewrites import Projection
 from skerry.tasks.undo import random_state_kept
 
 
@@ -67,6 +68,7 @@ class Task:
         self.build_optimizer: Callable[[Iterable[nn.Parameter]], Optimizer] | None = self._hook("build_optimizer")
         loss = self._hook("loss")
         self.loss: Loss | None = None if loss is None else partial(within_standardized, as_loss(loss, name), {})
+        self.project: Callable[[nn.Module], object] | None = self._hook("project")
         self.kind: Kind | None = None  # of its targets, once that is known for the whole fleet
         self.has_metric = False  # whether the fleet file names one
         self.targets = Targets(self.build_model, self.loss)
@@ -79,6 +81,8 @@ class Task:
         if not isinstance(model, nn.Module):
             raise BadInput(f"{self.name}: build_model() returned {type(model).__name__}. Return a torch.nn.Module.")
         self._types.attach(model)
+        if self.project:
+            Projection(self.project).attach(model)
         return model
 
     def objective(self, model: nn.Module, data: Data) -> Objective:

@@ -22,7 +22,6 @@ from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.scaling.scaler import OutputScaler
 from skerry.tasks.targets import FarTargets, Targets
 from skerry.tasks.undo import random_state_kept
-from skerry.trainer.bounds import Bounds
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.proof import is_better_unscaled, most_batches, trial_s
 from skerry.trainer.trainee import Trainee
@@ -33,8 +32,8 @@ UNJUDGED_BATCHES = 4
 class Intake:
     """A task's rows are checked before the run. Those of a loop show only as it takes them."""
 
-    def __init__(self, bundle: Bundle, trainee: Trainee, loss: Loss | None, bounds: Bounds) -> None:
-        self._bundle, self._trainee, self._loss, self._bounds = bundle, trainee, loss, bounds
+    def __init__(self, bundle: Bundle, trainee: Trainee, loss: Loss | None) -> None:
+        self._bundle, self._trainee, self._loss = bundle, trainee, loss
         self._objective, self._has_flags = Objective(None), cast(bool | None, None)
         self._sample: list[Any] | None = []
         self._is_loop = True
@@ -129,8 +128,6 @@ class Intake:
             unscaled = is_in_doubt and is_better_unscaled(
                 task, model, objective, sample, trial_s(plan), in_loop=self._trainee.model
             )
-            if is_in_doubt and not unscaled and not self._trainee.mixer.has_fetched:  # its peers run the same loop
-                self._bounds.check()
         except BadInput:
             StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)  # starting again would not help
             raise

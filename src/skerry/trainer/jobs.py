@@ -29,7 +29,7 @@ from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
 from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
-from skerry.trainer.scoring import Spotcheck, recall_of, score_final_model, site_info
+from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
 from skerry.trainer.stepper import Stepper
 from skerry.trainer.streams import task_batches
 from skerry.trainer.trial_run import training_device
@@ -88,7 +88,7 @@ def train(bundle: Bundle, device: str) -> None:
             model, counts, task.build_optimizer, objective.recipe_loss, len(plan.sites), pretrained, plan.learning
         )
     gradients = TaskGradients(
-        task, model, data, site_info(bundle), max(plan.training.batch_size, 64), recall_of(bundle)
+        task, model, data, site_info(bundle), max(plan.training.batch_size, 64), withholding_of(bundle)
     )
     data, gradients.objective = gradients.training_rows, objective
     stepper = Stepper(model, recipe, data, [each.name for each in plan.layout.tensors if each.changes])

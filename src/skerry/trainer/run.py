@@ -20,7 +20,7 @@ from typing import Any
 from torch import nn
 
 from skerry.daemon import trainer_messages as messages
-from skerry.daemon.checkpoints import Checkpoints
+from skerry.daemon.checkpoints import Checkpoint, Checkpoints
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerState
 from skerry.errors import BadInput, RunFailed
@@ -68,7 +68,7 @@ class Run(Recording):
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
         self._bundle, self._link = bundle, link
-        self.intake = Intake(bundle, trainee, loss, self._optimizers.constraints.bounds)
+        self.intake = Intake(bundle, trainee, loss)
         checkpoints = Checkpoints.of(bundle, link.emit)
         self._checkpointer = Checkpointer(checkpoints, bundle.plan, bundle.index, link.emit)
         self._pace, self._exchanges = Pace(bundle.plan, bundle.index, trainee.rows), Exchanges(link.emit)
@@ -229,9 +229,8 @@ class Run(Recording):
         elif not self._frozen:
             while self._elapsed_s() < 0:
                 self._inbox.listen(-self._elapsed_s())
-            if self._trainee.mixer.scales.refusal and self._clock_progress() < MEND_SHARE:  # its data may be mended
-                self._link.emit("started_over", from_steps=self.steps)
-                self._trainee.start_over()
+            if self._clock_progress() < MEND_SHARE:
+                self._trainee.mixer.scales.check_anew()
             self._trainee.mixer.resume(self.progress, self._clock_progress())
             self._follow_mixer()
 
@@ -340,6 +339,9 @@ class Run(Recording):
         if self._owes_mixer:
             self._owes_mixer = False
             self._trainee.mixer.after_step(self.progress, momentum=not self._optimizers.rivalry)
+            if self._trainee.mixer.scales.has_new_data:  # so its steps on the old are of no use
+                self._link.emit("started_over", from_steps=self.steps)
+                self._go_back_to(None)
             self._follow_mixer()
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
@@ -398,14 +400,17 @@ class Run(Recording):
             self._roll_back()
         return sound
 
-    def _roll_back(self) -> None:
-        bad_steps, reporter = self.steps, self._reporter
+    def _go_back_to(self, checkpoint: Checkpoint | None) -> None:
         self._exchanges.drop_all()
         with thawed(self._trainee.model, self._plan.layout):
-            self._trainee.roll_back(self._checkpointer.last(), self._optimizers.optimizers)
+            self._trainee.roll_back(checkpoint, self._optimizers.optimizers)
         self._optimizers.forget_gradients()
-        self._optimizers.screens = True  # a site that has met one bad batch is likely to meet more
         self._trainee.mixer.resume(self.progress, self._clock_progress())
+
+    def _roll_back(self) -> None:
+        bad_steps, reporter = self.steps, self._reporter
+        self._go_back_to(self._checkpointer.last())
+        self._optimizers.screens = True  # a site that has met one bad batch is likely to meet more
         self._pace.note_rollback(self._trainee.feed.updates, self._elapsed_s())
         self._link.emit("rolled_back", from_steps=bad_steps, steps=self.steps)
         reporter.losses.clear()

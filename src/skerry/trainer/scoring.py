@@ -75,9 +75,6 @@ def withholding_of(bundle: Bundle) -> Withholding:
     )
 
 
-recall_of = withholding_of
-
-
 def scores_parent(bundle: Bundle) -> bool:
     """Not if it may have trained on the rows that judge."""
     is_comparable = bundle.settings.parent is None or bundle.settings.parent.is_comparable

@@ -231,9 +231,6 @@ class Trainee:
         for optimizer, values in settings.items():
             _apply(values, optimizer)
 
-    def start_over(self) -> None:
-        self.roll_back(None)
-
     def _reset(self) -> None:
         load_state(self.model, self._initial())
         self.steps = 0

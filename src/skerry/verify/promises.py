@@ -225,4 +225,4 @@ def _resumption_problems(site: SiteRecord, wiped_unix_s: Sequence[float]) -> Ite
                 yield f"{site.name} started afresh, with a checkpoint at step {durable_steps:,}"
             elif event["steps"] < durable_steps:
                 yield f"{site.name} went back to step {event['steps']:,}, with a checkpoint at {durable_steps:,}"
-            durable_steps, owes_resumption, is_refused = event["steps"], False, event.get("is_refused", False)
+            durable_steps, owes_resumption, is_refused = event["steps"], False, event.get("is_refused", is_refused)

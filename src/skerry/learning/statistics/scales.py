@@ -118,7 +118,9 @@ class FleetScales:
         is_due = (has_doubled and self._batches >= LEAST_BATCHES) or progress - (self._began or 0) >= MEASURED_SHARE
         if self._checks_left:
             self._checks_left -= 1
-            self.has_new_data = not self._checks_left and self._is_unlike_its_profile(widened_only=False)
+            if not self._checks_left:
+                is_mended = not (self._far_column() or self._dead_sensor())
+                self.has_new_data = is_mended or self._is_unlike_its_profile(widened_only=False)
         elif self._is_measuring and is_due:
             self._sum_up(progress)
         self.before_step(progress)
@@ -257,6 +259,8 @@ class FleetScales:
         return None
 
     def _obey(self) -> None:
+        if self._checks_left:
+            return
         far = self._far_column()
         if not far and self._is_decided:
             self._adopt()
