@@ -10,7 +10,7 @@ from torch.utils.data import DataLoader, Dataset
 
 from skerry.errors import BadInput
 from skerry.tasks.undo import random_state, seed_random_state, set_random_state
-from skerry.trainer.feed import Feed
+from skerry.trainer.feed import Feed, is_plain, rebuilt
 from skerry.trainer.tree import flatten, unflatten
 
 
@@ -94,3 +94,24 @@ def test_state_that_would_need_a_pickle_is_refused():
 def test_a_copy_is_freed_without_waiting_for_the_collector():
     copy = weakref.ref(flatten([np.zeros(3)])["0"])
     assert copy() is None
+
+
+class DataLoaderShard:
+    """As Accelerate's: it passes for a DataLoader, and holds one."""
+
+    __class__ = DataLoader
+
+    def __init__(self, dataset, device=None, **options):
+        self.base_dataloader, self.device = DataLoader(dataset, **options), device
+
+    def __getattr__(self, name):
+        return getattr(self.base_dataloader, name)
+
+    def __iter__(self):
+        return (batch.to(self.device) for batch in self.base_dataloader)
+
+
+def test_rows_can_be_withheld_from_a_prepared_loader_and_still_reach_its_device():
+    loader = DataLoaderShard(torch.arange(8), "meta", batch_size=4)
+    assert is_plain(loader)
+    assert [(batch.device.type, len(batch)) for batch in rebuilt(loader, batch_sampler=[[0, 5]])] == [("meta", 2)]

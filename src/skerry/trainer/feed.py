@@ -128,7 +128,7 @@ def one_epoch(loader: Iterable[Batch], rows: float = math.inf) -> Iterator[Batch
 
 
 def is_plain(loader: object) -> TypeGuard[DataLoader[Any]]:
-    return isinstance(loader, DataLoader) and type(loader).__iter__ is DataLoader.__iter__
+    return isinstance(loader, DataLoader) and (type(loader).__iter__ is DataLoader.__iter__ or _is_prepared(loader))
 
 
 def rebuilt(loader: DataLoader[Any], **changes: Any) -> DataLoader[Any]:
@@ -139,7 +139,15 @@ def rebuilt(loader: DataLoader[Any], **changes: Any) -> DataLoader[Any]:
         arguments |= {"batch_sampler": None, "batch_size": loader.batch_size, "drop_last": loader.drop_last}
     elif loader.batch_sampler is None:
         arguments |= {"sampler": loader.sampler, "batch_size": None}
+    if _is_prepared(loader):
+        return type(loader)(**arguments | changes | {"device": vars(loader)["device"]})
     return DataLoader(**arguments | changes)
+
+
+def _is_prepared(loader: object) -> bool:
+    """By Accelerate, so that it only moves a plain loader's batches to a device."""
+    is_shard = type(loader).__name__ == "DataLoaderShard" and not vars(loader).get("skip_batches")
+    return is_shard and type(vars(loader).get("base_dataloader")) is DataLoader
 
 
 def _generators(loader: object) -> list[torch.Generator]:
