@@ -15,6 +15,7 @@ from skerry.learning.simulate.trial import Setup
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.projection import constrain
 from skerry.validation.split import Withholding
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
@@ -50,6 +51,7 @@ class Site:
             for step in range(first, self._step):
                 self.recipe.step(for_model(next(self._batches), self.model), step / self._steps)
                 self.mixer.after_step(step / self._steps)
+                constrain(self.model)
         self.mixer.strides.hold()
 
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
