@@ -15,6 +15,7 @@ from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.learning.influence.gauge import LEAST_PEERS
 from skerry.learning.influence.readings import GossipGauge
 from skerry.learning.optimizer import FleetSGD
+from skerry.learning.retention import keeper
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
@@ -57,7 +58,6 @@ class Recipe:
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
         self.gauge, self._was_correcting = GossipGauge(self._named), False
-        self.before_step: Callable[[], None] = lambda: None  # may add to the gradients
         self._losses: list[Tensor] = []  # since the last update
         if isinstance(self.optimizer, FleetSGD):
             self.optimizer.trust = self._trust
@@ -70,14 +70,14 @@ class Recipe:
         return loss.item()
 
     def loss(self, batch: Any) -> Tensor:
-        self._losses.append((loss := self._loss(self._model, batch)).detach())
+        self._losses.append((loss := self._loss(self._model, keeper.see(self._model, batch))).detach())
         return loss
 
     def update(self, progress: float) -> bool:
         """Step by the gradients, and clear them. Returns False, with the weights unchanged, unless all are finite."""
         self._steps += 1
         self._hold_gradients()
-        self.before_step()
+        keeper.add_gradient(self._model)
         share = self._rate_share(progress)
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share

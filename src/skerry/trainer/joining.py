@@ -30,6 +30,7 @@ from skerry.tasks.objective import Loss
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights
+from skerry.trainer.keeping import classes_kept
 from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
 from skerry.trainer.signals import on_sigterm
@@ -80,13 +81,17 @@ def join(
             held.enter_context(link.attached())
             held.enter_context(on_sigterm(link.interrupt))
             initial = partial(initial_weights, bundle)
-            trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra or {}, initial, bundle.index)
+            kept = held.enter_context(classes_kept(bundle, model, int(rows), lambda text: run.record_problem(text)))
+            extra = {**(extra or {}), **kept}
+            trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra, initial, bundle.index)
             if stuck := bundle.salvaged_state_dir:
                 checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
                 if last := checkpoints.last_patiently(weights_only=True):
                     trainee.resume(last)  # a site that was refused then must not align now
                 if (whole := checkpoints.last_patiently()) and whole.rest:  # rows must reach the model as they did then
-                    trainee.recall_readings(unflatten(whole.rest))
+                    trainee.recall_readings(rest := unflatten(whole.rest))
+                    for name in kept.keys() & rest["loop"]["extra"].keys():
+                        kept[name].load_state_dict(rest["loop"]["extra"][name])
             run = Run(bundle, trainee, link, loss)
             StateFolder(bundle.state_dir).joined.touch()
         try:

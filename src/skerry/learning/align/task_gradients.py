@@ -15,6 +15,7 @@ from skerry.data.nested import rows_in
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
+from skerry.learning.retention import keeper
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
@@ -72,7 +73,8 @@ class TaskGradients:
         for _ in range(count):
             try:
                 with torch.enable_grad():
-                    torch.autograd.backward(loss := self._loss(next(self._batches)))
+                    torch.autograd.backward(loss := self._loss(keeper.see(self._model, next(self._batches))))
+                keeper.add_gradient(self._model)
             except Exception as error:
                 self._batches = None  # the error may have ended the iterator
                 return self.on_error(error)

@@ -32,6 +32,7 @@ from skerry.learning.gossip.model_parts import ModelParts
 from skerry.learning.gossip.outer_step import OuterStep
 from skerry.learning.gossip.strides import Stride, Strides
 from skerry.learning.recipe import Recipe
+from skerry.learning.retention.keeper import census_of
 from skerry.learning.statistics.buffers import FleetBuffers
 from skerry.learning.statistics.scales import FleetScales
 from skerry.learning.statistics.shared import SharedStatistic
@@ -100,7 +101,8 @@ class Mixer:
         self._statistics = [each for each in (optimizer, *others) if isinstance(each, SharedStatistic)]
         self._gauge = next((each.gauge for each in self._statistics if isinstance(each, Recipe)), None)
         self._buffers = FleetBuffers(model, gossip, rows)
-        self._statistics.insert(0, self._buffers)  # first, since a peer with its own loop has none of the others
+        everyones: list[SharedStatistic] = [self._buffers, *filter(None, [census_of(model)])]
+        self._statistics[:0] = everyones  # first, since a peer with its own loop has none of the others
         self.scales = FleetScales(model, gossip)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
@@ -151,10 +153,6 @@ class Mixer:
     def suspicion(self) -> str | None:
         """Why the site has had to hold itself to its peers."""
         return (self._gauge.suspicion if self._gauge else None) or self.strides.suspicion or self.pass_suspicion
-
-    def share(self, statistic: SharedStatistic) -> None:
-        """One that every site of the run has, whether it trains a task or a loop."""
-        self._statistics.insert(1, statistic)
 
     def report(self) -> GossipReport:
         drift, warning = self._drift.overall(), None

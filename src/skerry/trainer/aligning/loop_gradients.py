@@ -25,6 +25,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.masks import blanked, masks_of
+from skerry.learning.retention import keeper
 from skerry.tasks.conversion import in_spreads
 from skerry.tasks.objective import Loss
 from skerry.tasks.undo import modes_kept, random_state_kept, seed_random_state
@@ -70,7 +71,8 @@ class LoopGradients:
         self.is_sampled = isinstance(withheld, BatchSample) or bool(self.doubt)  # so those may have trained
         self._loop, self._model, self._constraints = loop, loop.model, loop.watch.constraints
         self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
-        self.batches = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
+        training = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
+        self.batches: Iterator[Any] = (keeper.see(loop.model, batch) for batch in training)
         self.wants_targets: bool | None = None  # as outputs, where they are quantities. None until that was tried
         self._losses = LossWatch()
         self._checked: list[list[Any]] = []
@@ -177,6 +179,7 @@ class LoopGradients:
         if not withheld:
             return []
         set_modes(self._model, dropout=False)
+        keeper.see(self._model, None)
         losses: list[float] = []
         with random_state_kept():
             seed_random_state([0])
@@ -202,6 +205,7 @@ class LoopGradients:
             try:
                 with self.shift.applied(), in_spreads(self._model), torch.enable_grad():
                     torch.autograd.backward(value := loss(self._model, batch))
+                keeper.add_gradient(self._model)
             except Exception as error:
                 self._on_error(error)
                 return _Step(0, 0, math.nan)

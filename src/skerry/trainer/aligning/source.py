@@ -10,6 +10,7 @@ from skerry.data.nested import rows_in
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.retention import keeper
 from skerry.tasks.objective import Loss
 from skerry.trainer.aligning.judging import Gradients
 from skerry.trainer.aligning.loop_gradients import Loop, LoopGradients
@@ -68,6 +69,8 @@ class GradientSource:
 
     def watching(self, batch: Any) -> AbstractContextManager[None]:
         """Around the loop's work on each batch that trains."""
+        if self.loop:
+            keeper.see(self._trainee.model, batch)
         if self._samples:
             if not self._is_sampling:
                 self._is_sampling, self._sampled = True, self._trainee.feed.state_dict()

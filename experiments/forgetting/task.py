@@ -1,0 +1,48 @@
+"""One month of a workload, for `months.py`. Each month has other rows, and only the `KEPT` share of some classes."""
+
+import os
+from importlib import import_module
+
+import numpy as np
+from torch import nn
+
+from skerry.tasks.loading import FleetInfo
+from skerry.workloads.workload import Source
+
+NAME, MONTH = os.environ["WORKLOAD"], int(os.environ["MONTH"])
+KEPT = {int(each.split(":")[0]): float(each.split(":")[1]) for each in os.environ["KEPT"].split() if ":" in each}
+WORKLOAD = None if NAME == "faults" else import_module(f"skerry.workloads.{NAME}")
+
+
+def build_model():
+    if WORKLOAD is None:
+        return nn.Sequential(nn.Linear(16, 256), nn.ReLU(), nn.Linear(256, 128), nn.ReLU(), nn.Linear(128, 5))
+    return WORKLOAD.build_model(*{"turbine": [(256, 256)], "gearbox": [128, 4]}.get(NAME, []))
+
+
+def faults(count, random):
+    labels = (random.random(count) / 0.003).astype(np.int64) + 1
+    labels[labels > 4] = 0
+    features = random.normal(size=(count, 16)) + 3 * (np.arange(16) // 4 + 1 == labels[:, None])
+    return features.astype(np.float32), labels
+
+
+def site_data(site):
+    random = np.random.default_rng([MONTH, site.index, 7])
+    if WORKLOAD is None:
+        features, labels = faults(30_000, random)
+    else:
+        kinds = [each for each in vars(WORKLOAD).values() if isinstance(each, type) and issubclass(each, Source)]
+        source = kinds[-1](site.index, FleetInfo(site.count, site.seed))
+        features, labels = source.draw_rows(source.size, random, False)
+    is_kept = np.ones(len(labels), bool)
+    for each, share in KEPT.items():
+        is_kept &= ~(labels == each if labels.ndim == 1 else labels[:, each] == 1) | (
+            random.random(len(labels)) < share
+        )
+    is_kept[:2] |= not is_kept.any()
+    return features[is_kept], labels[is_kept]
+
+
+def heldout(fleet):
+    return faults(200_000, np.random.default_rng(0)) if WORKLOAD is None else WORKLOAD.heldout(fleet)

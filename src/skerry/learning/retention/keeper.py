@@ -1,0 +1,165 @@
+"""Adds the gradient of `matching` to whatever gradient a task or a loop has left.
+
+It needs nothing of their loss but its size, which it measures against cross-entropy on the same rows. Whatever trains a
+model calls `see` and `add_gradient`, which do nothing unless the model was given to `keep`.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from skerry.data.batches import for_model
+from skerry.data.devices import is_device_error
+from skerry.data.nested import leaves, with_leaves
+from skerry.learning.retention.census import Census
+from skerry.learning.retention.matching import Losses, Matching
+from skerry.learning.retention.odds import Reading, labels_in
+from skerry.learning.retention.twin import Call, Inputs, Twin
+from skerry.tasks.undo import random_state_kept
+
+MEASURE_EVERY, SIZE_MEMORY = 8, 0.95  # in steps, and from one measurement to the next
+LONGEST, TYPICAL_STEPS = 0.5, 50  # in typical gradients of the task. A longer one would drown what is left to learn
+MOST_ERRORS_IN_A_ROW = 8
+
+Batch = TypeVar("Batch")
+
+_KEEPER = "_skerry_keeper"  # an attribute of the model
+
+
+def keep(model: nn.Module, parent: Callable[[], nn.Module], rows: int, sites: int, seed: int = 0) -> "Keeper":
+    """Before the mixer is built. `parent` builds a model like this one, with the run's initial weights."""
+    keeper = vars(model)[_KEEPER] = Keeper(model, parent, Census(rows, sites), seed)
+    model.register_forward_pre_hook(_note_call, with_kwargs=True, prepend=True)
+    return keeper
+
+
+def let_go(model: nn.Module) -> None:
+    vars(model).pop(_KEEPER, None)
+
+
+def census_of(model: nn.Module) -> Census | None:
+    return keeper.census if (keeper := vars(model).get(_KEEPER)) else None
+
+
+def see(model: nn.Module, batch: Batch) -> Batch:
+    """Each batch that trains, before it does, and never one that is withheld. Returns it."""
+    if (keeper := vars(model).get(_KEEPER)) and not keeper.is_off:
+        keeper.batch, keeper.call = batch, None
+    return batch
+
+
+def add_gradient(model: nn.Module) -> None:
+    """Once the last batch has left its gradient in the model."""
+    if (keeper := vars(model).get(_KEEPER)) and keeper.batch is not None:
+        keeper.add_gradient()
+
+
+def _note_call(model: nn.Module, args: Any, kwargs: Any) -> None:
+    """A loop or a loss may change a batch before the model gets it."""
+    if torch.compiler.is_compiling() or not torch.is_grad_enabled():
+        return
+    keeper = vars(model).get(_KEEPER)
+    if keeper and keeper.call is None and (labels := labels_in(keeper.batch)) is not None:
+        if not any(isinstance(each, Tensor) and each.shape[:1] == labels.shape[:1] for each in leaves((args, kwargs))):
+            return
+        keeper.call = with_leaves((args, kwargs), (_copied(each, model) for each in leaves((args, kwargs))))
+
+
+def _copied(leaf: object, model: nn.Module) -> object:
+    if not isinstance(leaf, Tensor):
+        return leaf
+    is_autocast = leaf.is_floating_point() and torch.is_autocast_enabled(leaf.device.type)
+    return leaf.detach().to(next(model.parameters()).dtype if is_autocast else leaf.dtype, copy=True)
+
+
+@dataclass(eq=False)
+class Keeper:
+    """`on_error` hears why it has given up."""
+
+    model: nn.Module
+    parent: Callable[[], nn.Module]
+    census: Census
+    seed: int
+    on_error: Callable[[Exception], None] = lambda _: None
+    batch: Any = None
+    call: Call | None = None
+    is_off: bool = False  # as it is for quantities
+
+    def __post_init__(self) -> None:
+        self._matching: Matching | None = None
+        self._errors_in_a_row = self._steps = 0
+        self._typical = 0.0  # the length of the task's or the loop's gradient
+        self._sizes = np.zeros(2)  # of recent gradients: the task's or the loop's, and those of cross-entropy
+
+    def __reduce__(self) -> tuple[type[None], tuple[()]]:
+        """A copy of the model, such as a loop's running average, has no keeper."""
+        return type(None), ()
+
+    def state_dict(self) -> dict[str, Any]:
+        return self.census.state_dict()
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.census.load_state_dict(state)
+
+    def add_gradient(self) -> None:
+        if not (trained := [each for each in self.model.parameters() if each.grad is not None]):
+            return
+        batch, call, self.batch = self.batch, self.call, None
+        try:
+            # Whatever watches a loop's own functions must not take these for its loss.
+            with torch.enable_grad(), torch.compiler.set_stance("force_eager"), torch._C.DisableTorchFunction():
+                if (losses := self._losses(batch, call)) is not None:
+                    self._add(losses, trained)
+            self._errors_in_a_row = 0
+        except Exception as error:
+            if is_device_error(error):
+                raise
+            self._errors_in_a_row += 1
+            if self._errors_in_a_row == MOST_ERRORS_IN_A_ROW:
+                self.is_off, self._matching = True, None
+                self.on_error(error)
+
+    def _losses(self, batch: Any, call: Call | None) -> Losses | None:
+        if (labels := labels_in(batch)) is None:
+            self.is_off = self._matching is None
+            return None
+        rows = Inputs(call or (for_model(batch[:-1], self.model), {}), len(labels))
+        if self._matching is None and len(labels) > 1:
+            with random_state_kept():
+                twin = Twin(self.parent(), self.model)
+            reading = Reading.of(twin.child(rows, 0), labels)
+            self._matching = Matching(twin, reading, self.census, self.seed) if reading else None
+            self.is_off = reading is None
+        if self._matching and (truths := self._matching.reading.truths(labels)) is not None:
+            return self._matching.losses(rows, truths)
+        self.is_off, self._matching = self.is_off or bool(self._matching), None
+        return None
+
+    def _add(self, losses: Losses, weights: Sequence[Tensor]) -> None:
+        own = _length(each.grad for each in weights)
+        if self._steps % MEASURE_EVERY == 0 or not self._sizes.all():
+            plain = torch.autograd.grad(losses.plain(), weights, retain_graph=True, allow_unused=True)
+            sizes = np.array([own, _length(plain)])
+            self._sizes = SIZE_MEMORY * self._sizes + sizes if np.isfinite(sizes).all() else self._sizes
+        self._steps += 1
+        if math.isfinite(own):
+            self._typical += (own - self._typical) / min(self._steps, TYPICAL_STEPS)
+        if not self._sizes.all():
+            return
+        added = torch.autograd.grad(losses.keeping * (self._sizes[0] / self._sizes[1]), weights, allow_unused=True)
+        if not 0 < (length := _length(added)) < math.inf:
+            return
+        share = min(1.0, LONGEST * self._typical / length)
+        for weight, gradient in zip(weights, added, strict=True):
+            if gradient is not None and weight.grad is not None:
+                weight.grad.add_(gradient, alpha=share)
+
+
+def _length(gradients: Iterable[Tensor | None]) -> float:
+    values = (each.coalesce().values() if each.is_sparse else each for each in gradients if each is not None)
+    return float(torch.stack([torch.linalg.vector_norm(each.float()) for each in values]).norm())

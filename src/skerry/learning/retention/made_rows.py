@@ -1,0 +1,116 @@
+"""Stand-ins for rows of a scarce class: real rows, each moved until the parent is as sure of it as was drawn for it.
+
+Half of them move only in the ways in which real rows differ, and so look like real ones. The others take the shortest
+way, which also finds a fault that breaks those patterns. They never leave the site, and are never stored.
+"""
+
+from collections import deque
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from skerry.learning.retention.odds import Reading
+from skerry.learning.retention.twin import Inputs, Moves, Twin
+
+LEAST_ROWS, KEPT_ROWS = 8, 256  # real ones, to make rows from
+SET_ROWS, KEPT_SETS = 64, 4
+DRAWN_ROWS, USES = 16, 8  # for one step; and how often a made row is drawn, on average
+FUTILE_TRIES = 128
+STEPS = 12
+LONGEST_STEP = 0.15  # in spreads, of a typical reading
+MOST_SURE = 12.0  # in log odds
+TAILS = 0.05  # of the real values at each end, which may be codes or spikes, and so set no spread
+
+
+class MadeRows(NamedTuple):
+    rows: Inputs
+    odds: Tensor  # the parent's
+
+
+class Stock:
+    """Recent real rows that the parent gets right, and a few sets of rows that were made from them."""
+
+    def __init__(self, twin: Twin, reading: Reading, seed: int) -> None:
+        self._twin, self._reading, self._random = twin, reading, torch.Generator().manual_seed(seed)
+        self._real: Inputs | None = None
+        self._sets, self._draws_left = deque[MadeRows](maxlen=KEPT_SETS), 0
+        self._tries, self._arrivals = np.zeros((2, reading.classes))
+
+    @property
+    def may_be_known(self) -> NDArray[np.bool_]:
+        """A class that no row can be moved to is one that the parent never learned."""
+        is_known: NDArray[np.bool_] = (self._arrivals > 0) | (self._tries < FUTILE_TRIES)
+        return is_known
+
+    def take(self, rows: Inputs, is_right: Tensor) -> None:
+        """Only shortly before it makes more."""
+        if self._draws_left * rows.count > KEPT_ROWS or not is_right.any():
+            return
+        new = rows[is_right.nonzero()[:, 0].cpu()]
+        both = new + self._real if self._real and self._real.shape == new.shape else new
+        self._real = both[torch.arange(min(both.count, KEPT_ROWS))]
+
+    def draw(self, is_wanted: NDArray[np.bool_]) -> MadeRows | None:
+        self._draws_left -= 1
+        if self._draws_left < 0 and self._real and self._real.count >= LEAST_ROWS:
+            self._make(self._real, torch.from_numpy(np.flatnonzero(is_wanted)))
+        if not self._sets:
+            return None
+        made = self._sets[int(torch.randint(len(self._sets), (), generator=self._random))]
+        some = torch.randperm(SET_ROWS, generator=self._random)[:DRAWN_ROWS]
+        return MadeRows(made.rows[some], made.odds[some])
+
+    def _make(self, real: Inputs, wanted: Tensor) -> None:
+        self._draws_left = SET_ROWS * USES // DRAWN_ROWS
+        classes = wanted[torch.randint(len(wanted), (SET_ROWS,), generator=self._random)]
+        if made := make_rows(self._twin, self._reading, real, classes, self._random):
+            self._sets.append(made)
+            has_arrived = made.odds[torch.arange(SET_ROWS), :, classes].amax(1) > -1
+            np.add.at(self._tries, classes.numpy(), 1)
+            np.add.at(self._arrivals, classes.numpy(), has_arrived.cpu().numpy())
+
+
+def make_rows(twin: Twin, reading: Reading, real: Inputs, classes: Tensor, random: torch.Generator) -> MadeRows | None:
+    """One for each of `classes`. None for a model that has neither readings nor embeddings."""
+    if not (values := twin.movable(real)):
+        return None
+    count, sizes = len(classes), [each[0].numel() for each in values.values()]
+    ways, spreads = _ways(torch.cat([each.reshape(real.count, -1).float() for each in values.values()], 1))
+    seeds, each_row = real[torch.randint(real.count, (count,), generator=random)], torch.arange(count)
+
+    def moved(moves: Tensor) -> Inputs:
+        parts = zip(values.items(), torch.split(moves * spreads, sizes, 1), strict=True)
+        shaped: Moves = {key: part.reshape(count, *like.shape[1:]) for (key, like), part in parts}
+        return replace(seeds, moves=shaped)
+
+    moves, is_along = ways.new_zeros(count, sum(sizes)), (torch.rand(count, 1, generator=random) < 0.5).to(ways.device)
+    with torch.no_grad():
+        odds = reading.odds(reading.logits(twin.parent(seeds)))
+    sure = (odds.abs() if reading.has_flags else odds.amax(-1).abs()).nanmedian().clamp(max=MOST_SURE)
+    goals, places = (
+        sure * torch.rand(count, generator=random).to(sure),
+        torch.randint(odds.shape[1], (count,), generator=random),
+    )
+    for _ in range(STEPS):
+        found = reading.odds(reading.logits(twin.parent(moved(moves.requires_grad_()))))[each_row, places, classes]
+        slope = torch.autograd.grad(found.sum(), moves)[0].nan_to_num(0, 0, 0)
+        way = torch.nn.functional.normalize(torch.where(is_along, slope @ ways.T @ ways, slope), dim=1)
+        length = (goals - found.detach()).clamp(min=0) / ((way * slope).sum(1) + 1e-12)
+        moves = moves.detach() + way * length.nan_to_num().clamp(0, LONGEST_STEP * sum(sizes) ** 0.5)[:, None]
+    with torch.no_grad():
+        return MadeRows(rows := moved(moves), reading.odds(reading.logits(twin.parent(rows))))
+
+
+def _ways(values: Tensor) -> tuple[Tensor, Tensor]:
+    """How far each row is from the middle, in spreads, and those spreads. A reading that never varies still moves."""
+    values = values.where(values.isfinite(), values.nan_to_num(torch.nan, torch.nan, torch.nan).nanmedian(0).values)
+    ordered, tail = (values := values.nan_to_num()).sort(0).values, int(TAILS * len(values))
+    centred = values.clamp(ordered[tail], ordered[-1 - tail])
+    centred = centred - centred.mean(0)
+    spreads = centred.square().mean(0).sqrt()
+    spreads = spreads.where(ordered[tail] < ordered[-1 - tail], 1.0)
+    return centred / spreads, spreads

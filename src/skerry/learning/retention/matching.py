@@ -1,0 +1,82 @@
+"""The loss that holds a model's odds for scarce classes to its parent's, on real rows and made ones."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import functional
+
+from skerry.learning.retention.census import Census
+from skerry.learning.retention.made_rows import Stock
+from skerry.learning.retention.odds import Reading
+from skerry.learning.retention.twin import Inputs, Twin
+
+WEIGHT = 0.15  # against cross-entropy, for one scarce class
+LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
+SURE = 3.0  # in log odds: a real row that the parent mistakes so surely is one to learn from
+MOST_ROWS = 32  # of a batch
+LOOK_EVERY = 8  # batches, at what the parent expects, while no class is scarce
+
+
+class Losses(NamedTuple):
+    keeping: Tensor
+    plain: Callable[[], Tensor]  # cross-entropy on the real rows
+
+
+class Matching:
+    def __init__(self, twin: Twin, reading: Reading, census: Census, seed: int) -> None:
+        self.reading, self._twin, self._census = reading, twin, census
+        self._stock, self._batches = Stock(twin, reading, seed), 0
+
+    def losses(self, rows: Inputs, truths: Tensor) -> Losses | None:
+        """Also counts these rows. None while no class that the parent knows is scarce."""
+        twin, reading, census = self._twin, self.reading, self._census
+        census.count(_summed(truths), truths.shape[0] * truths.shape[1])
+        is_kept = census.scarce & self._stock.may_be_known
+        self._batches += 1
+        if not is_kept.any() and self._batches % LOOK_EVERY:
+            return None
+        real, truths = rows[torch.arange(min(MOST_ROWS, rows.count))], truths[:MOST_ROWS]
+        twin.follow_scales()
+        with torch.no_grad():
+            logits = reading.logits(twin.parent(real))
+        if not reading.is_decided(logits):
+            return None
+        known, stands_for = reading.odds(logits), rows.count / real.count * (1 if is_kept.any() else LOOK_EVERY)
+        census.expect(stands_for * _summed(known.sigmoid() - truths))
+        if not is_kept.any():
+            return None
+        self._stock.take(real, reading.is_right(known, truths))
+        return self._losses(real, truths, known, is_kept)
+
+    def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_]) -> Losses:
+        """Not on real rows that the parent would get wrong even without the scarce classes, as those of a new one."""
+        twin, reading, kept = self._twin, self.reading, torch.from_numpy(is_kept).to(known.device)
+        made, weight = self._stock.draw(is_kept), WEIGHT / is_kept.sum() ** 0.5
+        joint = made.rows + real if made and made.rows.shape == real.shape else real
+        logits = reading.logits(twin.child(joint, real.count))
+        odds, is_fit = reading.odds(logits), (truths == 0) & (known < SURE) & kept
+        if not reading.has_flags:
+            is_fit &= truths.gather(-1, known.masked_fill(kept, -torch.inf).argmax(-1, keepdim=True)) == 1
+        may_rise = torch.from_numpy(self._census.has_rows).to(known.device)
+        loss = _miss(odds[-real.count :], known, weight * is_fit, may_rise)
+        if made:
+            if joint is real:
+                count = made.rows.count
+                odds = reading.odds(reading.logits(twin.child(made.rows + Inputs(made.rows.call, count), count)))
+            loss = loss + _miss(odds[: made.rows.count], made.odds + LIFT * (made.odds > -1), weight * kept, may_rise)
+        return Losses(loss, lambda: reading.loss(logits[-real.count :], truths))
+
+
+def _miss(odds: Tensor, aims: Tensor, weights: Tensor, may_rise: Tensor) -> Tensor:
+    """Where a class still has some rows, the model may learn more of it than the parent knew."""
+    misses = (aims - odds).where(odds.isfinite() & aims.isfinite() & ~(may_rise & (odds > aims)), 0)
+    losses = functional.huber_loss(misses, torch.zeros_like(misses), reduction="none")
+    return (losses * weights.nan_to_num()).sum(-1).mean()
+
+
+def _summed(values: Tensor) -> NDArray[np.float64]:
+    return values.nansum((0, 1)).cpu().numpy().astype(np.float64)

@@ -1,0 +1,127 @@
+"""A private copy of the model, which runs with the parent's weights or with the site's own.
+
+The site's model never meets a made row, so its buffers, its hooks and whatever it notes of a pass stay as they are.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from skerry.data.nested import leaves, with_leaves
+from skerry.tasks.batchnorm import BatchNorm
+from skerry.tasks.conversion import scalers_of
+
+Call = tuple[Sequence[Any], dict[str, Any]]  # arguments and keywords
+Moves = dict[tuple[str, int], Tensor]  # by "input" or "embedding", and its number in a pass
+
+
+@dataclass(frozen=True)
+class Inputs:
+    """What a model is called with for some rows, and what is added to its readings and its embeddings."""
+
+    call: Call
+    count: int
+    moves: Moves = field(default_factory=dict)
+
+    def __getitem__(self, rows: Tensor) -> "Inputs":
+        parts = (each[rows] if self._has_rows(each) else each for each in leaves(self.call))
+        return Inputs(with_leaves(self.call, parts), len(rows), {key: each[rows] for key, each in self.moves.items()})
+
+    def __add__(self, other: "Inputs") -> "Inputs":
+        """Rows of one `shape`. Those of `other` are not moved."""
+        pairs = zip(leaves(self.call), leaves(other.call), strict=True)
+        parts = (torch.cat(pair) if self._has_rows(pair[0]) else pair[0] for pair in pairs)
+        moves = {
+            key: torch.cat([each, each.new_zeros(other.count, *each.shape[1:])]) for key, each in self.moves.items()
+        }
+        return Inputs(with_leaves(self.call, parts), self.count + other.count, moves)
+
+    @property
+    def shape(self) -> list[object]:
+        return [each.shape[1:] if self._has_rows(each) else None for each in leaves(self.call)]
+
+    def _has_rows(self, leaf: object) -> bool:
+        return isinstance(leaf, Tensor) and leaf.shape[:1] == (self.count,)
+
+
+class Twin:
+    """`parent` is a model like the site's, which holds the run's initial weights and is given away."""
+
+    def __init__(self, parent: nn.Module, model: nn.Module) -> None:
+        self._parent, self._model = parent.to(next(model.parameters()).device).eval().requires_grad_(False), model
+        self._rows, self._embeddings = Inputs(((), {}), 0), 0
+        self._seen: Moves | None = None
+        self._real_rows = 0
+        for name, module in parent.named_modules():
+            if isinstance(module, nn.RNNBase):  # cuDNN has no gradient in eval mode
+                module.training, module.dropout = True, 0.0
+            elif isinstance(module, nn.Embedding | nn.EmbeddingBag):
+                module.register_forward_hook(self._embedded)
+            elif isinstance(module, BatchNorm) and module.track_running_stats:
+                module.register_forward_pre_hook(partial(self._renormalised, model.get_submodule(name)))
+
+    def follow_scales(self) -> None:
+        """Where a sensor's units have changed, the parent's weights fit only the run's own scales."""
+        for ours, theirs in zip(scalers_of(self._parent), scalers_of(self._model), strict=True):
+            if not ours.values.equal(theirs.values):
+                ours.values.copy_(theirs.values)
+
+    def parent(self, rows: Inputs) -> Any:
+        self._real_rows = 0
+        args, kwargs = self._moved(rows)
+        return self._parent(*args, **kwargs)
+
+    def child(self, rows: Inputs, real_rows: int) -> Any:
+        """With the site's weights, which get the gradient. The last rows are real ones."""
+        self._real_rows = real_rows
+        tensors = dict(self._model.named_parameters()) | dict(self._model.named_buffers())
+        args, kwargs = self._moved(rows)
+        return torch.func.functional_call(self._parent, tensors, tuple(args), kwargs)
+
+    @torch.no_grad()
+    def movable(self, rows: Inputs) -> Moves:
+        """The values of each reading and embedding that has one for each row. A table of positions has not."""
+        found = []
+        for some in (rows, rows[torch.arange(rows.count - 1)]):
+            self._seen = seen = Moves()
+            self.parent(some)
+            found.append({key: values for key, values in seen.items() if values.shape[:1] == (some.count,)})
+        self._seen = None
+        return {key: values for key, values in found[0].items() if key in found[1]}
+
+    def _moved(self, rows: Inputs) -> Any:
+        self._rows, self._embeddings = rows, 0
+
+        def parts() -> Iterator[Any]:
+            for number, leaf in enumerate(leaves(rows.call)):
+                is_reading = isinstance(leaf, Tensor) and leaf.is_floating_point()
+                yield self._add_move(("input", number), leaf) if is_reading else leaf
+
+        return with_leaves(rows.call, parts())
+
+    def _embedded(self, module: nn.Module, args: object, output: Tensor) -> Tensor:
+        self._embeddings += 1
+        return self._add_move(("embedding", self._embeddings), output)
+
+    def _add_move(self, key: tuple[str, int], values: Tensor) -> Tensor:
+        """A copy, since a model may work in place."""
+        if self._seen is not None:
+            self._seen[key] = values
+        return values + self._rows.moves[key].to(values.dtype) if key in self._rows.moves else values.clone()
+
+    def _renormalised(self, own: nn.Module, norm: Any, args: tuple[Tensor, ...]) -> tuple[Tensor] | None:
+        """The same values, with the gradient of a layer whose statistics follow the real rows (Ioffe 2017).
+
+        Without that the gradient asks for shifts that training normalises away, and so never stops asking.
+        """
+        if not (self._real_rows > 1 and own.training):
+            return None
+        values, axes = args[0], [0, *range(2, args[0].ndim)]
+        real = values[-len(values) * self._real_rows // self._rows.count :]
+        variance, mean = torch.var_mean(real.float(), axes, correction=0, keepdim=True)
+        centre, spread = norm.running_mean.view(mean.shape), (variance + norm.eps).sqrt()
+        return (((values - centre - (mean - mean.detach())) * (spread.detach() / spread) + centre).to(values.dtype),)

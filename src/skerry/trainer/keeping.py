@@ -1,0 +1,51 @@
+"""Has a site keep what its parent knew of scarce classes, whether it trains a task or a loop."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+from torch import nn
+from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from skerry.fleet.bundle import Bundle
+from skerry.learning.retention.keeper import Keeper, add_gradient, keep, let_go
+from skerry.tasks.failures import describe_error
+from skerry.trainer.initial import build_model, site_task
+from skerry.trainer.optimizers import Call
+
+
+@contextmanager
+def classes_kept(
+    bundle: Bundle, model: nn.Module, rows: int, on_problem: Callable[[str], None]
+) -> Iterator[dict[str, Keeper]]:
+    """Yields what checkpoints must hold, which is nothing in a run without a parent."""
+    if bundle.plan.parent is None:
+        yield {}
+        return
+    keeper = keep(model, lambda: build_model(bundle, site_task(bundle)), rows, len(bundle.plan.sites), bundle.index)
+    keeper.on_error = lambda error: on_problem(
+        f"it cannot keep classes that have no rows in this run, and may unlearn them: {describe_error(error)}"
+    )
+    try:
+        with register_optimizer_step_pre_hook(partial(_before_step, model)):
+            yield {"skerry/census": keeper}
+    finally:
+        let_go(model)
+
+
+def _before_step(model: nn.Module, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call | None:
+    """A loop's gradient is whole when it steps, or once its closure has run."""
+    if set(model.parameters()).isdisjoint(each for group in optimizer.param_groups for each in group["params"]):
+        return None
+    if not callable(closure := kwargs.get("closure", args[1] if len(args) > 1 else None)):
+        add_gradient(model)
+        return None
+
+    def completed() -> object:
+        loss = closure()
+        add_gradient(model)
+        return loss
+
+    return args[:1], kwargs | {"closure": completed}

@@ -1,0 +1,163 @@
+"""A model that goes on from its parent keeps the classes that have no rows any more, and learns new ones."""
+
+import copy
+import pickle
+from functools import cache
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from skerry.learning.recipe import Recipe
+from skerry.learning.retention import keeper
+from skerry.learning.retention.census import Census
+
+STEPS, ROWS = 300, 30_000
+LAST_MONTH, THIS_MONTH = (0.05, 0.05, 0.05, 0), (0, 0.05, 0, 0.05)  # the shares of four faults
+
+
+class Codes(nn.Module):
+    def __init__(self, outputs):
+        super().__init__()
+        self.codes, self.places = nn.Embedding(16 * 12, 24), nn.Embedding(32, 24)
+        self.head = nn.Sequential(nn.Linear(24, 64), nn.ReLU(), nn.Linear(64, outputs))
+
+    def forward(self, codes):
+        return self.head(self.codes(codes).mean(1) + self.places(torch.arange(32)).mean(0))
+
+
+def dense(outputs, *last, norm=nn.Identity):
+    hidden = [nn.Linear(16, 64), norm(64), nn.ReLU(), nn.Linear(64, 64), norm(64), nn.ReLU()]
+    return nn.Sequential(*hidden, nn.Linear(64, outputs), *last)
+
+
+def as_flags(features, labels):
+    return features, functional.one_hot(labels, 5)[:, 1:].float()
+
+
+def as_codes(features, labels):
+    return (features.clamp(-3, 8).round().long() + 3) + 12 * torch.arange(16), labels
+
+
+def as_steps(features, labels):
+    return features.view(-1, 4, 16), labels.view(-1, 4)
+
+
+def stepwise(outputs, labels):
+    return functional.cross_entropy(outputs.mT, labels)
+
+
+# A model, its loss, and what it makes of features and labels.
+KINDS = {
+    "classes": (lambda: dense(5), functional.cross_entropy, None),
+    "batch norm": (lambda: dense(5, norm=nn.BatchNorm1d), functional.cross_entropy, None),
+    "log chances": (lambda: dense(5, nn.LogSoftmax(1)), functional.nll_loss, None),
+    "a large sum": (lambda: dense(5), lambda *pair: 100 * functional.cross_entropy(*pair, reduction="sum"), None),
+    "one hot": (lambda: dense(5), functional.cross_entropy, lambda x, y: (x, functional.one_hot(y, 5).float())),
+    "flags": (lambda: dense(4), functional.binary_cross_entropy_with_logits, as_flags),
+    "chances of flags": (lambda: dense(4, nn.Sigmoid()), functional.binary_cross_entropy, as_flags),
+    "embeddings": (lambda: Codes(5), functional.cross_entropy, as_codes),
+    "each step": (lambda: dense(5), stepwise, as_steps),
+}
+
+
+def draw(count, shares, kind="classes"):
+    labels = torch.multinomial(torch.tensor([1 - sum(shares), *shares]), count, replacement=True)
+    features = torch.randn(count, 16) + 3 * (torch.arange(16) // 4 + 1 == labels[:, None])
+    return (KINDS[kind][2] or (lambda *batch: batch))(features, labels)
+
+
+def train(model, kind, shares, steps=STEPS):
+    recipe = Recipe(model, None, loss=lambda model, batch: KINDS[kind][1](model(batch[0]), batch[1]), pretrained=True)
+    for step in range(steps):
+        recipe.step(draw(32, shares, kind), step / steps)
+    return model
+
+
+@cache
+def parent_of(kind):
+    torch.manual_seed(0)
+    return train(KINDS[kind][0](), kind, LAST_MONTH, 2 * STEPS)
+
+
+def child_of(parent, *, keeps=True):
+    torch.manual_seed(1)
+    model = copy.deepcopy(parent).train()
+    if keeps:
+        keeper.keep(model, lambda: copy.deepcopy(parent), ROWS, 1).on_error = pytest.fail
+    return model
+
+
+def recalls(model, kind="classes"):
+    """Of healthy rows, and then of each fault."""
+    torch.manual_seed(2)
+    features, labels = draw(8000, [0.2] * 4)
+    outputs = model.eval()((KINDS[kind][2] or (lambda *batch: batch))(features, labels)[0]).reshape(8000, -1)
+    if "flags" in kind:
+        outputs = functional.pad(outputs, (1, 0), value=0.5 * ("chances" in kind))
+    return 100 * (labels[outputs.argmax(1) == labels].bincount(minlength=5) / labels.bincount()).numpy()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_absent_faults_are_kept_while_a_new_one_is_learned(kind):
+    parent = parent_of(kind)
+    plain, kept = (recalls(train(child_of(parent, keeps=keeps), kind, THIS_MONTH), kind) for keeps in (False, True))
+    before = recalls(parent, kind)
+    assert min(plain[[1, 3]]) < min(before[[1, 3]]) - 20
+    assert all(kept[[1, 3]] > before[[1, 3]] - 5)
+    assert kept[0] > plain[0] - 1 and all(kept[[2, 4]] > plain[[2, 4]] - 3)
+
+
+def test_a_fault_that_has_become_very_rare_is_kept_for_two_months():
+    model = parent_of("classes")
+    for _ in range(2):
+        model = train(child_of(model), "classes", (0.0005, 0.05, 0.05, 0.05))
+    assert recalls(model)[1] > recalls(parent_of("classes"))[1] - 5
+
+
+def test_quantities_train_exactly_as_without_it():
+    def trained(keeps):
+        model = child_of(parent, keeps=keeps)
+        recipe = Recipe(model, None, loss=lambda model, batch: functional.mse_loss(model(batch[0]), batch[1]))
+        for step in range(40):
+            features = torch.randn(32, 16)
+            recipe.step((features, (features[:, :2] - 3.5 * (step < 20)).relu()), step / 40)  # mostly zeros at first
+        return list(model.parameters())
+
+    parent = dense(2)
+    assert all(map(torch.equal, trained(True), trained(False)))
+
+
+def test_the_model_itself_meets_no_made_row_and_its_copies_keep_nothing():
+    model, seen = child_of(parent_of("batch norm")), []
+    with model[0].register_forward_hook(lambda *call: seen.append(len(call[1][0]))):
+        train(model, "batch norm", THIS_MONTH, 20)
+    assert seen == [32] * 20
+    assert model[1].num_batches_tracked <= parent_of("batch norm")[1].num_batches_tracked + 20
+    assert keeper.census_of(copy.deepcopy(child_of(parent_of("classes")))) is None
+    assert pickle.loads(pickle.dumps(vars(model)["_skerry_keeper"])) is None
+
+
+def test_a_keeper_that_cannot_run_the_model_says_so_once_and_training_goes_on():
+    model, errors = copy.deepcopy(parent_of("classes")), []
+    keeper.keep(model, lambda: nn.Linear(3, 5), ROWS, 1).on_error = errors.append
+    train(model, "classes", THIS_MONTH, 20)
+    assert len(errors) == 1
+
+
+def test_a_class_that_a_peer_has_is_not_scarce():
+    ours, theirs = Census(ROWS, 2), Census(ROWS, 2)
+    ours.count(np.array([990.0, 10, 0, 0]), 1000)
+    theirs.count(np.array([990.0, 0, 10, 0]), 1000)
+    assert ours.scarce.tolist() == [False, False, True, True]
+    ours.merge(theirs.encode(1000, np.random.default_rng(0)), 0.5)
+    assert ours.scarce.tolist() == [False, False, False, True]
+
+
+def test_a_class_is_scarce_once_it_is_far_rarer_than_the_parent_expects():
+    census = Census(ROWS, 4)
+    census.count(np.array([9960.0, 20, 20]), 10_000)
+    census.expect(np.array([-105.0, 5, 100]))
+    assert census.scarce.tolist() == [False, False, True]
