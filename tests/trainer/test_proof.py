@@ -227,11 +227,34 @@ def test_a_mask_that_is_subtracted_from_tempered_logits_is_no_target():
     assert model(rows(1)[0]).abs().max() < 100
 
 
-@pytest.mark.xfail(strict=True, raises=BadInput, reason="the search for a layer's targets stops at a product")
 @pytest.mark.parametrize("name", IN_UNITS)
-def test_a_loss_that_divides_or_masks_its_outputs_and_targets_alike_needs_no_remedy(name):
-    *parts, unscaled = checked(build_model=mlp, loss=lambda model, batch: IN_UNITS[name](model(batch[0]), batch[1]))
-    assert not unscaled and final_r2(*parts) > 0.9
+def test_a_loss_that_divides_or_masks_its_outputs_and_targets_alike_is_refused_until_its_constants_are_gone(
+    name, monkeypatch
+):
+    def loss(model, batch):
+        return IN_UNITS[name](model(batch[0]), batch[1])
+
+    def wrapped():
+        return skerry.Standardized(mlp(), features=3, targets=3)
+
+    monkeypatch.setattr(proof, "TRIAL_STEPS", (256,))
+    for build_model in (mlp,) if name == "a mask" else (mlp, wrapped):  # which hides none of these rows
+        with pytest.raises(BadInput, match="constant in the targets' units"):
+            checked(build_model=build_model, loss=loss)
+    assert final_r2(*checked(build_model=wrapped, loss=loss if name == "a mask" else nn.MSELoss())) > 0.9
+
+
+def test_a_mask_that_hides_every_standardised_target_does_not_excuse_learning_nothing(monkeypatch):
+    def site_data(site):
+        x, y = rows(0)
+        return x, 50 + 0.02 * (y - MEAN) / SPREAD
+
+    def loss(model, batch):
+        return F.mse_loss(model(batch[0]) * (batch[1] > 45), batch[1] * (batch[1] > 45))
+
+    monkeypatch.setattr(proof, "TRIAL_STEPS", (256,))
+    with pytest.raises(BadInput, match=r"scored (9\d|100) on standardised rows"):
+        checked(build_model=mlp, site_data=site_data, loss=loss)
 
 
 def in_logarithms(model, batch):

@@ -34,7 +34,7 @@ def check_fit(task: Task, model: nn.Module, data: Data, place: str) -> Objective
         with task.blamed("project(model)"):
             breach(model)
         objective, batches = task.objective(model, data), shuffled(data, TRIED_ROWS, [0])
-        is_wrapped = isinstance(model, Standardized)
+        is_wrapped = task.loss and isinstance(model, Standardized) and model.targets is not None
         for tried in range(TRIED_BATCHES):  # training skips rows that give NaN, so any that do not are enough
             batch = for_model(next(batches), model)
             if task.loss is None and not tried:

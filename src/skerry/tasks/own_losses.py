@@ -32,30 +32,30 @@ def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
 
 
 def has_units(objective: Objective, model: nn.Module, batch: Any) -> bool:
-    """Whether the loss of a `Standardized` model holds a constant in the targets' raw units.
+    """Whether the loss holds a constant in the targets' raw units.
 
     One that masks by it reads other targets once they are standardised. One that divides by it all but ignores some.
     """
-    if not (isinstance(model, Standardized) and model.targets and isinstance(objective.own_loss, partial)):
-        return False
-    inner, columns = Objective(None, objective.own_loss.args[0]), model.targets
+    inner, axis = model, -1
+    if isinstance(model, Standardized) and model.targets and isinstance(objective.own_loss, partial):
+        inner, axis, objective = model.model, model.targets.axis, Objective(None, objective.own_loss.args[0])
 
     def slopes(targets: Tensor, spreads: Tensor | float) -> Tensor:
         tried = (targets + spreads).nan_to_num().reshape(shape).requires_grad_()
-        loss = loss_if(tried, inner, model.model, [*arguments, targets.view_as(given)])
+        loss = loss_if(tried, objective, inner, [*arguments, targets.view_as(given)])
         return torch.autograd.grad(loss, tried)[0].view_as(targets).abs() * targets.numel()
 
     with tolerated():
         arguments, given = split(for_model(batch, model))  # type: ignore[misc]
         shape, raw = model(*arguments).shape, given[:, None] if given.ndim == 1 else given
-        lines = raw.movedim(columns.axis, 0).flatten(1)
-        centres = lines.nanmean(1, keepdim=True)
-        spreads = (lines - centres).square().nanmean(1).sqrt().view(columns.shape)
+        others = [each for each in range(raw.ndim) if each != raw.ndim + axis]
+        centres = raw.nanmean(others, keepdim=True)
+        spreads = (raw - centres).square().nanmean(others, keepdim=True).sqrt()
         if arguments[0] is given or not spreads.all():
             return False
-        before, after = slopes(raw, spreads), slopes((raw - centres.view(columns.shape)) / spreads, 1.0)
-        steepest = after.movedim(columns.axis, 0).flatten(1).amax(1)
-        is_faint = (steepest > 0) & (steepest < FAINT)
+        before, after = slopes(raw, spreads), slopes((raw - centres) / spreads, 1.0)
+        steepest = after.amax(others, keepdim=True)
+        is_faint = (steepest > 0) & (steepest < FAINT) & (centres.hypot(spreads) > FAINT**-0.5)
         return bool(is_faint.any()) or not (before == 0).equal(after == 0)
     return False
 

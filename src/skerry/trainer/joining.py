@@ -29,7 +29,7 @@ from skerry.tasks.model import restore
 from skerry.tasks.objective import Loss
 from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
-from skerry.trainer.initial import adopt, initial_weights
+from skerry.trainer.initial import adopt, initial_weights, site_task
 from skerry.trainer.keeping import classes_kept
 from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
@@ -130,7 +130,7 @@ def _failure_reported(bundle: Bundle, held: ExitStack) -> Iterator[None]:
 def _adopt_projection(
     bundle: Bundle, model: nn.Module, given: Callable[[nn.Module], object] | None, held: ExitStack
 ) -> None:
-    if project := given:
+    if project := given or site_task(bundle).project:
         Projection(project).attach(model)
         held.callback(Projection.detach, model)
     written = projected_weights(model)

@@ -25,8 +25,8 @@ from skerry.formats.plan import Plan
 from skerry.learning.recipe import Recipe
 from skerry.tasks.conversion import measure_scales, scalers_of
 from skerry.tasks.loading import Task
-from skerry.tasks.objective import Objective, split
-from skerry.tasks.own_losses import aims_at_targets
+from skerry.tasks.objective import Loss, Objective, split
+from skerry.tasks.own_losses import aims_at_targets, has_units
 from skerry.tasks.scaling.meter import are_codes
 from skerry.tasks.scaling.readings import Columns, Readings, tensors_by_place, with_tensors
 from skerry.tasks.tracing.passes import floats_in
@@ -38,6 +38,7 @@ SAME_GRADIENT = 0.15  # of its length; the two ways of measuring differ by chanc
 TRIAL_STEPS = (256, 1024)
 AS_GOOD, TOO_BAD = 0.01, 0.05  # in R², or in shares of the first loss
 FAR_CODE = 5.0  # in spreads
+USELESS = 0.5
 LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
@@ -154,6 +155,8 @@ class _Trials:
                 return "scaled", 0.0, 0.0
         for steps in TRIAL_STEPS:
             (by_hand, taken), merits = self._merit("by hand", steps, most_s), dict[str, float]()
+            if by_hand < USELESS and self._has_units:  # which spoil the loss for standardised rows
+                by_hand = self._merit("by hand", taken, loss=Objective("quantities").loss)[0]
             for way in ("scaled", "scaled by all", "raw") if rest else ("scaled", "raw"):
                 merits[way] = self._merit(way, taken)[0]
                 if merits[way] >= by_hand - AS_GOOD:
@@ -173,11 +176,11 @@ class _Trials:
             gradients.append(torch.cat([p.grad.to_dense().flatten() for p in model.parameters() if p.grad is not None]))
         return bool((gradients[0] - gradients[1]).norm() <= SAME_GRADIENT * gradients[1].norm())
 
-    def _merit(self, way: str, steps: int, most_s: float = math.inf) -> tuple[float, int]:
+    def _merit(self, way: str, steps: int, most_s: float = math.inf, loss: Loss | None = None) -> tuple[float, int]:
         """From 0 to 1, on batches that did not train. Also returns the steps that there was time for."""
         torch.manual_seed(0)
         model, began_s = copy.deepcopy(self.models[way]), time.thread_time()
-        recipe = Recipe(model, None, self._task.build_optimizer, self._objective.loss)
+        recipe = Recipe(model, None, self._task.build_optimizer, loss or self._objective.loss)
         for step, batch in zip(range(steps), itertools.cycle(self._batches[way][self._judging :])):
             if (progress := max(step / steps, (time.thread_time() - began_s) / most_s)) >= 1:
                 steps = step
@@ -189,6 +192,11 @@ class _Trials:
         else:
             merit = _r2(model.eval(), judging, self._taught)
         return (min(1.0, merit) if merit > 0 else 0.0), steps
+
+    @cached_property
+    def _has_units(self) -> bool:
+        is_plain = self._has_r2 and self._objective.kind == "quantities"
+        return is_plain and has_units(self._objective, self.models["raw"], self._batches["raw"][0])
 
     @cached_property
     def _taught(self) -> list[Tensor]:
