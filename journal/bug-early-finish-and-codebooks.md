@@ -1,6 +1,6 @@
 # An early `finish` skips the holding of codebooks
 
-**Open.** Found by reading the code. Sites hold such buffers only in the last part of the planned run, so a run that is ended early averages them.
+Found by reading the code. Sites hold such buffers only in the last part of the planned run, so a run that is ended early averages them.
 [That cost](buffers.md) a codebook that churns 0.67 against 0.032 at 16 sites.
 
 **The try that failed.** `finish` set its cutoff late enough for one site's buffers to reach all, about 17 rounds of gossip, and sites held them from the order on.
@@ -14,4 +14,5 @@ They then did end with one codebook. But the model was worse in all four pairs o
 So it was taken out. The likely cause is that the weights get too few steps to adapt to the copied book, at a rate that has not fallen. Untried: squeezing
 the whole last 15%, with its falling rate, in after the order. That would delay `finish` by hours in a long run.
 
-**Test.** `test_a_run_that_is_finished_early_ends_with_one_sites_codebook_too`, expected to fail.
+**Now refused** (4a13253). `finish` names the buffer and asks for `--anyway`, so nobody gets the average of codebooks unasked. A buffer that only a loop changes is unknown to the plan, and is not named.
+The expected failure gave way to `test_a_run_is_not_finished_early_before_its_sites_agree_on_a_buffer`.

@@ -18,3 +18,6 @@ An independent test of task data then showed two sound tasks that it broke:
 - `mse_loss(out * W, y * W)` with W = (1, 0.5) diverged under SGD and was refused, since any factor was taken to allow for the units. It had scored R² 99.98.
 
 A subtraction after a product does not show that it is an error, nor a factor that it is a unit. Telling them apart would take two more guesses.
+
+**Now refused in each form** (4a13253, 378e2f8), which replaces "Still open". A trial on the CPU gives the loss raw and standardised targets. If it reads other targets, or all but ignores a column, `Standardized(targets=)` is refused.
+The same trial stops such a loss from spoiling the yardstick: with `y > 45`, standardised rows scored 5 against 0 for raw ones, which was one chance result from passing. They now score over 90, by a plain squared error.
