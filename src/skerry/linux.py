@@ -7,6 +7,7 @@ import resource
 import signal
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import IO
 
 _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK, _PR_SET_CHILD_SUBREAPER, _PR_CAP_AMBIENT = 1, 29, 36, 47
@@ -45,6 +46,15 @@ def processor_s(pid: int) -> float:
         if _libc.clock_getcpuclockid(pid, ctypes.byref(clock)) == 0:
             return time.clock_gettime(clock.value)
     return 0.0
+
+
+def uncontended_s() -> float:
+    """A clock that stops while this thread waits for a processor, and runs while it waits for a device or a disk."""
+    with suppress(OSError):
+        running_ns, queued_ns, _ = map(int, Path("/proc/thread-self/schedstat").read_bytes().split())
+        if running_ns or queued_ns:
+            return time.monotonic() - queued_ns / 1e9
+    return time.thread_time()  # the kernel does not tell
 
 
 def raise_file_limit() -> None:

@@ -131,11 +131,12 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         steps = f"{training.updates:,} updates" if training.updates else "flat out"
         rows = f"all of each site's, {EPOCHS} times or more if its machine has the time; `skerry doctor` says if it has"
     gossip = f"{plan.gossip.rounds:,} exchanges of {format_bytes(plan.gossip.round_bytes)} ({plan.gossip.method})"
-    aligning, turns = "none", ""
+    aligning, turns, gradient = "none", "", ""
     if align := plan.align:
         sums, cells = align.sums, len(plan.cells)
         aligning = f"up to {sums.passes(cells):,} passes of {format_bytes(align.pass_bytes)}"
         aligning += f", in about {span(align.expected_s)} and at most {span(align.duration_s)}"
+        gradient = f"may take {align.gradient_s:.2g} s in each pass, or the merge is late; `skerry doctor` times one"
         if sums.laps:
             width = "one cell" if sums.width == 1 else f"{sums.width} cells"
             turns = f"{sums.turns(cells):,} turns of {width} and {sums.turn_passes:,} passes"
@@ -152,6 +153,7 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
         ("Contribution", f"{precision}, at most {format_bytes(plan.merge.contribution_bytes)}"),
         ("Aligning", aligning),
         *([("Turns", turns)] if turns else []),
+        *([("Gradient", gradient)] if gradient else []),
         ("Merge", f"about {span(expected.window_s)} without faults; the links' floor is {span(expected.floor_s)}"),
         *([("", f"the average comes first, in {commit}")] if plan.align else []),
         ("Exclusion", f"after {format_duration(plan.merge.grace_s)} of silence in the commit"),

@@ -91,6 +91,11 @@ class AlignCosts:
         return turns * (turn_s + self.transfer_bytes(sums.handover_bytes) / costs.rate_bytes_s) + closing_s
 
 
+def work_s(layout: Layout) -> float:
+    """What the plan's times assume for one pass's gradient and step."""
+    return PASS_WORK_S + PASS_WORK_S_A_VALUE * layout.size
+
+
 def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, most_s: float) -> AlignSchedule | None:
     """The best turns that fit the time, or else as many passes of all sites as do. None if too few fit."""
     split = request.split
@@ -134,8 +139,8 @@ class _Planner:
         if passes < LEAST_PASSES or (laps and passes_bytes < usable_bytes / 3):
             return None
         size = self._largest(passes_bytes / (passes + SPARE_PASSES), width)
-        work_s, pass_bytes = PASS_WORK_S + PASS_WORK_S_A_VALUE * align.layout.size, sum_bytes(size, costs)
-        pass_s, closing_pass_s = (sum_s(size, each) + work_s for each in (costs.of_turn(width), costs))
+        own_s, pass_bytes = work_s(align.layout), sum_bytes(size, costs)
+        pass_s, closing_pass_s = (sum_s(size, each) + own_s for each in (costs.of_turn(width), costs))
         handover_s = align.transfer_s(handover_bytes, HANDOVER_ROUND_TRIPS)
         seal_s, turns, turn_passes = align.transfer_s(0, SEAL_ROUND_TRIPS), laps * (costs.cells // width), 0
         expected_s = turns * handover_s + passes * closing_pass_s + seal_s
@@ -163,7 +168,7 @@ class _Planner:
             closing_pass_s=closing_pass_s,
             handover_s=handover_s,
             seal_s=seal_s,
-            gradient_s=min(work_s + spare_s, max(1.0, pass_s)),
+            gradient_s=min(own_s + spare_s, max(1.0, pass_s)),
         )
 
     def _largest(self, pass_bytes: float, width: int) -> SumSize:

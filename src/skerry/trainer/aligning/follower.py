@@ -3,7 +3,6 @@
 Between turns it only waits, and holds nothing but the model.
 """
 
-import time
 from collections.abc import Callable, Generator, Iterator
 from typing import Any
 
@@ -14,7 +13,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import AlignSchedule
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.linux import release_freed_memory
+from skerry.linux import release_freed_memory, uncontended_s
 from skerry.merge.align.trainer_port import Begin, End, Offer, Order, Rest, Score, Totals
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
@@ -125,6 +124,6 @@ class Follower:
 
 
 def _timer(seconds: float) -> Callable[[], bool]:
-    """Counts processor time, so that sites that share a machine do not take fewer rows for it."""
-    deadline_s = time.thread_time() + seconds
-    return lambda: time.thread_time() < deadline_s
+    """Sites that share a machine do not take fewer rows for it. One that waits for its device or its disk does."""
+    deadline_s = uncontended_s() + seconds
+    return lambda: uncontended_s() < deadline_s
