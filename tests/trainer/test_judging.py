@@ -1,5 +1,6 @@
 """What sites find on their withheld rows, pooled as the seal pools it."""
 
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -372,3 +373,10 @@ def test_the_parent_is_compared_only_at_the_sites_that_can_score_it(judge):
     for pooled in (pool(mixed), pool(mixed[::-1])):
         assert report(pooled).final < 50 < report(pooled).parent and report(pooled).trails_parent is False
         assert scorecard(pooled, TrainingPlan(1, 32, 1.0), NAMES).sites_beside_parent == 3
+
+
+def test_rows_with_copies_in_training_do_not_judge_but_held_out_ones_do(judge, monkeypatch):
+    monkeypatch.setattr("skerry.learning.align.task_gradients.Withholding", partial(Withholding, checks_copies=True))
+    sites = [Rows(rows.features.repeat(3, 1), torch.cat([rows.labels] * 3)) for rows in map(climate, range(4))]
+    assert not pool(judge(sites, linear([[8]]), linear([[10]]))).final
+    assert improves(pool(judge(sites, linear([[8]]), linear([[10]]), site_heldout=lambda site: climate(site.index))))

@@ -7,7 +7,7 @@ from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from skerry.data.batches import Rows, as_data
 from skerry.errors import BadInput
-from skerry.validation.split import REPEATED
+from skerry.validation.copies import LINGERS, MISLEADING, RECURS, REPEATED
 from tests.validation.logs import as_file, as_tensors, cut_of, lines_of, log_of, states_of, trained, windows
 
 
@@ -215,11 +215,46 @@ def test_single_rows_are_withheld_without_gaps_if_the_fleet_file_says_so():
 
 @pytest.mark.parametrize("kind", ["alarms", "loose", "tight"])
 @pytest.mark.parametrize("classes", [4, 150])
-def test_every_pattern_that_recurs_trains_and_judges_without_doubt(kind, classes):
+def test_every_pattern_that_recurs_trains_and_judges(kind, classes):
     patterns = torch.randint(150, (5000,))
     noise = {"alarms": 0, "loose": 0.6, "tight": 0.1}[kind] * torch.randn(5000, 32)
     cut = cut_of(Rows((torch.rand(150, 32) < 0.2).float()[patterns] + noise, patterns % classes), checks_copies=True)
-    assert len(set(np.delete(patterns.numpy(), cut.untrained))) == 150 and not cut.doubt
+    assert len(set(np.delete(patterns.numpy(), cut.untrained))) == 150 and cut.doubt not in MISLEADING
+
+
+@pytest.mark.parametrize(
+    ("rows", "kind", "doubt"),
+    [
+        *((12_000, kind, "") for kind in ("one turbine", "six turbines", "fast sensors", "40 turbines")),
+        *((rows, kind, LINGERS) for rows, kind in [(12_000, "200 turbines"), (12_000, "long states")]),
+        (3000, "40 turbines", LINGERS),
+    ],
+    ids=lambda each: str(each)[:14],
+)
+def test_a_log_in_tensors_cannot_judge_if_its_states_outlast_the_gaps(rows, kind, doubt):
+    data = as_tensors(log_of(rows, **LOGS[kind]))
+    assert {cut_of(data, site=site, checks_copies=True).doubt for site in range(4)} == {doubt}
+
+
+def test_no_gain_is_claimed_on_a_shuffled_log_in_tensors():
+    log = log_of()
+    data = as_tensors(lines_of(log, np.random.default_rng(0).permutation(len(log["x"]))))
+    assert {cut_of(data, site=site, checks_copies=True).doubt for site in range(4)} == {RECURS}
+
+
+@pytest.mark.parametrize("columns", [1, 2, 5, 8, 30])
+@pytest.mark.parametrize("kind", ["skewed", "categories", "sorted classes", "turbines", "trend"])
+def test_independent_rows_raise_no_doubt(kind, columns):
+    readings, labels = torch.randn(6000, columns), torch.arange(6000) // 1500
+    features = {
+        "skewed": readings.exp(),
+        "categories": torch.cat([readings, torch.randint(3, [6000, 6])], 1),
+        "sorted classes": 0.1 * readings + torch.randn(4, columns)[labels],
+        "turbines": torch.cat([torch.randn(30, 3).repeat_interleave(200, 0), readings], 1),
+        "trend": 0.3 * readings + torch.linspace(0, 9, 6000)[:, None],
+    }[kind]
+    data = Rows(features, labels if kind == "sorted classes" else labels[torch.randperm(6000)])
+    assert not any(cut_of(data, site=site, checks_copies=True).doubt for site in range(4))
 
 
 def oversampled(kind):

@@ -24,7 +24,7 @@ class StateFolder:
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
         self.score = path / "score.json"
         self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
-        self.rows = path / ROWS_FILE  # what each has been used for, by a key of its contents
+        self.rows = path / ROWS_FILE  # which are withheld
         self.targets = path / "targets.json"  # what the fleet takes them for, where this site's own rows would mislead
         self.recount = path / "recount"  # exists once a trainer has found far fewer rows than it had counted
         self.no_gpu = path / "no-gpu"  # exists once a batch has broken the GPU, as it would at every start

@@ -58,6 +58,7 @@ _SITE_KEYS = {"region": "region", "budget_bytes": "budget", "up_bytes_s": "link.
 def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None = None) -> Record:
     """Refuses a new plan for a run that may have begun. `observer` is where the observer's bundle is kept."""
     from skerry.tasks.model import describe_run  # imports torch
+    from skerry.validation.checks import check_fleets_cuts
 
     last, found = last_record(fleet), _found_in(observer, fleet)
     known = [*filter(None, [last]), *earlier_records(fleet, fleet.run.name)]
@@ -85,6 +86,7 @@ def pinned(fleet: Fleet, observer: Path, task_files: Mapping[str, bytes] | None 
         start = dataclasses.replace(fleet.run.start, unix_s=known[0].plan.start_unix_s)
         fleet = dataclasses.replace(fleet, run=fleet.run.model_copy(update={"start": start}))
     plan = make_plan(fleet, *describe_run(fleet))
+    check_fleets_cuts(fleet)
     return Record(plan, fleet.run.start.delay_s, _request(fleet, plan))
 
 

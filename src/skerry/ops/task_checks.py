@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from skerry.daemon.folder import StateFolder
 from skerry.data import agreement
 from skerry.data.batches import Data, in_order, row_count, skipped_rows
 from skerry.data.skipping import Guarded
@@ -20,6 +21,7 @@ from skerry.trainer.left_out import LeftOut
 from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.scoring import site_info
 from skerry.trainer.trial_run import time_batch_s, training_device
+from skerry.validation.checks import check_cut
 
 
 def check_model(bundle: Bundle) -> str:
@@ -58,6 +60,8 @@ def check_data(bundle: Bundle) -> str:
     else:
         counts += f"; {_compute(bundle, task, data, objective)}"
     notes = [counts, *agreement.notes(), *left_out.notes()]
+    if not StateFolder(bundle.state_dir).rows.exists() or bundle.holds_earlier_run:  # or else the cut is made
+        notes += check_cut(task, data, site, bundle.plan.training.withhold or None, aligns=bool(bundle.plan.align))
     check_readings(bundle, task, data)
     return "; ".join(notes)
 

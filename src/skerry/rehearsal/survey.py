@@ -23,6 +23,7 @@ from skerry.tensors.files import read_state
 from skerry.tensors.state import State
 from skerry.trainer.proof import is_better_unscaled, sampled
 from skerry.trainer.trial_run import time_batch_s, training_device
+from skerry.validation.checks import check_fleets_cuts
 
 LOOP_START_S, LOOP_STEP_S = 4.0, 0.002  # a user's own program imports torch for itself, and its step is a guess
 PROVISION_S, HANDSHAKES_S = 0.005, 1.0  # processor time for each site
@@ -103,6 +104,7 @@ def score_model(
 def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     require_same_columns(fleet)
     layout, initial_digest, parent = describe_run(fleet)
+    check_fleets_cuts(fleet)
     began_s = time.process_time()
     model = fleets_model(fleet, task := fleets_task(fleet))
     initial, info = state_of(model), fleets_site(fleet, 0)

@@ -1,13 +1,14 @@
-"""Looks for rows that were repeated on purpose, which no cut by structure keeps apart. It never changes the cut.
+"""Guesses whether rows that judge have copies among those that train. It may warn or refuse, and never changes the cut.
 
-A model that knows a row by heart seems right on its copy. Rows that recur in real life, as alarm patterns do, are
-copies too, and there that is a real gain. But they recur in every class, and some more often than others.
+A model that knows a row by heart seems right on its copy. That misleads where rows were repeated on purpose, or where
+a log's states outlast the gaps. Where patterns recur in real life it is a real gain, and a shuffled log looks the same.
 """
 
 import math
 from contextlib import suppress
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skerry.validation.draw import JUDGES, TRAINS, Uses
 from skerry.validation.reading import Indexes, Reader, TooSlow
@@ -19,26 +20,88 @@ COPIED, DISTINCT = 0.75, 0.25  # of a class's rows that judge, which have a copy
 ALIKE = 0.9  # of those, which have the same number of copies
 FEWEST_PROBES = 8
 
-REMEDY = (
-    "Give each row once, since rare classes are weighted for you, or add site_heldout(site) to the task. If such rows "
-    'do recur in real life, write withhold = "rows" under [training]'
+PROBED_BLOCKS, PROBES, SIDE_ROWS, MOST_COLUMNS = 2, 32, 2048, 256
+CLOSE, APART = 0.12, 0.3  # of the median squared distance: a near copy lies within the first, and no row in between
+FEWEST_COLUMNS, FARTHEST = (
+    6,
+    4.0,
+)  # fewer have close rows by chance; in spreads, which bounds a wild reading
+MOST_OF_CLASS = 0.1  # a cluster with more of its class is what that class looks like
+LINGERING, RECURRING = 0.25, 0.5  # of the probes
+
+REPEATED = (
+    "its rows that judge have exact copies among those that train, so they cannot show a gain. Give each row once, "
+    "since rare classes are weighted for you, or add site_heldout(site) to the task. If such rows do recur in real "
+    'life, write withhold = "rows" under [training]'
 )
+LINGERS = (
+    "its rows stay alike for longer than the gaps around those that judge, so those cannot show a gain. Pass time= and "
+    "group= to read_rows, or add site_heldout(site) to the task, with rows of a later time. To judge by them all the "
+    'same, write withhold = "blocks" under [training]'
+)
+RECURS = (
+    "its rows that judge have close copies among those that train. If they are a shuffled log, a gain on them may be "
+    'false: add site_heldout(site) to the task. If patterns recur, write withhold = "rows" under [training]'
+)
+MISLEADING = REPEATED, LINGERS  # such rows must not judge
 
 
-def are_repeated(reader: Reader, classes: Indexes, uses: Uses) -> bool:
+def doubt_of(reader: Reader, classes: Indexes, uses: Uses) -> str:
+    """Empty if there is none, or if the rows are too slow to read."""
+    with suppress(TooSlow):
+        if _are_repeated(reader, classes, uses):
+            return REPEATED
+        beside, elsewhere = _close_copies(reader, classes, uses)
+        if len(beside) >= FEWEST_PROBES and beside.mean() - elsewhere.mean() >= LINGERING:
+            return LINGERS
+        if len(beside) >= FEWEST_PROBES and (beside | elsewhere).mean() >= RECURRING:
+            return RECURS
+    return ""
+
+
+def _close_copies(reader: Reader, classes: Indexes, uses: Uses) -> NDArray[np.bool_]:
+    """For some rows that judge: whether one trains beside their block, and whether one does elsewhere."""
+    judges, training = np.flatnonzero(uses == JUDGES), np.flatnonzero(uses == TRAINS)
+    columns = np.unique(np.linspace(0, reader.width - 1, MOST_COLUMNS, dtype=int))
+    places, side = np.searchsorted(training, judges), min(SIDE_ROWS, len(training) // 6)
+    blocks, sizes = np.unique(places, return_counts=True)
+    found = [np.zeros((2, 0), bool)]
+    for place in blocks[np.argsort(-sizes, kind="stable")[: PROBED_BLOCKS * (side > 0)]].tolist():
+        probes, beside = _spread(judges[places == place], PROBES), training[max(0, place - side) : place + side]
+        others = np.concatenate([training[: max(0, place - side)], training[place + side :]])
+        rows = np.concatenate([probes, beside, _spread(others, 2 * side)])
+        values = np.concatenate([chunk[:, columns] for chunk in reader.chunks(rows, READING_S)])
+        values = np.nan_to_num(values.astype(np.float64), posinf=0, neginf=0)
+        low, middle, high = np.quantile(values, [0.02, 0.5, 0.98], axis=0)
+        if (high > low).sum() < FEWEST_COLUMNS:
+            break
+        values = ((values - middle)[:, high > low] / (high - low)[high > low] * 4).clip(-FARTHEST, FARTHEST)
+        ours, theirs = values[: len(probes)], values[len(probes) :]
+        distances = (ours**2).sum(1)[:, None] + (theirs**2).sum(1) - 2 * ours @ theirs.T
+        is_kin = classes[probes][:, None] == classes[rows[len(probes) :]]
+        is_close, is_near = (is_kin & (distances < each * np.median(distances)) for each in (CLOSE, APART))
+        is_clear = (is_near.sum(1) == is_close.sum(1)) & (is_close.sum(1) <= MOST_OF_CLASS * is_kin.sum(1))
+        found.append(np.stack([part.any(1) & is_clear for part in np.split(is_close, [len(beside)], 1)]))
+    return np.concatenate(found, 1)
+
+
+def _spread(rows: Indexes, most: int) -> Indexes:
+    return rows[:: math.ceil(len(rows) / most) or 1]
+
+
+def _are_repeated(reader: Reader, classes: Indexes, uses: Uses) -> bool:
     """Whether one class has copies where another has hardly any, or all rows have the same number of them."""
     shares, numbers = [], [np.zeros(0, np.int64)]
-    with suppress(TooSlow):
-        for kind in np.flatnonzero(np.bincount(classes[uses == JUDGES]) >= FEWEST_PROBES).tolist():
-            rows = np.flatnonzero(classes == kind)
-            rows = rows[(uses[rows] == JUDGES) | (np.arange(len(rows)) % _step(reader, len(rows)) == 0)]
-            keys = reader.keys(rows, READING_S * len(rows) / len(classes) + 0.1)
-            _, which, counts = np.unique(keys, return_inverse=True, return_counts=True)
-            judged = which[uses[rows] == JUDGES]
-            is_copied = np.isin(judged, which[uses[rows] == TRAINS])
-            numbers.append(counts[judged[is_copied & (counts[judged] <= MOST_COPIES)]])
-            is_varied = len(np.unique(judged)) >= FEWEST_PROBES
-            shares.append((len(numbers[-1]) / len(judged) * is_varied, is_copied.mean()))
+    for kind in np.flatnonzero(np.bincount(classes[uses == JUDGES]) >= FEWEST_PROBES).tolist():
+        rows = np.flatnonzero(classes == kind)
+        rows = rows[(uses[rows] == JUDGES) | (np.arange(len(rows)) % _step(reader, len(rows)) == 0)]
+        keys = reader.keys(rows, READING_S * len(rows) / len(classes) + 0.1)
+        _, which, counts = np.unique(keys, return_inverse=True, return_counts=True)
+        judged = which[uses[rows] == JUDGES]
+        is_copied = np.isin(judged, which[uses[rows] == TRAINS])
+        numbers.append(counts[judged[is_copied & (counts[judged] <= MOST_COPIES)]])
+        is_varied = len(np.unique(judged)) >= FEWEST_PROBES
+        shares.append((len(numbers[-1]) / len(judged) * is_varied, is_copied.mean()))
     if not any(copied >= COPIED for copied, _ in shares):
         return False
     counts = np.bincount(np.concatenate(numbers))

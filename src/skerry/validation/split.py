@@ -23,7 +23,7 @@ from skerry.planning.planner import LEAST_ROWS
 from skerry.storage.records import Record
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.undo import random_state_kept, seed_random_state
-from skerry.validation.copies import REMEDY, are_repeated
+from skerry.validation.copies import MISLEADING, doubt_of
 from skerry.validation.draw import JUDGES, NEW, STEERS, TRAINS, Rules, Uses, by_groups, draw
 from skerry.validation.marks import Marks
 from skerry.validation.reading import Indexes, Reader
@@ -36,7 +36,6 @@ FEWEST_NEW, LEAST_NEW = 256, 0.1  # rows, or their share. Any fewer that are add
 
 MOVED = "its rows have changed places since it began to train, so some of those that judge may have trained"
 UNKNOWN = "it began to train without a record of its withheld rows, so some of those that judge may have trained"
-REPEATED = f"its rows that judge have exact copies among those that train, so they cannot show a gain. {REMEDY}"
 
 
 class Cut(NamedTuple):
@@ -93,7 +92,8 @@ class Withholding:
         weights = np.array(stored.weights)
         evenly = judging[(weights > 0.5) | (np.random.default_rng(0).random(len(weights)) < weights)]
         evenly = evenly if len(evenly) >= self.least_rows else judging
-        return Cut(steering, judging, weights, evenly, np.sort(untrained), stored.doubt)
+        doubt = stored.copies if stored.copies in MISLEADING else stored.doubt or stored.copies
+        return Cut(steering, judging, weights, evenly, np.sort(untrained), doubt)
 
     @property
     def parent_has_seen(self) -> bool:
@@ -116,12 +116,12 @@ class Withholding:
         if new < min(FEWEST_NEW, LEAST_NEW * reader.rows):
             before[before == NEW] = TRAINS
         uses = draw(structure, before, Rules(self.site.count, tuple(seed), self.least_rows, self.withhold, together))
-        if self.checks_copies and new == reader.rows and not (self.withhold or doubt):
-            classes = structure.kinds * structure.has_classes
-            doubt = REPEATED if are_repeated(reader, classes, uses) else ""
+        copies = old.copies if old and (is_ours or self.has_trained) else ""
+        if self.checks_copies and not self.withhold and (new == reader.rows or not (is_ours or self.has_trained)):
+            copies = doubt_of(reader, structure.kinds * structure.has_classes, uses)
         scored, weights = _scored(structure, uses, self.site.count, np.random.default_rng(seed))
         cut = StoredCut(seed, packed(uses), scored=scored.tolist(), weights=weights.tolist(), withhold=self.withhold)
-        cut.parent_has_seen, cut.doubt = parent_has_seen, doubt
+        cut.parent_has_seen, cut.doubt, cut.copies = parent_has_seen, doubt, copies
         if self.record and (new or not is_ours or (old and old.scored is None)):  # rows that are gone may come back
             cut.marks, cut.has_times = Marks.of(reader), structure.times is not None
             cut.is_by_groups = bool(structure.names) and by_groups(structure, self.withhold)
@@ -149,7 +149,7 @@ class Withholding:
             return fresh, True, ""
         if old.parent_has_seen or old.doubt:
             if is_new.mean() < LEAST_NEW:
-                return uses, True, old.doubt * (old.doubt == REPEATED)
+                return uses, True, ""
             uses[~is_new] = TRAINS
         return uses, False, ""
 

@@ -38,6 +38,7 @@ class StoredCut(Struct):
     weights: list[float] = []
     parent_has_seen: bool = False  # rows that are withheld may have trained an earlier run
     doubt: str = ""  # why they may not be unseen even in this one
+    copies: str = ""  # what `copies.doubt_of` has found
 
     @classmethod
     def decode(cls, fields: dict[str, Any]) -> "StoredCut":

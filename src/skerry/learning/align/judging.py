@@ -35,7 +35,7 @@ from skerry.tasks.objective import Objective
 from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions, predicts_targets
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
-from skerry.validation.split import REPEATED
+from skerry.validation.copies import MISLEADING
 
 MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
 HELDOUT_PARTS, OWN_PARTS = 8, 4  # at least, which show how sure a loss is; and a task's own metric
@@ -199,7 +199,7 @@ class Judging:
         site = self.site.index if self.index is None else self.index
         summing = partial(Summing, site, self.rows, kind=objective.kind, chosen=chosen, goes_by_loss=is_uneven)
         sums = none
-        if gradients.doubt == REPEATED:  # they would favour whichever model knows them by heart
+        if gradients.doubt in MISLEADING:  # they would favour whichever model knows them by heart
             withheld = filled = _Rows([])
         if withheld.tried:
             sums = summing(

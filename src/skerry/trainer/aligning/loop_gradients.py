@@ -112,7 +112,8 @@ class LoopGradients:
         if self._constraints or self._projects or self._is_unseen:
             yield from self.settle()
         while (step := (yield from self._step(self.batches))).batches and not self.absence:
-            if not aligner.add_gradient(step.rows, math.nan if self.is_sampled else step.loss / step.batches):
+            is_blind = isinstance(self._withheld, BatchSample)
+            if not aligner.add_gradient(step.rows, math.nan if is_blind else step.loss / step.batches):
                 self._on_error("its gradient is missing, NaN or infinite")
             wanted_rows -= step.rows
             if wanted_rows <= 0 or not has_time():
