@@ -46,3 +46,7 @@ def site_data(site):
 
 def heldout(fleet):
     return faults(200_000, np.random.default_rng(0)) if WORKLOAD is None else WORKLOAD.heldout(fleet)
+
+
+if WORKLOAD is not None:
+    site_heldout = WORKLOAD.site_heldout
