@@ -236,7 +236,7 @@ def test_a_wild_reading_among_the_withheld_rows_counts_in_the_score_and_does_not
     assert improves(pooled) and report(pooled).final < 1 and report(pooled).worst[0].site == "b"
 
 
-@pytest.mark.parametrize(("slope", "trails"), [(9.9, False), (7, True)])
+@pytest.mark.parametrize(("slope", "trails"), [(9.99, False), (9.9, True), (7, True)])
 def test_only_a_clearly_worse_model_trails_its_parent(judge, slope, trails):
     sites, model = [climate(centre) for centre in range(4)], linear([[slope]])
     scores = report(pool(judge(sites, model, model, parent=linear([[10]]))))

@@ -15,7 +15,11 @@ from skerry.verify.verify import verify
 from skerry.verify.wording import seal_rows
 
 _STYLES = {"passed": "bold green", "failed": "bold red", "not checked": "yellow"}
-_RIVALS = {"constant": "a constant prediction", "parent": "the model that it started from"}
+_RIVALS = {
+    "constant": "a constant prediction",
+    "parent": "the model that it started from",
+    "constraints": "its constraints",
+}
 
 
 @click.command()

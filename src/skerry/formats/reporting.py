@@ -7,12 +7,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from skerry.formats.plan import TrainingPlan
-from skerry.formats.score import IN_POINTS, Metric
+from skerry.formats.score import Metric
 from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
-from skerry.formats.tally import CLEARLY, Floats
+from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks
+from skerry.formats.tally import Floats
 from skerry.formats.withheld import Scored, SiteError, Withheld
 
-PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of its score
 LEAST_CLASS_ROWS = 16  # with fewer, a recall is unsure by 25 points either way
 
 
@@ -26,6 +26,7 @@ def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) 
     beats = shown.final.tally.beats_constant(shown.rows, shown.effective_rows) if shown.final.tally else None
     trails = [_trails_parent(each.beside_parent, chosen) for each in (sums, heldout) if each]
     is_own = bool(chosen and (shown.own_weight or metric != chosen))  # the outputs may then mean something else
+    trails += [True] * bool(setbacks(card))
     if (is_own and not beats) or (beats and shown.stands_in):
         beats = None
     final, average = (shown.scores(each, chosen) for each in (shown.final, shown.average))
@@ -70,17 +71,8 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
         sites=tuple(sites),
         unjudged=Unjudged(few, silent, len(few), len(silent), unknown),
         sites_beside_parent=sum(each.parent is not None for each in sites),
-        sites_behind_parent=sum(is_behind_parent(metric, each.final, each.parent, each.parent_lead) for each in sites),
+        sites_behind_parent=sum(is_site_behind(metric, each, each.parent_lead) for each in sites),
     )
-
-
-def is_behind_parent(metric: Metric, final: float | None, parent: float | None, parent_lead: float | None) -> bool:
-    """By more than luck, and by enough to matter."""
-    if final is None or parent is None:
-        return parent is not None
-    is_in_points = metric.name in (*IN_POINTS, "f1", "recall")
-    allowed = PARENT_POINTS if is_in_points else PARENT_SHARE * abs(parent)
-    return metric.merit(parent) - metric.merit(final) > allowed and (parent_lead or 0) > CLEARLY
 
 
 def _trails_parent(sums: Withheld | None, chosen: Metric | None) -> bool | None:

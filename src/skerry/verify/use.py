@@ -2,39 +2,54 @@
 
 from collections.abc import Iterator
 
+from skerry.fleet.units import list_names
 from skerry.formats.manifest import Manifest
-from skerry.formats.score import Metric, Scores, headline, tally_in
-from skerry.formats.scorecard import WithheldScores
+from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
+from skerry.formats.scorecard import FEW, Scorecard, WithheldScores
+from skerry.formats.setbacks import setbacks
 from skerry.verify.verdict import USE, Check, judged, unchecked
-from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld, notes_on_keeping
+from skerry.verify.wording import budget_would_help, describe_parent, describe_withheld, doubts, notes_on_keeping
 
 RUINED_R2 = -100.0  # twice the squared error of a constant
 _LOOK_AT = "Look at the data, the loss and the budget"
 
 
 def use_checks(
-    manifest: Manifest, withheld: WithheldScores | None, heldout: Scores | None, chosen: Metric | None, *, trusted: bool
+    manifest: Manifest,
+    withheld: WithheldScores | None,
+    heldout: Scores | None,
+    chosen: Metric | None,
+    *,
+    trusted: bool,
+    card: Scorecard | None = None,
 ) -> list[Check]:
     """`heldout` are its scores on held-out rows. Withheld rows may clear it too, unless those are `trusted`.
 
-    A few held-out rows may fail to show a model's use, but not show it ruined.
+    A few held-out rows may fail to show a model's use, but not show it ruined. Nothing clears a model that the
+    withheld rows have failed, since the summary has said so.
     """
     trusted |= ((heldout or {}).get("r2") or 0) < RUINED_R2
     is_by_loss = bool(withheld and withheld.metric == "loss" and withheld.constant is None)
     on_heldout = _constant_on_heldout(heldout or {}, chosen, is_by_loss=is_by_loss)
-    found = [check for check in (on_heldout, _constant_on_withheld(withheld)) if check]
-    found = found if trusted else sorted(found, key=lambda check: check.status == "passed")[::-1]
-    checks = found[:1] or [unchecked(USE, "constant", _why_not(withheld))]
-    if withheld and withheld.trails_parent is not None:
-        line = describe_parent(withheld)
-        problem = f"it is clearly worse than {manifest.parent}, which it started from: {line}. Keep that model"
-        checks.append(judged(USE, "parent", [problem] * withheld.trails_parent, line))
-    elif manifest.parent:
-        checks.append(unchecked(USE, "parent", _why_not(withheld)))
+    on_withheld = _constant_on_withheld(withheld)
+    is_decisive = on_withheld and (on_withheld.status == "failed" or not trusted)
+    constant = on_withheld if is_decisive else on_heldout or on_withheld
+    checks = [constant or unchecked(USE, "constant", _why_not(withheld))]
+    if manifest.parent or (withheld and withheld.trails_parent is not None):
+        checks.append(_parent(manifest.parent, withheld, card))
+    if share := (heldout or {}).get(BREACH):
+        problem = (
+            f"the task's project(model) would move a tensor by {share:.1%} of its norm: the average of the sites' "
+            "models need not keep a constraint that is not convex. Apply project(model) after loading it"
+        )
+        checks.append(judged(USE, "constraints", [problem], ""))
     return checks
 
 
-def notes(manifest: Manifest) -> Iterator[str]:
+def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterator[str]:
+    """`withheld` are the scores of a run without a seal, whose manifest has none."""
+    if withheld and not manifest.withheld:
+        yield from (f"{label}: {text}." for label, text in doubts(withheld))
     if manifest.stage == "average":
         yield "This is the exact average of the sites' models, before aligning. The final model is usually better."
     if manifest.cut_short:
@@ -42,6 +57,21 @@ def notes(manifest: Manifest) -> Iterator[str]:
     yield from notes_on_keeping(manifest)
     if budget_would_help(manifest.is_falling, manifest.cut_short, manifest.withheld):
         yield "The loss was still falling when aligning ended, so a larger budget would help."
+
+
+def _parent(name: str | None, withheld: WithheldScores | None, card: Scorecard | None) -> Check:
+    if not withheld or withheld.trails_parent is None:
+        return unchecked(USE, "parent", _why_not(withheld))
+    line = describe_parent(withheld)
+    if withheld.trails_parent:
+        why = "; ".join(setbacks(card) if card else ()) or line
+        problem = f"it is clearly worse than {name}, which it started from: {why}. Keep that model"
+        return judged(USE, "parent", [problem], line)
+    if card:
+        unseen = [*card.unjudged.classes, *(each.name for each in card.classes if each.parent is None)]
+        line += f"; compared at {card.sites_beside_parent:,} sites"
+        line += f". Nothing is known of class {list_names(list(dict.fromkeys(unseen)), FEW)}" * bool(unseen)
+    return judged(USE, "parent", [], line)
 
 
 def _constant_on_withheld(withheld: WithheldScores | None) -> Check | None:

@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from skerry.daemon.folder import StateFolder
-from skerry.daemon.snapshot import Snapshot, withheld_scores
+from skerry.daemon.snapshot import Snapshot, scorecard_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SITES_DIR, file_digest
 from skerry.fleet.state_owner import STATE_DIR
@@ -56,11 +56,11 @@ def _verdict(
 ) -> Verdict:
     if model is None:
         return verdict_of(kind, checks, None, gaps)
-    withheld = withheld_scores(plan, model.manifest, snapshots) if plan else model.manifest.withheld
-    use = use_checks(
-        model.manifest, withheld, heldout, plan.training.metric if plan else None, trusted=kind == "rehearsal"
-    )
-    return verdict_of(kind, checks + use, model.manifest, gaps, notes(model.manifest))
+    manifest, reports, chosen = model.manifest, list(snapshots), plan.training.metric if plan else None
+    withheld = withheld_scores(plan, manifest, reports) if plan else manifest.withheld
+    card = scorecard_of(plan, manifest, reports) if plan else manifest.scorecard
+    use = use_checks(manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card)
+    return verdict_of(kind, checks + use, manifest, gaps, notes(manifest, withheld))
 
 
 def _verify_rehearsal(run: RunRecord) -> Verdict:

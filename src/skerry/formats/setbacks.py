@@ -1,0 +1,59 @@
+"""Where a model is clearly worse than its parent, though a pooled score may hide it: journal/beside-the-parent.md."""
+
+import math
+from statistics import NormalDist
+
+from skerry.formats.score import IN_POINTS, Metric
+from skerry.formats.scorecard import FEW, Line, Scorecard
+from skerry.formats.tally import CLEARLY
+
+PARENT_POINTS, PARENT_SHARE = 2.0, 0.1  # by which a model may trail its parent: in points, or else of its score
+CLASS_POINTS = 5.0  # likewise, in the recall of one class
+SITE_POINTS = 0.5  # and in the R² of one site
+CHANCE = 0.01  # that a model within those bounds is failed for any of its classes, and likewise for its sites
+
+
+def setbacks(card: Scorecard) -> list[str]:
+    """In words. A scorecard that has left lines out can only have fewer."""
+    doubt = NormalDist().inv_cdf(1 - CHANCE / max(1, len(card.classes) + card.left_out))
+    classes = [each for each in card.classes if _lead_beyond_bound(each) > doubt]
+    found = [
+        f"the recall of class {each.name} is {each.final:.1f}% against {each.parent:.1f}%, on {each.rows:,} rows"
+        for each in classes[:FEW]
+    ]
+    found += [f"so is that of {len(classes) - FEW:,} more classes"] * (len(classes) > FEW)
+    if behind := _sites_behind(card):
+        found.append(f"its {card.site_metric.words} is worse at {behind:,} of {card.sites_beside_parent:,} sites")
+    return found
+
+
+def is_behind_parent(metric: Metric, final: float | None, parent: float | None, parent_lead: float | None) -> bool:
+    """By more than luck, and by enough to matter."""
+    if final is None or parent is None:
+        return parent is not None
+    is_in_points = metric.name in (*IN_POINTS, "f1", "recall")
+    allowed = PARENT_POINTS if is_in_points else PARENT_SHARE * abs(parent)
+    return metric.merit(parent) - metric.merit(final) > allowed and (parent_lead or 0) > CLEARLY
+
+
+def is_site_behind(metric: Metric, site: Line, parent_lead: float | None) -> bool:
+    """Two models that both explain nearly all of a site's variance may differ by much of what is left."""
+    added = (site.final or math.inf) ** 2 - (site.parent or 0) ** 2
+    matters = site.constant is None or 100 * added > SITE_POINTS * site.constant**2
+    return matters and is_behind_parent(metric, site.final, site.parent, parent_lead)
+
+
+def _lead_beyond_bound(line: Line) -> float:
+    """In standard errors."""
+    if line.final is None or line.parent is None or (fall := line.parent - line.final) <= CLASS_POINTS:
+        return 0.0
+    return (line.parent_lead or 0) * (1 - CLASS_POINTS / fall)
+
+
+def _sites_behind(card: Scorecard) -> int:
+    """If they are most. Where each has too few rows to be sure, more must be behind than luck would give."""
+    count, clearly = card.sites_beside_parent, card.sites_behind_parent
+    seemingly = sum(is_site_behind(card.site_metric, each, math.inf) for each in card.sites)
+    if sum(math.comb(count, more) for more in range(seemingly, count + 1)) / 2**count < CHANCE:
+        return max(seemingly, clearly)
+    return clearly if clearly > max(1, count / 2) else 0

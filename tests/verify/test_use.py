@@ -1,0 +1,111 @@
+"""What `verify` says of a model beside its parent and beside a constant, from what sites find on their own rows."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from skerry.data.batches import Rows
+from skerry.formats.plan import TrainingPlan
+from skerry.formats.reporting import scorecard
+from skerry.formats.score import BREACH, TALLY, Metric
+from skerry.formats.scorecard import Line, Scorecard, Unjudged
+from skerry.formats.setbacks import is_behind_parent, setbacks
+from skerry.formats.tally import Tally
+from skerry.formats.withheld import pool
+from skerry.verify.use import use_checks
+from tests.merge.verdicts import NAMES, report
+from tests.trainer.test_judging import judge, linear  # noqa: F401
+
+ACCURACY = Metric.named("accuracy")
+
+
+def checks_of(found, heldout=None, **changes):
+    sums = pool(found)
+    card, withheld = scorecard(sums, TrainingPlan(1, 32, 1.0), NAMES), replace(report(sums), **changes)
+    checks = use_checks(SimpleNamespace(parent="last"), withheld, heldout, None, trusted=True, card=card)
+    return {check.name: check for check in checks}
+
+
+def faults(seed, shares):
+    random = torch.Generator().manual_seed(seed)
+    labels = torch.multinomial(torch.tensor(shares), 20_000, replacement=True, generator=random)
+    return Rows(torch.eye(3)[labels] + 0.1 * torch.randn(20_000, 3, generator=random), labels)
+
+
+def turbine(seed, slope):
+    random = torch.Generator().manual_seed(seed)
+    features = torch.randn(4000, 1, generator=random)
+    return Rows(features, slope * features + 0.5 * torch.randn(4000, 1, generator=random))
+
+
+KNOWS_ALL, MISSES_ONE = linear(torch.eye(3).tolist()), linear(torch.eye(3).tolist(), [0, 0, -5.0])
+
+
+def test_a_lost_rare_fault_fails_though_the_accuracy_hardly_moves(judge):  # noqa: F811
+    sites = [faults(seed, [0.98, 0.01, 0.01]) for seed in range(4)]
+    check = checks_of(judge(sites, MISSES_ONE, MISSES_ONE, parent=KNOWS_ALL, metric=ACCURACY))["parent"]
+    assert check.status == "failed" and "class 2 is 0.0% against 100.0%" in check.detail
+    assert checks_of(judge(sites, KNOWS_ALL, KNOWS_ALL, parent=MISSES_ONE))["parent"].status == "passed"
+
+
+def test_nothing_is_claimed_for_a_class_that_nobody_has_rows_of(judge):  # noqa: F811
+    sites = [faults(seed, [0.98, 0.02, 0]) for seed in range(4)]
+    check = checks_of(judge(sites, MISSES_ONE, MISSES_ONE, parent=KNOWS_ALL))["parent"]
+    assert check.status == "passed" and "Nothing is known of class 2" in check.detail
+
+
+def test_one_sites_gain_does_not_hide_a_loss_at_all_others(judge):  # noqa: F811
+    sites, pulled = [turbine(seed, slope) for seed, slope in enumerate([2, 2, 2, -2])], linear([[1.0]])
+    found = judge(sites, pulled, pulled, parent=linear([[2.0]]))
+    assert report(pool(found)).final > report(pool(found)).parent
+    assert (check := checks_of(found)["parent"]).status == "failed" and "at 3 of 4 sites" in check.detail
+
+
+def test_held_out_rows_do_not_clear_what_the_summary_calls_no_better_than_a_constant(judge):  # noqa: F811
+    found = judge([faults(0, [0.4, 0.3, 0.3])], KNOWS_ALL, KNOWS_ALL)
+    tally = Tally("classes", [[300.0] * 3] * 2)
+    heldout = {"rows": 900, **tally.scores(), TALLY: to_builtins(tally)}
+    assert checks_of(found, heldout)["constant"].status == "passed"
+    assert checks_of(found, heldout, beats_constant=False)["constant"].status == "failed"
+    assert checks_of(found, heldout | {BREACH: 0.2})["constraints"].status == "failed"
+
+
+def drawn_lines(random, count, rows, fall):
+    """Of a parent that gets 80% right, and a model that differs from it on a fifth of the rows."""
+    for name in range(count):
+        lost, won, both, _ = random.multinomial(
+            rows, [0.1 + fall / 200, 0.1 - fall / 200, 0.7 - fall / 200, 0.1 + fall / 200]
+        )
+        final, parent = 100 * (both + won) / rows, 100 * (both + lost) / rows
+        yield Line(str(name), rows, final, final, parent, (lost - won) / max(1, lost + won) ** 0.5)
+
+
+def failed_share(classes, sites, rows, class_fall, site_fall):
+    random, failed = np.random.default_rng(0), 0
+    for _ in range(200):
+        lines = tuple(drawn_lines(random, sites, rows, site_fall))
+        card = Scorecard(
+            site_metric=ACCURACY,
+            classes=tuple(drawn_lines(random, classes, rows, class_fall)),
+            sites=lines,
+            unjudged=Unjudged(),
+            sites_beside_parent=sites,
+            sites_behind_parent=sum(is_behind_parent(ACCURACY, x.final, x.parent, x.parent_lead) for x in lines),
+        )
+        failed += bool(setbacks(card))
+    return failed / 200
+
+
+@pytest.mark.parametrize("rows", [20, 200, 5000])
+@pytest.mark.parametrize(("classes", "sites"), [(2, 2), (4, 4), (100, 96)])
+def test_a_model_that_is_no_worse_is_hardly_ever_failed_by_chance(classes, sites, rows):
+    assert failed_share(classes, sites, rows, 0, 0) <= 0.01
+    assert failed_share(classes, sites, rows, 5, 0) <= 0.02
+
+
+def test_many_small_sites_show_together_what_none_can_show_alone():
+    assert failed_share(0, 96, 40, 0, 8) > 0.95
