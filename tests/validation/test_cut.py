@@ -236,6 +236,14 @@ def test_a_log_in_tensors_cannot_judge_if_its_states_outlast_the_gaps(rows, kind
     assert {cut_of(data, site=site, checks_copies=True).doubt for site in range(4)} == {doubt}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can be the same file as patterns that recur")
+@pytest.mark.parametrize("kind", ["six turbines", "fast sensors"])
+def test_no_state_of_a_shuffled_log_in_tensors_both_trains_and_judges(kind):
+    log = log_of(**LOGS[kind])
+    data = as_tensors(lines_of(log, np.random.default_rng(0).permutation(len(log["x"]))))
+    assert_apart(data, cut_of(data))
+
+
 def test_no_gain_is_claimed_on_a_shuffled_log_in_tensors():
     log = log_of()
     data = as_tensors(lines_of(log, np.random.default_rng(0).permutation(len(log["x"]))))

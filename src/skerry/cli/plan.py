@@ -31,8 +31,10 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
     if budget is not None:
         fleet = with_budget(fleet, budget)
     from skerry.tasks.model import describe_run  # importing torch takes seconds, so check the file first
+    from skerry.validation.checks import check_fleets_cuts
 
     plan = make_plan(fleet, *describe_run(fleet))
+    check_fleets_cuts(fleet)
     expected = forecast(plan)
     if as_json:
         print_json(_summary(plan, expected, fleet.link.price))

@@ -1,0 +1,44 @@
+# Withholding by structure
+
+**Decision:** a site withholds blocks with gaps, or whole groups, and stores the cut. A guess at copies may warn or refuse, and never changes it. This supersedes the
+[search for twins](bug-twins-found-in-sound-rows.md) and the [memory of rows by their contents](bug-moved-rows-are-judged-as-unseen.md).
+
+## The problem
+
+Both stopped at 2 million rows, and the user's sites have 17 million. Below that, the search took recurring alarm patterns out of training (93 for 100), and missed
+logs with fast sensors or short windows. A site of a fleet of 600 judged by 32 rows, under `least_rows`, and a fault at 0.1% had six rows in the whole fleet.
+
+## Where the blocks lie
+
+| Option | Why not |
+| --- | --- |
+| The last rows | Only one edge leaks, but they are the newest rows, the end of an engine's life, or one end of sorted targets. Not built |
+| Blocks in each class's own order, at the same shares of its length | Built first. I expected them to coincide where classes are mixed. They drift apart like a random walk: 157 of the times that judged also trained, at another turbine |
+| **Blocks for the site, and own blocks only for a class that those miss or take much of** | |
+
+The rows that steer lie on both sides of those that judge, which doubles the distance to training for nothing. Blocks number √rows / 128, from 2 to 16. With twice as many, states of 600 lines leaked in a log of 300,000.
+
+The share of judging rows, and in brackets of steering rows, whose state also trains. The logs are tensors, so nothing tells their turbines (`tests/validation/logs.py`, four sites):
+
+| A state lasts | 3,000 rows | 12,000 | 100,000 |
+| --- | --- | --- | --- |
+| 8 lines | 0 (1) | 0 (0) | 0 (0) |
+| 48, with 6 turbines | 0 (21) | 0 (0) | 0 (0) |
+| 320, with 40 | 100 (100) | 4 (50) | 0 (0) |
+| 600 | 100 (100) | 77 (77) | 0 (1) |
+| 1,600, with 200 | 100 (98) | 100 (100) | 0 (34) |
+
+Through `read_rows`, the logs of 40 and 200 turbines are cut by groups, and nothing leaks. No fixed gap serves the others, and the old search did. With 200 turbines the seal shipped 56.0 for an average of 60.7
+(`experiments/withholding/logs.py`, at 29c44de). So 89a153e added a guess that refuses: a judging row has a close copy beside its block, and none elsewhere. Of 104 cuts of real SCADA and C-MAPSS rows
+it refused two, both of 230 windows. It flags none of the built-in workloads.
+
+Exact copies are refused only if one class has them and another hardly, or if all rows have equally many. Refusing all copies would refuse every table of alarm codes.
+
+## The stored cut
+
+Treating any change of the rows as unknown would have stopped `verify` from comparing each new month with its parent. So the record marks every √rows / 2-th row. That many rows in a row then hold a mark if they are old, which
+tells new rows from shifted ones and from shuffled ones in about 10 √rows reads. A second key, of how the next few rows rise and fall, outlasts new units.
+
+The old draw could be made again without a record after rows were appended. This one cannot, since blocks grow with the site. Blocks at geometric places would, but their share swings twofold with the site's size, so `least_rows` would not hold. Not built.
+
+Of a site with over 2 million rows, 0.7.0 stored only a seed. Drawing its cut again would have kept the old draw and its guess at a log's memory. Such a site now says that its judging rows may have trained.
