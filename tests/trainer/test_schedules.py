@@ -1,5 +1,7 @@
 """Schedulers that a loop steps with every batch, where an update has three batches."""
 
+import math
+
 import pytest
 import torch
 from torch.optim import lr_scheduler as lr
@@ -12,6 +14,8 @@ KINDS = {
     "polynomial": lambda o: [lr.PolynomialLR(o, 50)],
     "linear decay": lambda o: [lr.LinearLR(o, 1.0, 0.0, 50)],
     "function": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, max(0, (50 - step) / 45)))],
+    "floor": lambda o: [lr.LambdaLR(o, lambda step: min(step / 5, 0.1 + 0.9 * max(0, 50 - step) / 45))],
+    "cosine to a floor": lambda o: [lr.LambdaLR(o, lambda step: 0.55 + 0.45 * math.cos(math.pi * step / 50))],
     "one cycle": lambda o: [lr.OneCycleLR(o, 1.0, 50)],
     "chained": lambda o: [lr.ChainedScheduler([lr.LinearLR(o, 0.01, total_iters=5), lr.CosineAnnealingLR(o, 50)])],
     "sequential": lambda o: [lr.SequentialLR(o, [lr.LinearLR(o, 0.01, total_iters=5), lr.PolynomialLR(o, 45)], [5])],
@@ -52,6 +56,24 @@ def test_a_schedule_with_an_end_is_stretched_over_the_run(kind):
 def test_other_schedules_move_once_an_update_also_side_by_side():
     def build(optimizer):
         return [lr.LinearLR(optimizer, 0.01, total_iters=20), lr.ExponentialLR(optimizer, 0.99)]
+
+    assert rates_of(build) == pytest.approx(plain_rates(build, UPDATES))
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [
+        lambda step: min(1, step / 20),
+        lambda step: 0.1 ** min(2, step // 30),
+        lambda step: 0.1 + 0.9 * 0.9**step,
+        lambda step: 1 - step % 20 / 40,
+        lambda step: 0.1 + abs(step % 20 - 10) / 20,
+    ],
+    ids=["warm-up", "stairs", "dwindling", "restarts", "cycles"],
+)
+def test_a_function_without_an_end_moves_once_an_update(factor):
+    def build(optimizer):
+        return [lr.LambdaLR(optimizer, factor)]
 
     assert rates_of(build) == pytest.approx(plain_rates(build, UPDATES))
 

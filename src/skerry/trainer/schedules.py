@@ -17,6 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from skerry.data.nested import leaves
 
 LENGTHS = "total_steps", "T_max", "total_iters"
+LEAST_FALLS = 4  # steps in a row
 LONGEST_FUNCTION = 1 << 18  # steps, within which a LambdaLR's end is looked for
 
 
@@ -101,7 +102,7 @@ def _length(scheduler: Any) -> int | None:
         case lr_scheduler.ChainedScheduler():
             return max(filter(None, map(_length, children(scheduler))), default=None)
         case lr_scheduler.LambdaLR():
-            return _first_zero(scheduler.lr_lambdas[0])
+            return _end_of(scheduler.lr_lambdas[0])
         case lr_scheduler.LinearLR() if scheduler.end_factor >= scheduler.start_factor:
             return None
         case lr_scheduler.ConstantLR():
@@ -109,12 +110,21 @@ def _length(scheduler: Any) -> int | None:
     return next((getattr(scheduler, name) for name in LENGTHS if hasattr(scheduler, name)), None)
 
 
-def _first_zero(factor: Callable[[int], float]) -> int | None:
-    """Not of a factor that only dwindles until it underflows."""
-    last = 0.0
+def _end_of(factor: Callable[[int], float]) -> int | None:
+    """Where it reaches zero, or settles on a floor after a gradual fall.
+
+    Not one that only dwindles until it underflows, nor one that drops in stairs or starts again.
+    """
+    last, falls = 0.0, list[float]()
     with suppress(ArithmeticError, LookupError, TypeError, ValueError):  # the loop may never get that far
         for step in range(LONGEST_FUNCTION):
             if (now := factor(step)) <= 0 < last:
                 return step if last > 1e-15 else None
+            if now >= last and len(falls) > LEAST_FALLS:
+                return step - 1 if falls[-1] > 1e-14 and now - last < max(falls) / 2 else None
+            if now >= last:
+                falls.clear()
+            else:
+                falls.append(last - now)
             last = now
     return None
