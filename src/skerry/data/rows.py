@@ -23,6 +23,7 @@ from skerry.data.copying import COPY_VERSION, RULES_VERSION, first_features, mak
 from skerry.data.delimited import MOST_HEAD_LINES
 from skerry.data.file_rows import FileRows
 from skerry.data.files import find_files, label_files
+from skerry.data.old_copies import clear_old_copies, note_source
 from skerry.data.options import Notes, Options, column_key
 from skerry.data.snapshot import FileChanged, Snapshot, wait_for_writer
 from skerry.errors import BadInput
@@ -159,9 +160,13 @@ def _check(options: Options) -> None:
 def _copy_of(source: str | Path, key: str, options: Options, cache: str | Path | None) -> FileRows:
     root = Path(cache or Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "skerry")).expanduser().absolute()
     try:
-        (root / key).mkdir(0o700, parents=True, exist_ok=True)
-        with (root / key).with_suffix(".lock").open("w") as lock:
+        root.mkdir(parents=True, exist_ok=True)
+        with (root / key).with_suffix(".lock").open("ab") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
+            note_source(lock, source)
+            if not (root / key).exists():
+                clear_old_copies(root)
+            (root / key).mkdir(0o700, exist_ok=True)
             sizes: dict[Path, int] = {}  # the largest that each file has had
             for reads_left in reversed(range(READS_OF_CHANGING_FILES)):
                 try:
