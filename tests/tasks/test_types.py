@@ -64,6 +64,7 @@ def test_a_pickled_model_takes_nothing_of_its_task_along(tmp_path):
 
 
 FROZEN = """
+from torch.testing._internal.two_tensor import TwoTensor
 def build_model():
     (model := nn.Sequential(nn.Linear(4, 2))).codes = nn.Parameter({}, requires_grad=False)
     return model
@@ -83,12 +84,20 @@ def test_a_frozen_parameter_may_come_first_and_hold_integers(tmp_path, dtype):
     [
         "torch.ones(3).to(torch.float8_e4m3fn)",
         "torch.ones(3, dtype=torch.complex64)",
+        "TwoTensor(torch.ones(3), torch.ones(3))",  # it wraps others, as torchao's weights do
         "torch.quantize_per_tensor(torch.ones(3), 0.1, 0, torch.qint8)",
     ],
 )
 def test_a_parameter_that_cannot_be_averaged_is_refused_by_name(tmp_path, values):
     with pytest.raises(BadInput, match="codes cannot be averaged"):
         initial_model(task_with(tmp_path, FROZEN.format(values)), 0)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_dynamically_quantised_layer_is_refused_by_name(tmp_path):
+    more = "def build_model(): return nn.Sequential(torch.ao.nn.quantized.dynamic.Linear(4, 4), nn.Linear(4, 2))"
+    with pytest.raises(BadInput, match=r"0\._packed_params.* cannot be averaged"):
+        initial_model(task_with(tmp_path, more), 0)
 
 
 def test_a_model_that_turns_on_autocast_by_itself_is_still_the_planned_one(tmp_path):

@@ -135,8 +135,12 @@ def layout_of(model: nn.Module) -> Layout:
     for name, tensor in model.state_dict(keep_vars=True).items():
         if nn.parameter.is_lazy(tensor):
             raise BadInput(f"The model's {name} has no shape yet. Pass one batch through it inside build_model().")
-        if not isinstance(tensor, Tensor) or tensor.dtype not in FLOATS + INTEGERS or tensor.layout != torch.strided:
-            raise BadInput(f"The model's {name} cannot be averaged. Keep only dense, real tensors in its state dict.")
+        is_plain = isinstance(tensor, Tensor) and type(tensor).__torch_dispatch__ is Tensor.__torch_dispatch__
+        if not is_plain or tensor.dtype not in FLOATS + INTEGERS or tensor.layout != torch.strided:
+            raise BadInput(
+                f"The model's {name} cannot be averaged. Keep only dense, real tensors in its state dict. "
+                "Hold quantised weights as plain integers, or quantise the final model."
+            )
         memory = (tensor.data_ptr(), tensor.shape, tensor.stride(), tensor.dtype) if tensor.numel() else name
         tied.setdefault(memory, (tensor, []))[1].append(name)
     check_no_overlaps(model.state_dict(keep_vars=True))
