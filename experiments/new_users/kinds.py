@@ -124,7 +124,10 @@ class clamped_scalar(Kind):
     def loop(self, model, optimizer, batches):
         for x, y in batches:
             step(optimizer, F.mse_loss(model(x), y))
-            model.gain.data.clamp_(max=1.7)
+            self.project(model)
+
+    def project(self, model):
+        model.gain.data.clamp_(max=1.7)
 
     def score(self, model, x, y):
         return r2(model(x), y) if model.gain <= 1.7 else -1.0

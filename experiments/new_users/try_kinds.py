@@ -27,7 +27,7 @@ def at_a_site():
     kind, model = kinds.chosen, kinds.chosen.model()
     data = TensorDataset(*kinds.rows_of(kind, int(os.environ["SKERRY_INDEX"])))
     optimizer = torch.optim.Adam(model.parameters(), 3e-3)
-    with skerry.join(sys.argv[-1], model, optimizer, rows=len(data)) as run:
+    with skerry.join(sys.argv[-1], model, optimizer, rows=len(data), project=getattr(kind, "project", None)) as run:
         kind.loop(model, optimizer, run.batches(DataLoader(data, 32, shuffle=True)))
         run.final_model()
 

@@ -179,27 +179,13 @@ def test_optimizers_of_ones_own_give_gradients_and_leave_the_weights(kind, body)
     torch.testing.assert_close(model.state_dict(), new_model().state_dict())
 
 
-@pytest.mark.parametrize("loss", [None, loss_of])
-def test_gradients_are_taken_at_constrained_weights(loss):
-    model, twin = new_model(), new_model()
-    optimizer, aligner = torch.optim.SGD(model.parameters()), Recorder(model, wanted_rows=32)
-    gradients, loop = gradients_of(model, trained(model, optimizer, clamping), loss=loss)
-    assert model[2].weight.min() < 0
-    drive(loop, gradients.add_to(aligner, lambda: True), clamping, optimizer)
-
-    twin[2].weight.data.clamp_(min=0)
-    torch.testing.assert_close(mean_gradient(aligner), true_gradient(twin))
-    torch.testing.assert_close(model.state_dict(), twin.state_dict())
-
-
-def test_a_model_that_breaks_the_constraints_scores_an_infinite_loss():
+def test_a_loop_that_writes_to_the_weights_leaves_the_shared_ones_as_they_are():
     model = new_model()
-    optimizer, weights = torch.optim.SGD(model.parameters()), model[2].weight.data
-    gradients, loop = gradients_of(model, trained(model, optimizer, clamping), BATCHES)
-    for least, is_refused in [(0.0, False), (-0.2, True), (-0.001, False)]:
-        weights.copy_(torch.tensor([least, 1, 1, 1]))
-        assert math.isinf(drive(loop, gradients.score(), clamping, optimizer)[0]) == is_refused
-        assert weights.min() == least
+    aligner, (gradients, loop) = Recorder(model, wanted_rows=32), gradients_of(model)
+    assert model[2].weight.min() < 0
+    drive(loop, gradients.add_to(aligner, lambda: True), clamping, torch.optim.SGD(model.parameters()))
+    torch.testing.assert_close(mean_gradient(aligner), true_gradient(new_model()))
+    torch.testing.assert_close(model.state_dict(), new_model().state_dict(), rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("is_running", [False, True])
@@ -208,26 +194,15 @@ def test_with_a_loss_the_loop_gets_no_batch_for_gradients(is_running):
     watch, aligner = trained(model, torch.optim.SGD(model.parameters()), plain), Recorder(model, wanted_rows=32)
     gradients, _ = gradients_of(model, watch, BATCHES, loss=loss_of, is_running=is_running)
     assert not [*gradients.add_to(aligner, lambda: True)]
-    assert is_running or not [*gradients.settle(), *gradients.score()]
+    assert not [*gradients.score()]
     torch.testing.assert_close(mean_gradient(aligner), true_gradient(new_model()))
     assert aligner.withheld.keys() == {0, 8}
 
 
-@pytest.mark.parametrize("task", ["settle", "score"])
-def test_with_a_loss_a_running_loop_gets_only_a_few_batches_and_they_change_nothing(task):
-    model, steps = new_model(), []
-    optimizer = torch.optim.SGD(model.parameters())
-    gradients, loop = gradients_of(model, trained(model, optimizer, plain), BATCHES, loss=loss_of)
-    drive(loop, getattr(gradients, task)(), lambda *arguments: steps.append(plain(*arguments)), optimizer)
-    assert 0 < len(steps) <= 8
-    torch.testing.assert_close(model.state_dict(), new_model().state_dict(), rtol=0, atol=0)
-
-
-@pytest.mark.parametrize(("body", "loss"), [(plain, None), (clamping, loss_of)])
-def test_a_loop_that_has_left_takes_no_part_if_it_is_needed(body, loss):
+def test_a_loop_that_has_left_takes_no_part_if_it_is_needed():
     model, aligner = new_model(), Recorder(None, wanted_rows=32)
-    watch = trained(model, torch.optim.SGD(model.parameters()), body)
-    gradients, _ = gradients_of(model, watch, BATCHES, loss=loss, is_running=False)
+    watch = trained(model, torch.optim.SGD(model.parameters()), plain)
+    gradients, _ = gradients_of(model, watch, BATCHES, is_running=False)
     assert not [*gradients.add_to(aligner, lambda: True), *aligner.added] and "left early" in gradients.absence
 
 

@@ -1,7 +1,6 @@
 """What a loop or a model does besides descending its loss holds in the passes, also after a restart."""
 
-import copy
-import itertools
+from functools import partial
 from unittest.mock import MagicMock
 
 import pytest
@@ -12,10 +11,11 @@ from skerry.learning.align.modes import set_modes
 from skerry.tasks.conversion import convert
 from skerry.tasks.model import layout_of
 from skerry.tasks.tracing.layout import traced
+from skerry.trainer.optimizers import OptimizerWatch
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
-from tests.trainer.loops import loss_of, plain
-from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model, trained
+from tests.trainer.loops import Lookahead, plain
+from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model
 
 
 def clamps(least, every):
@@ -46,70 +46,55 @@ class Averaging(Projected):
         return values.lerp(self.state[weight].setdefault("anchor", values.clone()), 0.01)
 
 
+def found_in(body, batches, kind=torch.optim.SGD, model=None):
+    model = model or new_model()
+    optimizer, watch = kind(model.parameters()), OptimizerWatch(model)
+    with watch.watching():
+        for number in range(batches):
+            watch.begin_batch(number, True)
+            body(model, optimizer, BATCHES[number % 4], number)
+            watch.end_batch()
+    return watch.constraints.bounds.found
+
+
 @pytest.mark.parametrize(
-    ("kind", "body", "loss", "least"),
+    ("kind", "body", "name"),
     [
-        (torch.optim.SGD, clamps(-5, every=1), loss_of, -5),
-        (torch.optim.SGD, clamps(-5, every=2), None, -5),
-        (torch.optim.SGD, clamps(0, every=3), None, 0),
-        (Projected, plain, None, -5),
-        (Projected, plain, loss_of, -5),
-        (Averaging, plain, None, -9),
+        (torch.optim.SGD, clamps(-5, every=1), "2.weight"),
+        (torch.optim.SGD, clamps(-5, every=2), "2.weight"),
+        (torch.optim.SGD, clamps(0, every=3), "2.weight"),
+        (Projected, plain, "0.weight"),
+        (Averaging, plain, None),
+        (partial(Lookahead, rate=0.01), plain, None),
     ],
-    ids=["never reached", "every second step", "every third step", "in step", "in step with a loss", "no constraint"],
+    ids=["never reached", "every second step", "every third step", "in step", "no constraint", "lookahead"],
 )
-def test_what_is_handed_on_keeps_to_the_constraints(kind, body, loss, least):
-    model = new_model()
-    optimizer = kind(model.parameters())
-    gradients, loop = gradients_of(model, trained(model, optimizer, body), loss=loss)
-    before = copy.deepcopy(optimizer.state_dict())
-    model[2].weight.data[0, 0] = -9
-    drive(loop, gradients.settle(), body, optimizer)
-    assert model[2].weight.min() == least
-    assert repr(optimizer.state_dict()) == repr(before)
+def test_a_constraint_is_found_in_the_first_batches(kind, body, name):
+    assert found_in(body, 8, kind) == name
 
 
-@pytest.mark.xfail(strict=True, reason="a loop is tried for two periods of at most 16 batches")
-def test_a_clamp_that_runs_rarely_holds_too():
-    model, body = new_model(), clamps(0, every=100)
-    optimizer = torch.optim.SGD(model.parameters())
-    gradients, loop = gradients_of(model, trained(model, optimizer, body))
-    drive(loop, gradients.settle(), body, optimizer)
-    assert model[2].weight.min() >= 0
+def test_a_clamp_that_runs_rarely_is_found_too():
+    assert found_in(clamps(0.5, every=100), 501) == "2.weight"
 
 
-def test_a_single_write_to_the_weights_is_not_waited_for_again():
-    model = new_model()
-    optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    gradients, loop = gradients_of(model)
-    with loop.watch.watching():
-        for number in range(100):
-            loop.watch.begin_batch(number, True)
-            plain(model, optimizer, BATCHES[0], number)
-            if number == 85:
-                model.load_state_dict({name: 0.9 * each for name, each in model.state_dict().items()})
-            loop.watch.end_batch()
-    drive(loop, gradients.settle(), plain, optimizer)
-    assert loop.watch.constraints.batches <= 100 + 2 * loop.watch.constraints.period < 120
-
-
-def test_a_loop_that_goes_back_to_its_best_weights_does_not_undo_the_correction():
-    def body(model, optimizer, batch, _):
-        plain(model, optimizer, batch, number := next(numbers))
-        if number % 150 == 0:
+def test_a_loop_that_keeps_going_back_to_its_best_weights_has_no_constraint():
+    def body(model, optimizer, batch, number):
+        plain(model, optimizer, batch, number)
+        if number % 30 == 29:
             model.load_state_dict(best)
 
-    model, numbers = new_model(), itertools.count(1)
-    optimizer, best = torch.optim.SGD(model.parameters(), 0.01), copy.deepcopy(model.state_dict())
-    gradients, loop = gradients_of(model)
-    with loop.watch.watching():
-        for number in range(320):
-            loop.watch.begin_batch(number, True)
-            body(model, optimizer, BATCHES[0], number)
-            loop.watch.end_batch()
-    model[2].weight.data.fill_(3)
-    drive(loop, gradients.settle(), body, optimizer)
-    assert model[2].weight.eq(3).all()
+    best = new_model().state_dict()
+    assert found_in(body, 320) is None
+
+
+def test_a_layer_that_bounds_itself_needs_no_project():
+    class Bounding(torch.nn.Linear):
+        def forward(self, features):
+            self.weight.data.clamp_(min=2)
+            return super().forward(features)
+
+    model = Bounding(2, 1)
+    assert found_in(plain, 40, model=convert(model, traced(layout_of(model), model))) is None
 
 
 def test_a_validation_leaves_batchnorm_in_eval_mode():

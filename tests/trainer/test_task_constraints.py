@@ -1,12 +1,110 @@
-"""A clamp in a task's optimizer or loss holds in the model that the fleet ships."""
+"""A task's `project` holds in the model that the fleet ships, and a constraint without one is refused."""
 
 import copy
 
+import numpy as np
 import pytest
 import torch
 
-from skerry.trainer.projections import project
+from skerry.errors import BadInput
+from skerry.formats.score import BREACH
+from skerry.tasks.conversion import scalers_of
+from skerry.tasks.model import initial_model, layout_of, state_of
+from skerry.tasks.projection import bounded_in_raw_units, constrain
+from skerry.tasks.scoring import score
+from skerry.tensors import correction
+from skerry.tensors.files import read_state
+from skerry.tensors.scales import fold
+from skerry.trainer.optimizers import OptimizerWatch
+from tests.tasks.test_valid_pytorch import SITE, task_with, trained
+from tests.trainer import sites as real
 from tests.trainer.loops import Lookahead, Wrapper
+from tests.trainer.sites import running_fleet, wait_until
+
+CLAMPS = """
+def project(model):
+    model[3].weight.clamp_(min=0)
+    model[0].bias.clamp_(max=0)
+"""
+RAW = """
+def build_model(): return nn.Sequential(nn.Linear(4, 200), nn.ReLU(), nn.Linear(200, 200), nn.ReLU(), nn.Linear(200, 2))
+def project(model): {}
+"""
+
+
+@pytest.fixture
+def sites(tmp_path, monkeypatch):
+    (path := tmp_path / "clamped.py").write_text(real.TASK.read_text() + CLAMPS)
+    monkeypatch.setattr(real, "TASK", path)
+    yield (sites := running_fleet(tmp_path, 4, training_s=8, steps=20))
+    for site in sites:
+        site.clean_up()
+
+
+def test_a_correction_keeps_to_a_tasks_clamps(sites):
+    for site in sites:
+        site.fork()
+    wait_until(sites[0].bundle.final_path.exists, "the final model")
+    final = read_state(sites[0].bundle.final_path)
+    assert sites[0].manifest.corrections
+    assert final["3.weight"].min() > -1e-3 and final["0.bias"].max() < 0.01
+
+
+def standardised(folder, line):
+    model = initial_model(task_with(folder, RAW.format(line)), 0)
+    scalers_of(model)[0].values.copy_(torch.tensor([[50.0, 690, 8, 0], [0.04, 3, 2, 300]]))
+    return model
+
+
+def test_project_gets_raw_units_and_a_correction_is_not_rounded_past_them(tmp_path):
+    model = standardised(tmp_path, "model[0].weight.clamp_(-0.05, 0.05)")
+    layout, bias = layout_of(model), model[0].bias.clone()
+    constrain(model)
+    assert model[0].bias.equal(bias), "the raw one makes up for the clamp"
+    average = state_of(model)
+    for weight in model.parameters():
+        weight.data.add_(0.05 * torch.randn_like(weight))
+    constrain(model)
+    chunks = correction.encode(state_of(model), average, layout, 3, bounded_in_raw_units(model))
+    for state in (average, correction.apply(average, chunks, layout)):
+        assert np.abs(fold(layout, state)[0]["0.weight"]).max() == pytest.approx(0.05, rel=1e-5)
+
+
+def test_a_bound_on_a_raw_bias_holds_beside_one_on_its_weights(tmp_path):
+    constrain(model := standardised(tmp_path, "model[0].weight.clamp_(min=0); model[0].bias.clamp_(max=0)"))
+    raw = fold(layout_of(model), state_of(model))[0]
+    assert raw["0.weight"].min() == 0 and raw["0.bias"].max() < 1e-3
+
+
+@pytest.mark.parametrize(("line", "is_cut"), [("pass", True), ("model[2].weight.clamp_(-9, 9)", False)])
+def test_all_of_a_projected_weight_trains(tmp_path, line, is_cut):
+    cuts = layout_of(standardised(tmp_path, line)).structure.cuts
+    assert ("2.weight" in {cut.weight for cut in cuts}) == is_cut
+
+
+def test_the_scores_of_a_model_that_breaks_its_constraints_say_so(tmp_path):
+    task = task_with(tmp_path, "def project(model): model.weight.div_(model.weight.norm())")
+    model, data = task.build_model(), task.site_data(SITE)
+    constrain(model)
+    assert BREACH not in score(task, model, data)
+    before = copy.deepcopy(model.weight.data.mul_(0.8))
+    assert score(task, model, data)[BREACH] == pytest.approx(0.25) and model.weight.equal(before)
+
+
+@pytest.mark.parametrize(
+    ("more", "message"),
+    [
+        (
+            "def loss(model, batch): return F.cross_entropy(model(batch[0]) + model.bias.data.clamp_(max=9), batch[1])",
+            r"holds bias to a bound.*project\(model\)",
+        ),
+        ("def project(model): model.wieght.clamp_(min=0)", r"project\(model\) failed at task.py line"),
+        ("def constrain(model): ...", "Rename it to project,"),
+    ],
+)
+def test_a_task_is_refused_before_it_trains(tmp_path, more, message):
+    with pytest.raises(BadInput, match=message):
+        trained(task_with(tmp_path, more), steps=0)
 
 
 def patched(optimizer, weight):
@@ -52,68 +150,32 @@ class LookingAhead(Lookahead):
         weight.data.clamp_(min=0)
 
 
-@pytest.mark.parametrize("steps", range(5))
-@pytest.mark.parametrize(
-    "build",
-    [
-        lambda weight: Clamping([weight], 0.1),
-        lambda weight: Bare([weight]),
-        lambda weight: LookingAhead([weight], 0.1),
-        lambda weight: patched(torch.optim.AdamW([weight]), weight),
-    ],
-    ids=["wrapper", "bare wrapper", "lookahead", "replaced step"],
-)
-def test_a_clamp_around_another_optimizers_step_is_applied_and_nothing_else_changes(build, steps):
-    optimizer = build(weight := torch.nn.Parameter(torch.ones(3)))
-    for _ in range(steps):
-        weight.grad = torch.ones(3)
-        optimizer.step()
-    weight.data.copy_(torch.tensor([-1.0, 2, 3]))
-
-    def state():
-        return copy.deepcopy([optimizer.state_dict(), *map(vars(optimizer).get, ("slow", "count"))])
-
-    before = state()
-    assert project(optimizer) and weight.tolist() == [0, 2, 3]
-    assert repr(state()) == repr(before)
-
-
-@pytest.mark.parametrize("kind", [torch.optim.AdamW, Lookahead])
-def test_an_optimizer_without_a_clamp_moves_nothing(kind):
-    optimizer = kind([weight := torch.nn.Parameter(-torch.ones(3))], 0.1)
-    assert not project(optimizer) and weight.tolist() == [-1] * 3
-
-
-@pytest.mark.parametrize("period", range(2, 9))
-def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_second_step(period):
-    for count in range(period):
-        optimizer = LookingAhead([weight := torch.nn.Parameter(torch.ones(3))], 0.1)
-        optimizer.period, optimizer.count = period, count
-        weight.data.copy_(torch.tensor([-2.0, 2, 3]))
-        assert project(optimizer) and weight.tolist() == [0, 2, 3]
-        assert (optimizer.count, optimizer.slow[0].tolist()) == (count, [0, 0, 0])
-
-
-def test_a_clamp_is_applied_although_the_optimizer_pulls_the_weights_back_across_it():
-    optimizer = LookingAhead([weight := torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))], 0.1)
-    optimizer.period = 2
-    project(optimizer)
-    assert weight.min() >= 0
-
-
 def decaying(weight):
     optimizer = torch.optim.SGD([weight])
     optimizer.register_step_post_hook(lambda *_: weight.data.mul_(0.9))
     return optimizer
 
 
-def test_a_pull_in_every_step_is_no_constraint():
-    assert not project(decaying(weight := torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))))
-    assert weight.tolist() == [-1, 2, 3]
+OPTIMIZERS = {
+    "wrapper": (lambda weight: Clamping([weight], 0.1), True),
+    "bare wrapper": (lambda weight: Bare([weight]), True),
+    "lookahead": (lambda weight: LookingAhead([weight], 0.1), True),
+    "replaced step": (lambda weight: patched(torch.optim.AdamW([weight]), weight), True),
+    "a pull and a clamp": (lambda weight: patched(decaying(weight), weight), True),
+    "a pull alone": (decaying, False),
+    "lookahead alone": (lambda weight: Lookahead([weight], 0.1), False),
+}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step is free of the pull")
-def test_a_clamp_is_applied_in_an_optimizer_that_pulls_the_weights_in_every_step():
-    weight = torch.nn.Parameter(torch.tensor([-1.0, 2, 3]))
-    project(patched(decaying(weight), weight))
-    assert weight.min() >= 0
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_a_clamp_in_an_optimizer_is_found_whatever_else_it_does(name):
+    model, (build, has_clamp) = torch.nn.Linear(30, 1, bias=False), OPTIMIZERS[name]
+    model.weight.data.fill_(9)
+    optimizer, watch = build(model.weight), OptimizerWatch(model)
+    with watch.watching():
+        for number in range(12):
+            watch.begin_batch(number, True)
+            model.weight.grad = torch.ones(1, 30)
+            optimizer.step()
+            watch.end_batch()
+    assert bool(watch.constraints.bounds.found) == has_clamp

@@ -67,8 +67,6 @@ class Constraints:
     Until the first, it only compares their sums. Those that a forward pass writes to look after themselves.
     """
 
-    period = 4
-
     def __init__(self, model: nn.Module) -> None:
         self.weights: list[Tensor] = [parameter for parameter in model.parameters() if parameter.requires_grad]
         self.bounds, self.batches = Bounds(model), 0  # since this program started

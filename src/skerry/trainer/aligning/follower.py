@@ -12,7 +12,6 @@ from skerry.daemon.folder import StateFolder
 from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import AlignSchedule
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.linux import release_freed_memory, uncontended_s
 from skerry.merge.align.trainer_port import Begin, End, Offer, Order, Rest, Score, Totals
 from skerry.tensors import correction
@@ -20,8 +19,6 @@ from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import is_admitted
 from skerry.trainer.aligning.judging import Gradients, judge
-from skerry.trainer.aligning.loop_gradients import LoopGradients
-from skerry.trainer.aligning.task_constraints import TaskConstraints
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
 
@@ -42,7 +39,6 @@ class Follower:
         self._bundle, self._trainee, self._exchange, self._report = bundle, trainee, exchange, report
         self._schedule = bundle.plan.align
         self._aligner: Aligner | None = None
-        self._constraints = TaskConstraints(trainee)
 
     @property
     def is_due(self) -> bool:
@@ -91,17 +87,11 @@ class Follower:
                 aligner.apply(order.totals, order.progress, order.missed)
                 offer = Offer(offer.tag, offer.passes + 1, order.lineage)
             case End():
-                aligner.stop()
-                yield from gradients.settle() if isinstance(gradients, LoopGradients) else ()
-                if isinstance(gradients, TaskGradients):
-                    self._constraints.before_handover(gradients)
                 handover = aligner.end()
                 return replace(
                     offer, addends=None, report=handover.report, handover=(handover.correction, handover.state)
                 )
         if order.wanted and gradients and not aligner.done:
-            if isinstance(gradients, TaskGradients):
-                self._constraints.before_pass()
             yield from gradients.add_to(aligner, _timer(schedule.gradient_s)) or ()
             offer.addends = aligner.addends(gradients.withheld_loss)
         return replace(offer, done=aligner.done, report=aligner.report())
