@@ -83,7 +83,7 @@ NO_HELDOUT = """
 del heldout
 
 def site_data(site):
-    x, y = rows(site.index, (site.index - 2) / 3)
+    x, y = map(torch.cat, zip(*(rows(10 * site.index + part, (site.index - 2) / 3) for part in range(4))))
     y[::11] = 999999
     return x, {}
 """
@@ -92,10 +92,12 @@ def site_data(site):
 @pytest.mark.parametrize(("targets", "status"), [("y", "passed"), ("torch.randn(y.shape)", "failed")])
 def test_without_aligning_withheld_rows_still_tell_whether_the_model_is_of_use(tmp_path, targets, status):
     (task := tmp_path / "task.py").write_text(TASK + NO_HELDOUT.format(targets))
-    training = {"steps": 256, "target_range": [-100, 10_000]}
+    training = {"steps": 256, "target_range": [-5000, 10_000]}
     run = Rehearsal(tmp_path, run={"task": str(task)}, training=training, merge={"align": False})
     assert [check.status for check in verify(run.out).use] == [status]
     assert (run.summary["withheld"]["sites"], run.summary["withheld"]["sampled_rows"]) == (run.summary["sites"], 0)
+    manifest = read_manifest(run.out / "sites/site-0/final.safetensors")
+    assert [each.left_out for each in manifest.contributors] == [146 * (targets == "y")] * run.summary["sites"]
 
 
 DEAD_SENSOR = """

@@ -87,7 +87,6 @@ def test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units():
     assert float(slopes.sum()) == pytest.approx(float((model(row + 1) - model(row))[0, 0].detach()), rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a gradient may be one that the loss goes on with")
 def test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient():
     model, batch = measured(10_000, loss := LOSSES["squared"])
     training, evaluating = (torch.autograd.grad(loss(model.train(mode), batch), model.weight) for mode in (True, False))

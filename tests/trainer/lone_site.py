@@ -24,8 +24,8 @@ CUTOFF_S = 1e9
 class LoneSite:
     """It is told to stop once it has drawn `stop_at` batches, and that the cutoff has come at `cutoff_at`."""
 
-    def __init__(self, folder, monkeypatch, task, *, steps, updates=None, align=True, checkpoint_every="1h"):
-        training = {"steps": steps or 1, "batch_size": 16, "checkpoint_every": checkpoint_every}
+    def __init__(self, folder, monkeypatch, task, *, steps, updates=None, align=True, checkpoint_every="1h", **more):
+        training = {"steps": steps or 1, "batch_size": 16, "checkpoint_every": checkpoint_every} | more
         run, merge = {"task": str(task), "budget": "20 MB"}, {"align": align}
         fleet = load_fleet(
             write_fleet(folder, 4, "1h", run=run, training=training, gossip={"method": "none"}, merge=merge)

@@ -61,6 +61,7 @@ class Label(Struct, frozen=True, kw_only=True):
     ] = {}  # up to 0.6.0, in place of both: each peer's `Meeting.weight()`, with the clock for an age
     progress: float = 1.0  # the share of the planned training time that had passed
     classes: bytes = b""  # their shares of the rows that have trained
+    left_out: int = 0  # rows whose targets are outside `target_range`
     version: int = CHECKPOINT_VERSION
 
 

@@ -172,7 +172,15 @@ class FolderLearner:
     def _trained(self, checkpoint: Checkpoint) -> Trained:
         label, plan = checkpoint.label, self._bundle.plan
         correction = label.correction or (STILL_TO_ALIGN if plan.version == 2 and plan.align else None)
-        return Trained(checkpoint.weights, label.weight, label.steps, label.typical_weight, correction, label.classes)
+        return Trained(
+            checkpoint.weights,
+            label.weight,
+            label.steps,
+            label.typical_weight,
+            correction,
+            label.classes,
+            label.left_out,
+        )
 
 
 def weights_in(manifest: Manifest) -> dict[str, int]:

@@ -43,6 +43,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     keepers: tuple[int, ...] = ()
     correction: Correction | None = None  # in version 2, one that the site had added by itself
     classes: bytes = b""  # see `formats.class_shares`; empty where they are unknown
+    left_out: int = 0
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -78,6 +79,7 @@ class Contributor(Struct, frozen=True):
     digest: str
     keepers: tuple[str, ...]
     correction: str | None = None  # in version 2, the id of one of the manifest's corrections
+    left_out: int = 0  # rows whose targets are outside `target_range`
 
 
 class Excluded(Struct, frozen=True):
@@ -167,6 +169,7 @@ def average_manifest(
                 r.digest.hex(),
                 tuple(names[k] for k in r.keepers),
                 r.correction.id if r.correction else None,
+                r.left_out,
             )
             for r in records
         ),

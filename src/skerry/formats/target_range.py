@@ -9,7 +9,6 @@ LINE_TO_ADD = (
     "Add target_range = [low, high] under [training] in the fleet file, to leave out the rows whose target is outside "
     'it. If such targets are real, or your own loop masks them, add target_range = "any"'
 )
-LARGEST = 3e38  # stands for infinity, which JSON lacks
 
 
 def parse_target_range(given: object) -> TargetRange:
@@ -20,7 +19,7 @@ def parse_target_range(given: object) -> TargetRange:
     for pair in given if isinstance(given, list) and given and isinstance(given[0], list) else [given]:
         match pair:
             case [int() | float() as low, int() | float() as high] if low <= high and bool not in map(type, pair):
-                limits.append((max(float(low), -LARGEST), min(float(high), LARGEST)))
+                limits.append((float(low), float(high)))
             case _:
                 raise ValueError('write [low, high], a list of those with one for each target, or "any"')
     return tuple(limits)

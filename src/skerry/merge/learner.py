@@ -25,6 +25,7 @@ class Trained:
     typical_weight: float  # of the peers met in gossip, or the site's own; only steers the rounding
     correction: Correction | None = None  # which `state` includes, if a trainer of format 2 wrote it
     classes: bytes = b""  # their shares of its rows
+    left_out: int = 0  # rows whose targets are outside `target_range`
 
 
 @dataclass(frozen=True)

@@ -127,7 +127,14 @@ class Store:
             self._due_at = now() + self._context.plan.merge.store_s
         pieces, digest = await self._encode(trained)
         record = Record(
-            self._context.me, digest, trained.weight, trained.steps, (), trained.correction, trained.classes
+            self._context.me,
+            digest,
+            trained.weight,
+            trained.steps,
+            (),
+            trained.correction,
+            trained.classes,
+            trained.left_out,
         )
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})

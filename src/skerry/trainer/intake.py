@@ -90,7 +90,9 @@ class Intake:
                 return BadInput("all of its targets are outside training.target_range")
         self._far.see(batch)
         self._check_targets()
-        readings_of(self._trainee.model).see(batch)
+        (readings := readings_of(self._trainee.model)).see(batch)
+        if self._is_loop:
+            self._trainee.shocks.is_due |= readings.has_far(batch)
         return batch if self._is_loop else given
 
     def _check_targets(self) -> None:

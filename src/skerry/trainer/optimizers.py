@@ -6,7 +6,7 @@ where one update has several batches, `step()` only adds to a mean until the las
 An optimizer that wraps another is left alone. It may well need the gradients, and the inner one does the stepping.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
@@ -39,6 +39,7 @@ class OptimizerWatch:
         self.screens = False  # whether even a lone batch's gradient is checked, which makes a GPU wait
         self.skipped = False  # a gradient of the current batch was not finite, and was left out
         self.unstepped = 0  # batches since an optimizer last stepped
+        self.before_step: Callable[[list[Tensor]], None] = lambda _: None  # gets parameters that have their gradients
         self._named, self._weights = set(named), set(model.parameters())
         self._watched: dict[Optimizer, _Watched] = {}
         self._stepping: list[Optimizer] = []  # more than one while a `step` calls its superclass's
@@ -108,6 +109,8 @@ class OptimizerWatch:
             with torch.enable_grad():
                 loss, closure = closure(), None
             args, kwargs = args[:1], kwargs | {"closure": lambda: loss}
+        if not is_pass:
+            self.before_step(parameters)
         self.unstepped = 0
         self.constraints.compare()
         self.rivalry.note_step(optimizer, parameters)

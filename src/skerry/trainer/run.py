@@ -67,6 +67,7 @@ class Run(Recording):
         self.manifest: Manifest | None = None
         self.ends_update = True  # whether the optimizer moves the weights with this batch, or only adds its gradient
         self._optimizers = OptimizerWatch(trainee.model, trainee.optimizers)
+        self._optimizers.before_step = trainee.shocks.before_step
         self._bundle, self._link = bundle, link
         self.intake = Intake(bundle, trainee, loss)
         checkpoints = Checkpoints.of(bundle, link.emit)
@@ -95,7 +96,7 @@ class Run(Recording):
         if not self._plan.training.hides(trainee.rows):  # so it takes no step, no turn and no pass
             self._frozen, self._reporter.problem = True, self._plan.training.too_few_rows
             link.emit("too_few_rows", problem=self._reporter.problem)
-        self._follower = Follower(bundle, trainee, self._inbox.offer)
+        self._follower = Follower(bundle, trainee, self._inbox.offer, self._reporter.report_if_due)
         self._reporter.enter(self._frozen_state() if self._frozen and not self._lacks_rows else "waiting")
 
     @property
@@ -236,8 +237,6 @@ class Run(Recording):
 
     def _check_constraints(self) -> None:
         constraints = self._optimizers.constraints
-        if constraints.bounds.found and not self._checkpointer.durable_steps:  # starting again would not help
-            StateFolder(self._bundle.state_dir).joined.unlink(missing_ok=True)
         constraints.bounds.check()
         if name := constraints.bounds.found or constraints.habit:
             self.record_problem(f"training writes to {name} by hand. If that is a constraint, it needs a `project`")
@@ -293,6 +292,7 @@ class Run(Recording):
     def _end_step(self) -> None:
         if self._step_began_s is None:
             return
+        self._trainee.shocks.is_due &= self._optimizers.is_accumulating
         self._reporter.step_s, self._step_began_s = time.monotonic() - self._step_began_s, None
         self._optimizers.end_batch()
         self._check_constraints()

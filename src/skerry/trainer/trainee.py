@@ -35,6 +35,7 @@ from skerry.trainer.optimizers import wrapped_by
 from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
 from skerry.trainer.projections import overwrites
 from skerry.trainer.schedules import children
+from skerry.trainer.shocks import Shocks
 from skerry.trainer.soundness import Soundness
 from skerry.trainer.tree import flatten, unflatten
 from skerry.trainer.unplanned import check_buffers
@@ -75,7 +76,7 @@ class Trainee:
             exact=plan.training.steps is not None and not plan.gossip.rounds, planned_updates=site_updates(plan, rows)
         )
         self.size, self.classes = LoopSize(plan.training.least_rows), ClassCounter()
-        self.left_out = LeftOut()
+        self.left_out, self.shocks = LeftOut(), Shocks()
         self._plan, self._optimizer, self._initial = plan, optimizer, initial
         self._extra = dict(extra)
         self._devices = _devices(model)
@@ -145,6 +146,7 @@ class Trainee:
             doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
+        label = replace(label, left_out=self.left_out.rows)
         rest = {
             "optimizer": self._optimizer.state_dict(),
             "mixer": None if at_cutoff else mixer.state_dict(),
@@ -290,7 +292,7 @@ class Trainee:
     def _readings(self) -> list[Stateful]:
         """What has been learned of the data and the loss, which no rollback undoes."""
         scalers = (each for each in scalers_of(self.model) if isinstance(each, OutputScaler))
-        return [self.left_out, *scalers, self.classes]
+        return [self.left_out, *scalers, self.classes, self.shocks]
 
     def _extra_state(self) -> dict[str, Any]:
         return {name: item.state_dict() for name, item in self._extra.items()}

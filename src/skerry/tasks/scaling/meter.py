@@ -104,7 +104,7 @@ class Meter:
             self.sample.add(rows := values.numpy())
             ends = np.concatenate([self._ends, np.where(np.isfinite(rows), rows, np.nan)])
             self._ends = np.stack([np.fmin.reduce(ends), np.fmax.reduce(ends)])
-        vars(self).pop("measures", None)
+        self._forget_measures()
 
     def add_to_columns(self, values: Tensor, columns: Tensor) -> None:
         """`columns` says which one each value belongs to."""
@@ -113,23 +113,37 @@ class Meter:
         rows = torch.full((int(ranks.max()) + 1 if len(ranks) else 0, self.size), math.nan)
         self.add(rows.index_put_((ranks, places), values.detach().flatten().float().cpu()[order]))
 
+    def has_far(self, values: Tensor) -> bool:
+        """Whether these rows have such a value, by the sample so far."""
+        rows = values.detach().float().nan_to_num(math.nan, math.nan, math.nan).cpu().numpy()
+        ends = np.stack([np.fmin.reduce(rows), np.fmax.reduce(rows)])
+        return bool(len(self.sample.rows) and self._range.far(ends).any())
+
+    @cached_property
+    def _range(self) -> Range:
+        return Range.of(self.sample.rows)
+
+    def _forget_measures(self) -> None:
+        for name in ("_range", "measures"):
+            vars(self).pop(name, None)
+
     @cached_property
     def measures(self) -> Measures:
         rows = self.sample.rows
-        if not len(rows) or not (has_far := np.asarray((usual_range := Range.of(rows)).far(self._ends).any(0))).any():
+        if not len(rows) or not (has_far := np.asarray(self._range.far(self._ends).any(0))).any():
             return Measures(self.all, self.all, self.all, *np.zeros((2, self.size)))
-        far = usual_range.far(rows)
+        far = self._range.far(rows)
         usual, real = (_without(rows, cells) for cells in (far, far & are_codes(rows)))
         share = far.sum(0) / np.maximum(1, np.isfinite(rows).sum(0))
         distance = np.sqrt((np.where(far, rows - usual.mean, 0) ** 2).sum(0) / np.maximum(1, far.sum(0)))
         widest = usual.spread * np.minimum(MOST_WIDENING, 1 + WIDENING_A_SHARE * share)
         spread = (distance / LEARNED_SPREADS).clip(usual.spread, np.where(usual.spread > 0, widest, np.inf))
         roomy = Moments(usual.mass, usual.mean, spread**2)
-        real = real.where(self._has_far_codes(usual_range, far), self.all)
+        real = real.where(self._has_far_codes(far), self.all)
         return Measures(usual.where(has_far, self.all), real, roomy.where(has_far, self.all), share, distance)
 
-    def _has_far_codes(self, usual_range: Range, far: Flags) -> Flags:
-        at_ends = usual_range.far(self._ends) & are_codes(self._ends)
+    def _has_far_codes(self, far: Flags) -> Flags:
+        at_ends = self._range.far(self._ends) & are_codes(self._ends)
         return np.asarray(at_ends.any(0) | (far & are_codes(self.sample.rows)).any(0))
 
     def state_dict(self) -> dict[str, Any]:
@@ -138,7 +152,7 @@ class Meter:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.all, self._ends = Moments(**state["all"]), state["ends"]
         vars(self.sample).update(state["sample"])
-        vars(self).pop("measures", None)
+        self._forget_measures()
 
 
 def _without(rows: Values, cells: Flags) -> Moments:

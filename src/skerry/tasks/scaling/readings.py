@@ -41,6 +41,15 @@ class Readings:
             columns = self.columns[place] = (self.columns.get(place) or Columns(shape)).fitted(shape)
             columns.add(values.reshape(-1, columns.size))
 
+    def has_far(self, batch: Any) -> bool:
+        """Far targets that the user has vouched for do not count."""
+        for place, values in floats_by_place(batch).items():
+            columns, is_real = self.columns.get(place), self.has_real_targets and place == -1
+            fits = columns and columns.fitted(values.shape[1:]) is columns
+            if columns and fits and not is_real and columns.has_far(values.reshape(-1, columns.size)):
+                return True
+        return False
+
     def state_dict(self) -> dict[int, Any]:
         return {place: [list(each.shape), each.state_dict()] for place, each in self.columns.items()}
 

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.autograd.graph import get_gradient_edge
 from torch.nn.utils.rnn import PackedSequence
 
 from skerry.formats.structure import Scaling
@@ -200,6 +201,8 @@ class OutputScaler(Scaler):
             self._note_autocast(module, scaled.device.type)
         raw = scaled if self._is_identity else scaled * self._spreads.view(shape) + self._means.view(shape)
         if not (raw.requires_grad and _is_training(module)):
+            if raw.requires_grad and not (is_compiling or self._is_identity):  # a loop may train in eval mode
+                raw.register_hook(lambda slopes: self._balanced(shape, slopes) if _learns(module) else slopes)  # type: ignore[no-untyped-call]
             return raw
         if is_compiling:  # where no hook can be registered
             return raw if self._is_identity else raw.detach() + self._balanced(shape, raw - raw.detach())
@@ -226,6 +229,15 @@ class OutputScaler(Scaler):
 def _is_training(module: nn.Module) -> bool:
     """Aligning keeps each module with buffers in eval mode."""
     return module.training or isinstance(module, Units)
+
+
+def _learns(module: nn.Module) -> bool:
+    """Whether the backward pass that is under way is for its weights, and not for a derivative by its inputs."""
+    try:
+        nodes = (get_gradient_edge(weight).node for weight in module.parameters() if weight.requires_grad)
+        return any(map(torch._C._will_engine_execute_node, nodes))
+    except RuntimeError:  # `autograd.grad` was asked for that very weight
+        return True
 
 
 def channel_axis(module: nn.Module) -> int:

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler, Subset, SubsetRandomSampler
@@ -20,12 +20,13 @@ class WithheldBatches:
             rebuilt(loader, batch_sampler=each, persistent_workers=False) for each in (steering, judging)
         )
         self._judged, self.doubt, self.share = judging, doubt, share  # that is of all rows, with the gaps
+        self.in_range: Callable[[Iterable[Any]], Iterator[Any]] = iter  # leaves out the rows outside `target_range`
 
     def __iter__(self) -> Iterator[Any]:
-        return one_epoch(self._steering)
+        return self.in_range(one_epoch(self._steering))
 
     def judging(self) -> Iterator[Any]:
-        return one_epoch(self._judging)
+        return self.in_range(one_epoch(self._judging))
 
     @property
     def repeats(self) -> float:

@@ -62,6 +62,7 @@ class GradientSource:
             loader, withheld = split_loader(loader, withholding_of(self._bundle))
             if withheld:
                 self._reporter.doubt, self._trainee.size.withheld_share = withheld.doubt, withheld.share
+                withheld.in_range = self._intake.in_range
             self._withheld = self._sample if withheld is None else withheld
         self._loader = loader
         self._batches = self._intake.batches(self._trainee.feed.batches(loader, self._trainee.rows))
@@ -143,4 +144,5 @@ class GradientSource:
                 break
             self._reporter.report_if_due()
             if not isinstance(batch, Exception):
-                self._see(batch)
+                for each in self._intake.in_range([batch]) if self.loop else [batch]:
+                    self._see(each)
