@@ -18,9 +18,10 @@ from torch.nn import functional
 from skerry.data.batches import in_order, row_count
 from skerry.learning.align import shared
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.simulate import aligning, run
+from skerry.learning.simulate import aligning, members, run
 from skerry.learning.simulate.fleet import use_one_core
 from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.merge.seal.verdict import verdict
 from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import load_tensors
 
@@ -52,13 +53,13 @@ def withheld_rows(fleet, adjusts):
 
 
 def record(settings):
-    found, judged, align = {"settings": dict(settings)}, aligning._Fleet.judged, aligning.align
+    found, judged, align = {"settings": dict(settings)}, members.Members.judged, aligning.align
 
     def spy(fleet, correction, *, adjusts):
         pooled = judged(fleet, correction, adjusts=adjusts)
         if "shares" not in found:
             average, final = fleet.corrected([]), fleet.corrected(correction)
-            found.update(adjusts=adjusts, improves=fleet.verdict(pooled).ships, shares={})
+            found.update(adjusts=adjusts, improves=verdict(pooled, None, fleet.standings()).ships, shares={})
             for share in SHARES:
                 weights = {
                     name: torch.lerp(each.double(), final[name].double(), share) for name, each in average.items()
@@ -84,7 +85,7 @@ def record(settings):
         return align(setup, averaged, scores)
 
     step = shared.SharedModel._step
-    scorer, aligning._Fleet.judged, run.align = [], spy, align_and_keep
+    scorer, members.Members.judged, run.align = [], spy, align_and_keep
     if "zoo" in settings:
         os.environ["ZOO"], settings["task"] = settings.pop("zoo"), "experiments.seal.zoo"
         if "cache" in settings:
@@ -93,7 +94,7 @@ def record(settings):
         found["figures"] = run.run(trial_of(settings))
         return found
     finally:
-        aligning._Fleet.judged, shared.SharedModel._step = judged, step
+        members.Members.judged, shared.SharedModel._step = judged, step
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from skerry.learning.align import class_mix
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.simulate import aligning, pooled, run
+from skerry.learning.simulate import members, pooled, run
 from skerry.learning.simulate.fleet import use_one_core
 from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.simulate.trial import set_up
@@ -43,10 +43,10 @@ def trial(settings):
     if oracle.get("plain_turns"):
         Aligner.adjusts = property(lambda self: bool(self._shared.notes.adjusts) and self.turn.is_closing)
     if oracle.get("unjudged"):
-        aligning._Fleet.judged = lambda *_, **__: SimpleNamespace(improves=True, scores=lambda *_: None)
-    build = aligning._Fleet.__init__
+        members.Members.judged = lambda *_, **__: SimpleNamespace(improves=True, scores=lambda *_: None)
+    build = members.Members.__init__
 
-    def built(fleet, setup, averaged):
+    def built(fleet, setup, averaged, worker):
         sums, scale = setup.align.sums, 1
         if "quarter" in setup.trial.task:  # with the plan of the full model, which fixed costs do not dominate
             full = set_up(replace(setup.trial, task="skerry.workloads.gearbox"))
@@ -63,14 +63,14 @@ def trial(settings):
             handover_bytes=int(sums.handover_bytes * scale * bits / sums.correction_bits),
         )
         object.__setattr__(setup, "align", replace(setup.align, sums=sums))
-        build(fleet, setup, averaged)
+        build(fleet, setup, averaged, worker)
         if oracle.get("mixed"):
             cells = [cell[-1][1] for cell in fleet._cells]
             rows = {site: data for cell in cells for site, data in cell._rows.items()}
             everyone = pooled.CellGradients(setup.task, fleet._model, rows)
             fleet._cells = [{-1: (cell[-1][0], everyone, cell[-1][2])} for cell in fleet._cells]
 
-    aligning._Fleet.__init__ = built
+    members.Members.__init__ = built
     named = {name.replace("s.", "align.settings.", name.startswith("s.")): value for name, value in settings.items()}
     os.environ.update({name: value for name, value in settings.items() if name.startswith("x.")})
     return run.run(trial_of({name: value for name, value in named.items() if name[:2] not in ("o.", "x.")}))

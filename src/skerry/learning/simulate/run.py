@@ -5,11 +5,14 @@ import os
 import statistics
 import time
 from collections.abc import Mapping
+from itertools import islice
 from pathlib import Path
 
 import torch
 from torch import Tensor
+from torch.utils._pytree import tree_map
 
+from skerry.data.batches import for_model, shuffled
 from skerry.errors import BadInput
 from skerry.learning.simulate.aligning import align
 from skerry.learning.simulate.committing import commit
@@ -17,12 +20,15 @@ from skerry.learning.simulate.fleet import Fleet, Shard
 from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.training import average, train
 from skerry.learning.simulate.trial import Setup, Trial, set_up
-from skerry.tasks.loading import FleetInfo
-from skerry.tasks.model import layout_of, load_tensors, tensors_of
+from skerry.tasks.conversion import measure_scales, scalers_of
+from skerry.tasks.loading import FleetInfo, SiteInfo
+from skerry.tasks.model import MEASURED_BATCHES, layout_of, load_tensors, tensors_of
 from skerry.tasks.scoring import score
 
 Figures = dict[str, float]
 Weights = Mapping[str, Tensor]
+
+MEASURED_SITES = 64
 
 
 def run(trial: Trial) -> Figures:
@@ -50,6 +56,8 @@ def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures]:
     path = Path(trial.cache, f"{Path(trial.task).stem}-{trial.sites}-{trial.seed}-{setup.training_digest}.pt")
     if trial.align.start or (trial.cache and path.exists()):
         return torch.load(trial.align.start or path), {}, {}
+    if not trial.train:
+        return _untrained(setup), {}, {}
     with Fleet(setup) as fleet:
         train(fleet)
         averaged = commit(fleet, setup.commit_bits) if setup.commit_bits else average(fleet)
@@ -59,6 +67,18 @@ def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures]:
         torch.save(averaged, unfinished := path.with_suffix(f".{os.getpid()}"))
         unfinished.rename(path)
     return averaged, own, figures
+
+
+def _untrained(setup: Setup) -> Weights:
+    """Gossip would have measured the scales of raw units, so a few rows of each of some sites do."""
+    trial, model = setup.trial, copy.deepcopy(setup.initial)
+    if scalers_of(model):
+        sites = range(min(trial.sites, MEASURED_SITES))
+        rows = [setup.task.site_data(SiteInfo(site, trial.sites, f"site-{site}", "", trial.seed)) for site in sites]
+        parts = islice(zip(*(shuffled(data, 4, [trial.seed]) for data in rows), strict=True), MEASURED_BATCHES)
+        batches = (for_model(tree_map(lambda *columns: torch.cat(columns), *each), model) for each in parts)
+        measure_scales(model, setup.task.objective(model, rows[0]).loss, batches)
+    return tensors_of(model)
 
 
 def _first_state(shard: Shard) -> Mapping[str, Tensor]:

@@ -13,6 +13,8 @@ from skerry.formats.align import AlignSettings
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.formats.plan import AlignSchedule, SitePlan
+from skerry.formats.score import Metric
+from skerry.formats.whole import WholeSettings
 from skerry.planning.align import schedule_align
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
@@ -24,7 +26,20 @@ from skerry.tasks.model import initial_model, layout_of
 Count = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
-NOT_TRAINING = ("workers", "threads", "device", "cache", "align", "budget", "gossip", "split")  # but for gossip's plan
+# These do not change the average, except through gossip's plan.
+NOT_TRAINING = (
+    "workers",
+    "threads",
+    "device",
+    "cache",
+    "align",
+    "budget",
+    "gossip",
+    "split",
+    "metric",
+    "turns",
+    "whole",
+)
 DURATION_S, ROUND_TRIP_S, LINK_BYTES_S = 6 * 3600.0, 0.1, 62_500.0  # of the reference fleet
 
 
@@ -46,7 +61,21 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
     pooled: bool = False
     late: Share = 0.0  # of addends, which miss their pass
     dead: Share = 0.0  # of sites, which die once they are in the average: a third at once, and the others at any time
+    bfloat16: bool = False  # for gradients, which is quicker on some processors
     trace: bool = False  # print each turn's report and held-out score
+
+
+class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
+    members: Count = 30  # of a cohort. Cohorts make as many passes as the bytes pay for
+    rows: Count = 256  # of a member in a pass
+    tenures: Count = 12  # how many owners each block has, one after the other
+    closing: Annotated[int, Meta(ge=0)] = 0  # sketched passes of all sites, at the end
+    warm_up: Annotated[float, Meta(gt=0, le=0.5)] = 0.03  # the share of the passes over which the rate rises
+    tail: Annotated[float, Meta(gt=0, le=1)] = 0.9  # and over which it falls to nothing
+    decay: Annotated[float, Meta(ge=0)] = 3.0  # how far matrices fade over all passes, as a logarithm
+    lost: Share = 0.0  # the chance that an owner loses its block in a pass, besides dying
+    settings: WholeSettings = WholeSettings()
+    device: str = ""  # for gradients; by default a GPU, if there is one
 
 
 class Trial(Struct, frozen=True, forbid_unknown_fields=True):
@@ -54,6 +83,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     sites: Count = 16
     seed: int = 0
     steps: Count = DEFAULT_STEPS  # of the fastest site
+    train: bool = True  # or else the average is the initial model, with the scales of pooled rows
     slowest: Annotated[float, Meta(gt=0, le=1)] = 1.0  # sites' speeds are spread down to this share of the fastest
     batch: Count = 32
     budget: Annotated[float, Meta(ge=0)] = 0.0  # in models. With one, the planner sets the next, and the commit rounds
@@ -69,8 +99,11 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     learning: LearningSettings = DEFAULT_LEARNING
     faults: Faults = Faults()
     align: Aligning = Aligning()
-    workers: Count = 1  # processes that share the sites; the result does not depend on their number
-    threads: Count = 1  # of aligning, which runs in one process
+    metric: str = ""  # that the seal judges by. For "balanced_accuracy", whole passes count all classes alike
+    turns: Literal["sketch", "whole"] = "sketch"  # the passes before the closing
+    whole: WholePasses = WholePasses()
+    workers: Count = 1  # processes that share the sites; only random draws in sketched passes depend on their number
+    threads: Count = 1  # of each worker in sketched passes
     device: str = "cpu"
     cache: str = ""  # a folder that keeps averages for later trials; empty it when the code changes
 
@@ -84,6 +117,11 @@ class Setup:
     cells: Cells
     align: AlignSchedule | None
     commit_bits: float | None
+    costs: Costs
+
+    @property
+    def metric(self) -> Metric | None:
+        return Metric.named(self.trial.metric) if self.trial.metric else None
 
     @property
     def training_digest(self) -> str:
@@ -113,9 +151,10 @@ def set_up(trial: Trial) -> Setup:
         most_passes=trial.align.most_passes,
         cell_size=trial.cell_size,
     )
+    costs = Costs.of(request.sites, request.cells, ROUND_TRIP_S, 0)
     if trial.budget:
         plan = plan_for(request)
-        return Setup(trial, task, initial, plan.gossip, plan.cells, plan.align, plan.merge.bits)
+        return Setup(trial, task, initial, plan.gossip, plan.cells, plan.align, plan.merge.bits, costs)
     gossip = plan_gossip(
         layout,
         method,
@@ -126,9 +165,6 @@ def set_up(trial: Trial) -> Setup:
         round_trip_s=0.01,
         up_bytes_s=1e7,
     )
-    costs, allowance_bytes = (
-        Costs.of(request.sites, request.cells, ROUND_TRIP_S, 0),
-        trial.align.models * layout.model_bytes,
-    )
+    allowance_bytes = trial.align.models * layout.model_bytes
     align = schedule_align(request, costs, int(allowance_bytes), 1e9) if allowance_bytes else None
-    return Setup(trial, task, initial, gossip, request.cells, align, None)
+    return Setup(trial, task, initial, gossip, request.cells, align, None, costs)

@@ -1,0 +1,44 @@
+"""The settings of whole passes. journal/whole-passes.md says what each gains by itself."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Positive = Annotated[float, Meta(gt=0)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Memory = Annotated[float, Meta(ge=0, lt=1)]
+Bits = Annotated[float, Meta(ge=1, le=12)]
+Grid = Annotated[float, Meta(ge=0.01, le=8)]  # a spacing, against the spread of what is rounded
+
+
+class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """How coarsely things are sent. Every message says how it was rounded, so a reader needs none of these."""
+
+    up_bits: Positive = 0.5  # for each weight of a matrix's gradient, which sets how many directions are sent
+    factor_bits: Bits = 4.0  # for a value of the mean direction
+    slope: Share = 0.6  # a direction's precision goes by this power of its strength
+    row_grid: Grid = 1.0  # of an embedding's gradient
+    down_grid: Grid = 1.45  # of the change to a view. This costs about 1.5 bits a weight
+    dead_zone: Annotated[float, Meta(ge=0, lt=0.5)] = 0.1  # in spacings: a change is rounded this much towards 0
+    handover_bits: Bits = 5.0  # for what the last view lacks of a weight, and for a value of the optimizer's state
+
+
+class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    bound: Annotated[float, Meta(ge=1)] = 8.0  # a member's gradient counts for at most this many of the median's length
+    rate: Positive = 0.06  # the spread of a matrix's step, against that of its weights in the average
+    table_rate: Positive = 0.15  # the same for a row of an embedding
+    vector_rate: Positive = 0.01
+    statistics_rate: Share = 0.3  # how far BatchNorm's statistics move towards those of a pass
+    momentum: Memory = 0.7
+    fresh: Share = 0.1  # of the newest total in a step, beside the momentum
+    memory: Memory = 0.95  # of squares and covariances, from one step to the next
+    # Whitening gains 2 to 10 points on some models and loses as much on others, so it is off. With a ridge, directions
+    # that have over this many times the mean energy are whitened. Try 0.03: see journal/whole-passes.md.
+    ridge: Positive | None = None
+    whiten_every: Annotated[int, Meta(ge=1)] = 10  # steps
+
+
+class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    side: Annotated[int, Meta(ge=2)] = 256  # the most rows and columns of a block
+    coding: CodingSettings = CodingSettings()
+    step: StepSettings = StepSettings()

@@ -1,0 +1,146 @@
+"""One worker's sites in sketched passes and in the seal, with the shipped aligner."""
+
+import copy
+import random
+from collections.abc import Container, Mapping, Sequence
+from functools import partial
+
+import torch
+from msgspec.structs import replace
+from torch import Tensor
+
+from skerry.data.batches import Data, label_counts, row_count
+from skerry.formats.align import Turn
+from skerry.formats.class_shares import encode_shares
+from skerry.formats.plan import TrainingPlan
+from skerry.formats.withheld import Withheld, pool
+from skerry.learning.align.aligner import Aligner
+from skerry.learning.align.judging import Judging
+from skerry.learning.align.shared import Handover, SharedModel
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.simulate.pooled import CellGradients
+from skerry.learning.simulate.trial import Setup, Trial
+from skerry.merge.seal.verdict import Standing
+from skerry.planning.planner import LEAST_ROWS
+from skerry.tasks.loading import SiteInfo
+from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
+from skerry.tensors.correction import apply, encode
+
+Weights = Mapping[str, Tensor]
+Seat = tuple[int, int]  # a cell and a site, which is -1 if the cell is pooled
+Member = tuple[Aligner, TaskGradients | CellGradients, Seat]
+
+
+def deaths_of(trial: Trial, draws: random.Random) -> dict[int, float]:
+    """By the share of aligning that is done."""
+    dying = draws.sample(range(trial.sites), round(trial.align.dead * trial.sites))
+    return {site: draws.uniform(-0.5, 1) for site in dying}
+
+
+class Members:
+    """One worker's part of every cell, or some whole cells if those are pooled. Its members share one model."""
+
+    def __init__(self, setup: Setup, averaged: Weights, worker: int = 0) -> None:
+        assert setup.align is not None
+        torch.set_num_threads(setup.trial.threads)
+        self._trial, self._metric = (trial := setup.trial), setup.metric
+        self._task, self._rows = setup.task, dict[SiteInfo, Data]()
+        self.plan = plan = replace(setup.align.sums, settings=trial.align.settings)
+        self._model = model = copy.deepcopy(setup.initial)
+        torch.manual_seed(trial.seed + worker)
+        load_tensors(model, averaged)
+        self._average, initial = state_of(model), state_of(setup.initial)
+        self.shared = shared = SharedModel(plan, model, self._average, initial, trial.seed, sites=trial.sites)
+        new_aligner = partial(Aligner, plan, model, self._average, initial, seed=0, shared=shared)
+        self._deaths, workers = deaths_of(trial, random.Random(trial.seed)), min(trial.workers, trial.sites)
+        self._members: list[Member] = []
+        self._cells: list[dict[int, Member]] = []
+        for number, cell in enumerate(setup.cells):
+            own = (
+                cell * (number % workers == worker)
+                if trial.align.pooled
+                else cell[(worker + number) % workers :: workers]
+            )
+            infos = [SiteInfo(site, trial.sites, f"site-{site}", "", trial.seed) for site in own]
+            rows = {info: data for info in infos if row_count(data := setup.task.site_data(info)) >= LEAST_ROWS}
+            self._rows |= rows
+            members: dict[int, tuple[TaskGradients | CellGradients, int]]
+            if trial.align.pooled and rows:
+                members = {-1: (CellGradients(setup.task, model, rows), sum(map(row_count, rows.values())))}
+            else:
+                members = {i.index: (TaskGradients(setup.task, model, d, i), row_count(d)) for i, d in rows.items()}
+            self._cells.append({})
+            for site, (gradients, weight) in members.items():
+                self._cells[-1][site] = new_aligner(rows=weight), gradients, (number, site)
+
+    def begin(self, turn: Turn, handed: Handover | None) -> None:
+        with torch.no_grad():
+            self.shared.begin(turn, *handed[:2] if handed else ((), ()))
+        self._members = self._alive(turn.cells, turn.start)
+        for aligner, _, _ in self._members:
+            aligner.begin(turn)
+
+    def seats(self, progress: float) -> list[Seat]:
+        """Of the members that are alive when this share of the turn is over."""
+        turn = self.shared.turn
+        return [seat for _, _, seat in self._alive(turn.cells, turn.start + progress * (turn.end - turn.start))]
+
+    def addends(self, seats: Container[Seat]) -> dict[Seat, list[bytes] | None]:
+        sent, device = {}, torch.device(self._trial.device).type
+        for aligner, gradients, seat in self._members:
+            if seat in seats:
+                with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
+                    gradients.add_to(aligner)
+                sent[seat] = aligner.addends(gradients.withheld_loss)
+        return sent
+
+    def apply(self, totals: Sequence[bytes], progress: float) -> None:
+        with torch.no_grad():
+            self.shared.apply(totals, progress)
+        for aligner, _, _ in self._members:
+            aligner.apply(totals, progress)
+
+    def correction_to(self, weights: Weights, *, is_final: bool) -> list[bytes]:
+        load_tensors(self._model, weights)
+        bits = self.plan.final_bits if is_final else self.plan.correction_bits
+        return encode(state_of(self._model), self._average, layout_of(self._model), bits)
+
+    def corrected(self, correction: Sequence[bytes]) -> Weights:
+        load_state(
+            self._model, apply(self._average, correction, layout_of(self._model)) if correction else self._average
+        )
+        return copy.deepcopy(tensors_of(self._model))
+
+    def judged(self, correction: Sequence[bytes], *, adjusts: bool) -> Withheld:
+        """By each living site, as in the seal."""
+        model, task, training = (
+            self._model,
+            self._task,
+            TrainingPlan(None, 0, 0.0, least_rows=LEAST_ROWS, metric=self._metric),
+        )
+        states = {"average": self._average}
+        states |= {"final": apply(self._average, correction, layout_of(model))} if correction else {}
+        return pool(
+            Judging(site, row_count(data), training, model, states, adjusts).by_task(
+                TaskGradients(task, model, data, site)
+            )
+            for site, data in self._rows.items()
+            if site.index not in self._deaths
+        )
+
+    def standings(self) -> list[Standing]:
+        """A site that dies is taken to have missed the last passes."""
+        return [self._standing(site.index, data) for site, data in self._rows.items()]
+
+    def _standing(self, site: int, data: Data) -> Standing:
+        counts, is_alive = label_counts(data) if self._deaths else None, site not in self._deaths
+        classes = b"" if counts is None else encode_shares((counts / counts.sum()).double().numpy())
+        return Standing(row_count(data), is_alive, is_alive, classes)
+
+    def _alive(self, cells: Sequence[int], progress: float) -> list[Member]:
+        dead = {site for site, death in self._deaths.items() if death < progress}
+        members = [member for cell in cells for site, member in self._cells[cell].items() if site not in dead]
+        for _, gradients, _ in members:
+            if isinstance(gradients, CellGradients):
+                gradients.leave_out(dead)
+        return members

@@ -1,0 +1,146 @@
+"""Cuts a model's trained weights into blocks, each of which is a matrix with one owner."""
+
+import itertools
+import math
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.tensors.addends import Values
+from skerry.tensors.masks import Flags, masks_in
+
+Kind = Literal["matrix", "table", "vectors", "statistics"]
+Arrays = Mapping[str, NDArray[Any]]
+
+VECTOR_COLUMNS, VECTOR_ROWS = 32, 2048  # vectors lie end to end in such a block, and each begins a row
+LEAST_MATRIX_SPREAD = 0.3  # against one over the root of its inputs
+SMALL_SHARE, END_FINENESS = 0.02, 3  # a first or last layer with under this share of the weights is rounded finely
+VECTOR_FINENESS = 8
+
+
+class Piece(NamedTuple):
+    name: str
+    shape: tuple[int, int]  # of the whole tensor, as a matrix
+    there: tuple[slice, slice]  # in that matrix
+    here: slice  # among the block's values
+
+
+@dataclass(frozen=True, eq=False)
+class Block:
+    number: int
+    kind: Kind
+    pieces: tuple[Piece, ...]
+    base: Values  # what every site holds before the turns, with 0 wherever it is fixed
+    fixed: Flags | None  # masks and padding, which never move
+    units: Values  # a column with each row's usual size, against which steps are measured
+    fineness: int  # how many times as finely it is rounded as a large matrix
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.base.shape[0], self.base.shape[1]
+
+    @property
+    def size(self) -> int:
+        return self.base.size
+
+    @property
+    def is_packed(self) -> bool:
+        """Whether its rows come from unlike tensors, so that its columns mean nothing."""
+        return self.kind in ("vectors", "statistics")
+
+    def take(self, arrays: Arrays) -> Values:
+        """The block's part of some weights or gradients. A tensor that is missing counts as 0."""
+        return self.freed(_taken(self.pieces, self.shape, arrays))
+
+    def put(self, values: Values, arrays: Arrays) -> None:
+        """Writes into contiguous arrays, and leaves their masks as they are."""
+        for name, shape, there, here in self.pieces:
+            part = arrays[name].reshape(shape, copy=False)[there]
+            is_free = True if self.fixed is None else ~self.fixed.ravel()[here].reshape(part.shape)
+            np.copyto(part, values.ravel()[here].reshape(part.shape), "unsafe", is_free)
+
+    def freed(self, values: Values) -> Values:
+        """With 0 wherever the block is fixed."""
+        return values if self.fixed is None else np.where(self.fixed, np.float32(0), values)
+
+
+def cut(base: Arrays, side: int, tables: Collection[str] = (), statistics: Collection[str] = ()) -> list[Block]:
+    """`base` has the tensors that move, in the model's order. `tables` are embeddings, and `statistics` BatchNorm's.
+
+    A convolution is a matrix with a row for each output. The cut depends on names and shapes alone.
+    """
+    shapes = {name: _as_matrix(values.shape) for name, values in base.items() if values.size}
+    masks = {name: mask for name in shapes if (mask := masks_in(base[name])) is not None}
+    free = {name: ~masks[name] if name in masks else np.ones(base[name].shape, bool) for name in shapes}
+    spreads = {name: spread(base[name][free[name]].astype(np.float32)) for name in shapes}
+    matrices = [name for name, shape in shapes.items() if min(shape) > 1 and name not in statistics]
+    small = SMALL_SHARE * sum(map(math.prod, shapes.values()))
+    blocks: list[Block] = []
+
+    def add(kind: Kind, pieces: list[Piece], sizes: list[float], columns: int, fineness: int) -> None:
+        shape, column = (len(sizes), columns), np.array(sizes, np.float32)[:, None]
+        fixed = _taken(pieces, shape, free) == 0
+        values = np.where(fixed, np.float32(0), _taken(pieces, shape, base))
+        marked = fixed if fixed.any() else None
+        blocks.append(Block(len(blocks), kind, tuple(pieces), values, marked, column, fineness))
+
+    for name in matrices:
+        shape = shapes[name]
+        size = max(spreads[name], LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
+        fineness = END_FINENESS if name in (matrices[0], matrices[-1]) and math.prod(shape) < small else 1
+        for there in itertools.product(_parts(shape[0], side), _parts(shape[1], side)):
+            rows, columns = (each.stop - each.start for each in there)
+            piece = Piece(name, shape, there, slice(0, rows * columns))
+            add("table" if name in tables else "matrix", [piece], [size] * rows, columns, fineness)
+    kind: Kind
+    for kind in ("vectors", "statistics"):
+        names = [name for name in shapes if name not in matrices and (name in statistics) == (kind == "statistics")]
+        for pieces in _packed({name: base[name].size for name in names}):
+            sizes = [
+                max(1.0, spreads[name]) for name, *_, at in pieces for _ in range(at.start, at.stop, VECTOR_COLUMNS)
+            ]
+            add(kind, pieces, sizes, VECTOR_COLUMNS, VECTOR_FINENESS)
+    return blocks
+
+
+def spread(values: Values) -> float:
+    """The root mean square."""
+    flat = values.ravel()
+    return math.sqrt(float(flat @ flat) / max(1, flat.size))
+
+
+def _taken(pieces: Collection[Piece], shape: tuple[int, int], arrays: Arrays) -> Values:
+    values = np.zeros(shape, np.float32)
+    for name, whole, there, here in pieces:
+        if name in arrays:
+            part = arrays[name].reshape(whole)[there]
+            values.ravel()[here].reshape(part.shape)[...] = part
+    return values
+
+
+def _as_matrix(shape: tuple[int, ...]) -> tuple[int, int]:
+    rows = next((side for side in shape if side > 1), 1)
+    return rows, math.prod(shape) // rows
+
+
+def _parts(length: int, longest: int) -> list[slice]:
+    """Of nearly equal lengths."""
+    count = math.ceil(length / longest)
+    return [slice(length * part // count, length * (part + 1) // count) for part in range(count)]
+
+
+def _packed(lengths: Mapping[str, int]) -> Iterator[list[Piece]]:
+    pieces, used, room = list[Piece](), 0, VECTOR_ROWS * VECTOR_COLUMNS
+    for name, length in lengths.items():
+        for part in _parts(length, room):
+            count = part.stop - part.start
+            if used + count > room:
+                yield pieces
+                pieces, used = [], 0
+            pieces.append(Piece(name, (1, length), (slice(None), part), slice(used, used + count)))
+            used += VECTOR_COLUMNS * math.ceil(count / VECTOR_COLUMNS)
+    if pieces:
+        yield pieces

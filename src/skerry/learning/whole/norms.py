@@ -1,0 +1,59 @@
+"""BatchNorm on the fleet's statistics, which have an owner as weights do.
+
+A member that normalised by its own rows would take out just what sets them apart. So each layer runs in eval mode, and
+members say how far its statistics are from what they see. Variances travel as logarithms, which no rounding can make
+negative. journal/whole-passes.md has the alternatives.
+"""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+
+import torch
+from torch import Tensor, nn
+
+from skerry.tasks.batchnorm import BatchNorm
+
+MOST_CHANGE = 4.0  # of a mean in deviations, and of a deviation as a factor, that one member can ask for in a pass
+
+
+class Norms:
+    def __init__(self, model: nn.Module) -> None:
+        self._layers = {
+            f"{name}." if name else "": module
+            for name, module in model.named_modules()
+            if isinstance(module, BatchNorm) and module.track_running_stats and _trains(module)
+        }
+        self.means = {prefix + "running_mean" for prefix in self._layers}
+        self.variances = {prefix + "running_var" for prefix in self._layers}
+        self._seen: dict[str, list[Tensor]] = {}
+
+    @contextmanager
+    def watched(self) -> Iterator[None]:
+        with ExitStack() as undo:
+            for prefix, layer in self._layers.items():
+                undo.enter_context(layer.register_forward_pre_hook(partial(self._see, prefix)))
+            yield
+
+    def take(self) -> dict[str, Tensor]:
+        """Over the batches since the last call: how far each statistic is too high.
+
+        The squares are about the fleet's mean, so their mean over members counts the differences between members too.
+        """
+        errors, seen, self._seen = {}, self._seen, {}
+        for prefix, batches in seen.items():
+            errors[prefix + "running_mean"], errors[prefix + "running_var"] = torch.stack(batches).mean(0)
+        return errors
+
+    def _see(self, prefix: str, layer: BatchNorm, arguments: tuple[Tensor, ...]) -> None:
+        assert layer.running_mean is not None and layer.running_var is not None
+        deviation = (layer.running_var.float() + layer.eps).sqrt()
+        values = arguments[0].detach().float().movedim(1, -1).flatten(0, -2) - layer.running_mean
+        shift, square = values.mean(0) / deviation, values.square().mean(0) / deviation.square()
+        errors = [-shift.clamp(-MOST_CHANGE, MOST_CHANGE) * deviation, 1 - square.clamp_max(MOST_CHANGE)]
+        self._seen.setdefault(prefix, []).append(torch.stack(errors))
+
+
+def _trains(layer: nn.Module) -> bool:
+    """A frozen layer keeps its statistics."""
+    return all(parameter.requires_grad for parameter in layer.parameters())

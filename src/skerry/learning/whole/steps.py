@@ -1,0 +1,160 @@
+"""How each kind of block steps, given the members' total gradient. Nothing here knows how that was sent.
+
+A rule keeps all that it remembers in `state`, as matrices. What it has `saved` may be rounded a little.
+"""
+
+import math
+from abc import ABC, abstractmethod
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from skerry.formats.whole import StepSettings
+from skerry.learning.whole.blocks import Block, spread
+from skerry.tensors.addends import Values
+from skerry.tensors.masks import Flags
+
+TINY = 1e-30
+NEWTON_SCHULZ = (3.4445, -4.775, 2.0315)  # Muon's coefficients
+SIDES = "rows", "columns"
+LONGEST_STEP = 3.0  # of one weight under Adam, in rates
+LEAST_STATISTICS_PACE, SURVEY_STEPS = 0.1, 8
+
+
+class Pace(NamedTuple):
+    rate: float  # the share of the settings' rates
+    decay: float = 0.0  # the share of each matrix that this step removes
+
+
+class Rule(ABC):
+    sizes: ClassVar[tuple[str, ...]] = ()  # these parts of the state matter by their logarithms
+
+    def __init__(self, block: Block, settings: StepSettings) -> None:
+        self.block, self.settings = block, settings
+        self.state: dict[str, Values] = {}
+        self.steps = 0
+
+    @abstractmethod
+    def step(self, weights: Values, total: Values, pace: Pace) -> None:
+        """Changes `weights`."""
+
+    def saved(self) -> dict[str, Values]:
+        return self.state
+
+    def load(self, saved: dict[str, Values], steps: int) -> None:
+        self.state, self.steps = saved, steps
+
+    def _zeros(self, columns: int | None = None) -> Values:
+        return np.zeros((self.block.shape[0], columns or self.block.shape[1]), np.float32)
+
+    def _with_momentum(self, total: Values, rows: Flags | slice = slice(None)) -> Values:
+        momentum, settings = self.state["momentum"], self.settings
+        momentum[rows] += (1 - settings.momentum) * (total - momentum[rows])
+        return np.asarray(momentum[rows] + settings.fresh * (total - momentum[rows]))
+
+
+class Muon(Rule):
+    """The momentum, with all its singular values made about equal (Jordan et al. 2024)."""
+
+    def __init__(self, block: Block, settings: StepSettings) -> None:
+        super().__init__(block, settings)
+        self.state["momentum"] = self._zeros()
+
+    def step(self, weights: Values, total: Values, pace: Pace) -> None:
+        step = self._direction(total)
+        weights *= 1 - pace.decay
+        weights -= step * (pace.rate * self.settings.rate / (spread(step) + TINY) * self.block.units)
+
+    def _direction(self, total: Values) -> Values:
+        return orthogonal(self._with_momentum(total))
+
+
+class WhitenedMuon(Muon):
+    """Muon between two whitenings, by covariances of rows and columns that are estimated as in KL-Shampoo."""
+
+    def __init__(self, block: Block, settings: StepSettings) -> None:
+        super().__init__(block, settings)
+        self.state |= {name: np.eye(side, dtype=np.float32) for name, side in zip(SIDES, block.shape, strict=True)}
+        self._whiteners: list[Values] = []
+
+    def saved(self) -> dict[str, Values]:
+        """With roots of the covariances, whose rounding keeps them positive and spares their weak directions."""
+        lifted = {name: self.state[name] + 1e-3 * np.eye(len(self.state[name])) for name in SIDES}
+        return self.state | {name: np.linalg.cholesky(each).astype(np.float32) for name, each in lifted.items()}
+
+    def load(self, saved: dict[str, Values], steps: int) -> None:
+        roots = {name: saved[name] / (spread(saved[name]) * math.sqrt(len(saved[name])) + TINY) for name in SIDES}
+        super().load(saved | {name: root @ root.T for name, root in roots.items()}, steps)
+
+    def _direction(self, total: Values) -> Values:
+        if not self._whiteners or self.steps % self.settings.whiten_every == 0:
+            self._whiteners = [self._inverse_root(self.state[name]) for name in SIDES]
+        left, right = self._whiteners
+        for name, side in zip(SIDES, (total @ right, (left @ total).T), strict=True):
+            side = side / (spread(side) + TINY)
+            self.state[name] += (1 - self.settings.memory) * (side @ side.T / side.shape[1] - self.state[name])
+        return left @ orthogonal(left @ self._with_momentum(total) @ right) @ right
+
+    def _inverse_root(self, covariance: Values) -> Values:
+        energies, directions = np.linalg.eigh(covariance.astype(np.float64))
+        energies = energies.clip(0) / (energies.mean() + TINY) + (self.settings.ridge or 0)
+        return np.asarray(directions / np.sqrt(energies) @ directions.T, np.float32)
+
+
+class RowAdam(Rule):
+    """For embeddings: one scale for each row, and a row that no member used stands still and does not fade."""
+
+    sizes = ("sizes",)
+
+    def __init__(self, block: Block, settings: StepSettings) -> None:
+        super().__init__(block, settings)
+        self.state |= {"momentum": self._zeros(), "sizes": self._zeros(1)}
+
+    def step(self, weights: Values, total: Values, pace: Pace) -> None:
+        live = np.asarray(total.any(axis=1))
+        total, before = total[live], np.square(self.state["sizes"][live])
+        now = np.square(total).mean(axis=1, keepdims=True)
+        sizes = np.sqrt(np.where(before > TINY, before + (1 - self.settings.memory) * (now - before), now))
+        self.state["sizes"][live] = sizes
+        step = self._with_momentum(total, live) / (sizes + TINY)
+        step *= pace.rate * self.settings.table_rate / math.sqrt(1 - self.settings.momentum) * self.block.units[live]
+        weights[live] = (1 - pace.decay) * weights[live] - step
+
+
+class Adam(Rule):
+    sizes = ("sizes",)
+
+    def __init__(self, block: Block, settings: StepSettings) -> None:
+        super().__init__(block, settings)
+        self.state |= {"momentum": self._zeros(), "sizes": self._zeros()}
+
+    def step(self, weights: Values, total: Values, pace: Pace) -> None:
+        squares, fresh = np.square(self.state["sizes"]), max(1 - self.settings.memory, 1 / self.steps)
+        sizes = self.state["sizes"] = np.sqrt(squares + fresh * (np.square(total) - squares))
+        step = (self._with_momentum(total) / (sizes + TINY)).clip(-LONGEST_STEP, LONGEST_STEP)
+        weights -= pace.rate * self.settings.vector_rate * self.block.units * step
+
+
+class Follow(Rule):
+    """For statistics, whose "gradient" is how far they are from what the members measured."""
+
+    def step(self, weights: Values, total: Values, pace: Pace) -> None:
+        share = self.settings.statistics_rate * max(pace.rate, LEAST_STATISTICS_PACE)
+        weights -= (1.0 if self.steps <= SURVEY_STEPS else share) * total
+
+
+def rule_for(block: Block, settings: StepSettings) -> Rule:
+    matrix = Muon if settings.ridge is None else WhitenedMuon
+    rules: dict[str, type[Rule]] = {"matrix": matrix, "table": RowAdam, "vectors": Adam, "statistics": Follow}
+    return rules[block.kind](block, settings)
+
+
+def orthogonal(matrix: Values) -> Values:
+    """Nearly, by five steps of Newton and Schulz."""
+    is_tall, (a, b, c) = matrix.shape[0] > matrix.shape[1], NEWTON_SCHULZ
+    x = matrix / (float(np.abs(matrix).max()) + TINY)
+    x = (x.T if is_tall else x) / (spread(x) * math.sqrt(x.size) + TINY)
+    for _ in range(5):
+        gram = x @ x.T
+        x = a * x + (b * gram + c * (gram @ gram.T)) @ x
+    return x.T if is_tall else x

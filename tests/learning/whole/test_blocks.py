@@ -1,0 +1,95 @@
+import copy
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from skerry.formats.whole import StepSettings, WholeSettings
+from skerry.learning.align.modes import set_modes
+from skerry.learning.whole.blocks import cut
+from skerry.learning.whole.gradients import Sender
+from skerry.learning.whole.owner import Owner, Sent, first_handover
+from skerry.learning.whole.replica import Replica
+from skerry.learning.whole.snapshot import Snapshot
+from skerry.learning.whole.steps import Pace
+
+SHAPES = [(101, 67), (5, 3, 3, 3), (1, 9, 40), (1, 70), (70, 1), (), (3,), (70_001,), (0, 4)]
+
+
+def test_every_weight_is_in_one_block():
+    base = {str(shape): np.random.default_rng(0).normal(size=shape).astype(np.float32) for shape in SHAPES}
+    blocks, copied = cut(base, 32), {name: np.zeros_like(values) for name, values in base.items()}
+    for block in blocks:
+        block.put(block.take(base), copied)
+    assert all(np.array_equal(copied[name], base[name]) for name in base)
+    assert sum(np.count_nonzero(block.base) for block in blocks) == sum(each.size for each in base.values())
+    matrices = {block.shape for block in blocks if block.kind == "matrix"}
+    assert matrices == {(25, 22), (25, 23), (26, 22), (26, 23), (5, 27), (9, 20)}
+
+
+def train(model, losses, turns=6, passes=8, settings=WholeSettings(side=16)):  # noqa: B008
+    """Each of the `losses` is a member. All that passes between members and owners is bytes."""
+    set_modes(model, dropout=False)
+    replica = Replica(model, settings.side)
+    handed = [first_handover(block, settings) for block in replica.blocks]
+    for turn in range(turns):
+        seen = [Snapshot.read(block, each.snapshot) for block, each in zip(replica.blocks, handed, strict=True)]
+        owners = [Owner(snapshot, settings, each.state) for snapshot, each in zip(seen, handed, strict=True)]
+        senders = [[Sender(block, settings.coding) for block in replica.blocks] for _ in losses]
+        for _ in range(passes):
+            replica.load((each.block, each.weights) for each in seen)
+            inboxes = [{} for _ in owners]
+            for member, loss in enumerate(losses):
+                with replica.norms.watched():
+                    loss(model).backward()
+                for inbox, sender, gradient in zip(inboxes, senders[member], replica.take_gradients(), strict=True):
+                    inbox[member] = Sent(1 / len(losses), sender.send(gradient))
+            for number, owner in enumerate(owners):
+                seen[number] = seen[number].changed(owner.step(inboxes[number], Pace(1 - turn / turns, 0.002)).changes)
+        handed = [owner.hand_over() for owner in owners]
+    replica.load((owner.block, owner.weights) for owner in owners)
+
+
+class Mixed(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.codes, self.frozen = nn.Embedding(50, 12, sparse=True), nn.Linear(12, 12).requires_grad_(False)
+        self.convolution, self.head, self.unused = nn.Conv1d(12, 19, 3), nn.Linear(19, 5), nn.Linear(4, 4)
+        self.scale = nn.Parameter(torch.tensor(1.0, dtype=torch.float64))
+        self.table = nn.Parameter(torch.tensor([[0.1, 0, 0, -1e4, -torch.inf]] * 2))
+
+    def forward(self, codes):
+        states = self.convolution(self.frozen(self.codes(codes)).mT).relu()[..., 0]
+        return self.scale * self.head(states) + self.table[0]
+
+
+@pytest.mark.parametrize("ridge", [None, 0.1])
+def test_a_model_of_every_kind_of_weight_learns_and_what_should_not_move_does_not(ridge):
+    torch.manual_seed(0)
+    before, rows = copy.deepcopy(model := Mixed()), [first + torch.randint(10, (64, 3)) for first in (0, 10, 20)]
+    losses = [lambda model, x=x: nn.functional.cross_entropy(model(x), x[:, 1] % 3) for x in rows]
+    train(model, losses, settings=WholeSettings(side=16, step=StepSettings(ridge=ridge)))
+    assert max(loss(model) for loss in losses) < 0.1 < 0.9 < min(loss(before) for loss in losses)
+    assert model.frozen.weight.equal(before.frozen.weight) and model.unused.weight.equal(before.unused.weight)
+    assert model.table[:, 3:].equal(before.table[:, 3:]) and not model.table[0, :3].equal(before.table[0, :3])
+    assert model.codes.weight[30:].equal(before.codes.weight[30:])
+    assert model.scale > 1
+
+
+def test_batchnorm_has_the_statistics_of_all_members_who_each_see_one_class():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(6, 8), nn.BatchNorm1d(8), nn.ReLU(), nn.Linear(8, 3))
+    rows = [5 + 3 * torch.randn(6) + torch.randn(200, 6) for _ in range(3)]
+    losses = [lambda model, y=y: nn.functional.cross_entropy(model(rows[y]), torch.full([200], y)) for y in range(3)]
+    train(model, losses, turns=10)
+    variance, mean = torch.var_mean(model[0](torch.cat(rows)), 0)
+    assert ((model[1].running_mean - mean).abs() < 0.2 * variance.sqrt()).all()
+    assert ((model[1].running_var / variance).log().abs() < 0.3).all()
+    assert all(model.eval()(rows[y]).argmax(1).eq(y).float().mean() > 0.95 for y in range(3))
+
+
+def test_a_frozen_batchnorm_keeps_its_statistics():
+    model = nn.Sequential(nn.BatchNorm1d(4).requires_grad_(False), nn.Linear(4, 2))
+    train(model, [lambda model: model(5 + torch.randn(9, 4)).square().mean()], turns=1)
+    assert not model[0].running_mean.any()
