@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from skerry.learning.simulate import aligning
+from skerry.learning.simulate import members
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.trial import Aligning, Trial
 
@@ -73,10 +73,10 @@ def test_one_site_of_four_that_flips_a_sign_does_not_ruin_the_model():
 def test_two_sites_of_five_that_miss_nearly_all_passes_cost_under_two_points(monkeypatch, tmp_path):
     """They are back in time to judge the correction."""
 
-    def present(fleet, cells, progress, alive=aligning._Fleet._alive):
+    def present(fleet, cells, progress, alive=members.Members._alive):
         return alive(fleet, cells, progress)[: 5 if progress < 0.1 else 3]
 
     settings = trial(FOLDER / "clusters.py", 100, 64, sites=5, seed=1, steps=256, cache=str(tmp_path))
     with_all = run(settings)["accuracy"]
-    monkeypatch.setattr(aligning._Fleet, "_alive", present)
+    monkeypatch.setattr(members.Members, "_alive", present)
     assert run(settings)["accuracy"] > with_all - 2

@@ -7,13 +7,14 @@ from torch import nn
 
 from skerry.formats.whole import StepSettings, WholeSettings
 from skerry.learning.align.modes import set_modes
+from skerry.learning.whole import gradients
 from skerry.learning.whole.blocks import cut
-from skerry.learning.whole.gradients import Sender
-from skerry.learning.whole.owner import Owner, Sent, first_handover
+from skerry.learning.whole.owner import Owner, Sent
 from skerry.learning.whole.replica import Replica
-from skerry.learning.whole.snapshot import Snapshot
 from skerry.learning.whole.steps import Pace
+from skerry.learning.whole.views import View
 
+SMALL = WholeSettings(side=16)
 SHAPES = [(101, 67), (5, 3, 3, 3), (1, 9, 40), (1, 70), (70, 1), (), (3,), (70_001,), (0, 4)]
 
 
@@ -28,26 +29,25 @@ def test_every_weight_is_in_one_block():
     assert matrices == {(25, 22), (25, 23), (26, 22), (26, 23), (5, 27), (9, 20)}
 
 
-def train(model, losses, turns=6, passes=8, settings=WholeSettings(side=16)):  # noqa: B008
-    """Each of the `losses` is a member. All that passes between members and owners is bytes."""
+def train(model, losses, passes=60, settings=SMALL):
+    """Two cohorts take turns, each with a member for each of the `losses`. Owners change every 20 passes."""
     set_modes(model, dropout=False)
     replica = Replica(model, settings.side)
-    handed = [first_handover(block, settings) for block in replica.blocks]
-    for turn in range(turns):
-        seen = [Snapshot.read(block, each.snapshot) for block, each in zip(replica.blocks, handed, strict=True)]
-        owners = [Owner(snapshot, settings, each.state) for snapshot, each in zip(seen, handed, strict=True)]
-        senders = [[Sender(block, settings.coding) for block in replica.blocks] for _ in losses]
-        for _ in range(passes):
-            replica.load((each.block, each.weights) for each in seen)
-            inboxes = [{} for _ in owners]
-            for member, loss in enumerate(losses):
-                with replica.norms.watched():
-                    loss(model).backward()
-                for inbox, sender, gradient in zip(inboxes, senders[member], replica.take_gradients(), strict=True):
-                    inbox[member] = Sent(1 / len(losses), sender.send(gradient))
-            for number, owner in enumerate(owners):
-                seen[number] = seen[number].changed(owner.step(inboxes[number], Pace(1 - turn / turns, 0.002)).changes)
-        handed = [owner.hand_over() for owner in owners]
+    owners = [Owner(block, settings) for block in replica.blocks]
+    views = [list(map(View.first, replica.blocks)) for _ in range(2)]
+    for number in range(passes):
+        cohort, inboxes = number % 2, [{} for _ in owners]
+        views[cohort] = [v.changed(owner.change_for(cohort)) for v, owner in zip(views[cohort], owners, strict=True)]
+        replica.load((each.block, each.weights) for each in views[cohort])
+        for member, loss in enumerate(losses):
+            with replica.norms.watched():
+                loss(model).backward()
+            for inbox, block, gradient in zip(inboxes, replica.blocks, replica.take_gradients(), strict=True):
+                inbox[member] = Sent(1 / len(losses), gradients.write(block, gradient, settings.coding))
+        for owner, inbox in zip(owners, inboxes, strict=True):
+            owner.step(inbox, Pace(1 - number / passes, 0.002))
+        if number % 20 == 19:
+            owners = [Owner.handed(owner.block, settings, owner.hand_over()) for owner in owners]
     replica.load((owner.block, owner.weights) for owner in owners)
 
 
@@ -82,7 +82,7 @@ def test_batchnorm_has_the_statistics_of_all_members_who_each_see_one_class():
     model = nn.Sequential(nn.Linear(6, 8), nn.BatchNorm1d(8), nn.ReLU(), nn.Linear(8, 3))
     rows = [5 + 3 * torch.randn(6) + torch.randn(200, 6) for _ in range(3)]
     losses = [lambda model, y=y: nn.functional.cross_entropy(model(rows[y]), torch.full([200], y)) for y in range(3)]
-    train(model, losses, turns=10)
+    train(model, losses, passes=120)
     variance, mean = torch.var_mean(model[0](torch.cat(rows)), 0)
     assert ((model[1].running_mean - mean).abs() < 0.2 * variance.sqrt()).all()
     assert ((model[1].running_var / variance).log().abs() < 0.3).all()
@@ -91,5 +91,5 @@ def test_batchnorm_has_the_statistics_of_all_members_who_each_see_one_class():
 
 def test_a_frozen_batchnorm_keeps_its_statistics():
     model = nn.Sequential(nn.BatchNorm1d(4).requires_grad_(False), nn.Linear(4, 2))
-    train(model, [lambda model: model(5 + torch.randn(9, 4)).square().mean()], turns=1)
+    train(model, [lambda model: model(5 + torch.randn(9, 4)).square().mean()], passes=4)
     assert not model[0].running_mean.any()

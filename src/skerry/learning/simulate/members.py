@@ -7,7 +7,7 @@ from functools import partial
 
 import torch
 from msgspec.structs import replace
-from torch import Tensor
+from torch import Tensor, nn
 
 from skerry.data.batches import Data, label_counts, row_count
 from skerry.formats.align import Turn
@@ -18,6 +18,7 @@ from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.shared import Handover, SharedModel
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.retention import keeper
 from skerry.learning.simulate.pooled import CellGradients
 from skerry.learning.simulate.trial import Setup, Trial
 from skerry.merge.seal.verdict import Standing
@@ -37,6 +38,13 @@ def deaths_of(trial: Trial, draws: random.Random) -> dict[int, float]:
     return {site: draws.uniform(-0.5, 1) for site in dying}
 
 
+def keep_parent(setup: Setup, model: nn.Module) -> None:
+    """For a model that many sites share: one census counts the batches of all, and the first stands for their size."""
+    if (trial := setup.trial).init_from:
+        first = setup.task.site_data(SiteInfo(0, trial.sites, "site-0", "", trial.seed))
+        keeper.keep(model, partial(copy.deepcopy, setup.initial), row_count(first), trial.sites)
+
+
 class Members:
     """One worker's part of every cell, or some whole cells if those are pooled. Its members share one model."""
 
@@ -49,6 +57,7 @@ class Members:
         self._model = model = copy.deepcopy(setup.initial)
         torch.manual_seed(trial.seed + worker)
         load_tensors(model, averaged)
+        keep_parent(setup, model)
         self._average, initial = state_of(model), state_of(setup.initial)
         self.shared = shared = SharedModel(plan, model, self._average, initial, trial.seed, sites=trial.sites)
         new_aligner = partial(Aligner, plan, model, self._average, initial, seed=0, shared=shared)

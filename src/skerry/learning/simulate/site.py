@@ -11,6 +11,7 @@ from torch import nn
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
+from skerry.learning.retention import keeper
 from skerry.learning.simulate.trial import Setup
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
@@ -66,6 +67,8 @@ class Site:
     def _start(self, progress: float) -> None:
         trial, task = self.setup.trial, self.setup.task
         self.model = copy.deepcopy(self.setup.initial).train()
+        if has_parent := bool(trial.init_from):
+            keeper.keep(self.model, lambda: copy.deepcopy(self.setup.initial), self.rows, trial.sites, self.index)
         build_optimizer = task.build_optimizer if trial.optimizer == "task" else self._build_optimizer
         self.recipe: Recipe | OwnLoop
         if trial.own_loop:
@@ -74,7 +77,7 @@ class Site:
         else:
             counts = label_counts(self.data) if self.objective.kind == "classes" else None
             loss = self.objective.recipe_loss
-            self.recipe = Recipe(self.model, counts, build_optimizer, loss, trial.sites, settings=trial.learning)
+            self.recipe = Recipe(self.model, counts, build_optimizer, loss, trial.sites, has_parent, trial.learning)
         optimizer, others = self.recipe.optimizer, [self.recipe]
         self.mixer = Mixer(
             self.setup.gossip, trial.seed, self.model, optimizer, self.rows, others, trial.learning, site=self.index
@@ -95,6 +98,7 @@ class OwnLoop:
         self._loss, self._model, self.optimizer = loss, model, optimizer
 
     def step(self, batch: Any, progress: float) -> None:
-        torch.autograd.backward(self._loss(self._model, batch))
+        torch.autograd.backward(self._loss(self._model, keeper.see(self._model, batch)))
+        keeper.add_gradient(self._model)
         self.optimizer.step()
         self.optimizer.zero_grad()

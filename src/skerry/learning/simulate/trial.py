@@ -82,6 +82,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     task: str = "turbine"  # a built-in workload, a module or a .py file
     sites: Count = 16
     seed: int = 0
+    init_from: str = ""  # the file of a parent model
     steps: Count = DEFAULT_STEPS  # of the fastest site
     train: bool = True  # or else the average is the initial model, with the scales of pooled rows
     slowest: Annotated[float, Meta(gt=0, le=1)] = 1.0  # sites' speeds are spread down to this share of the fastest
@@ -132,7 +133,7 @@ class Setup:
 
 def set_up(trial: Trial) -> Setup:
     task = load_task(trial.task if "." in trial.task else f"skerry.tasks.{trial.task}")
-    initial = initial_model(task, trial.seed).to(trial.device)
+    initial = initial_model(task, trial.seed, trial.init_from or None).to(trial.device)
     layout, method = layout_of(initial), "none" if trial.method == "server" else trial.method
     link_bytes_s = LINK_BYTES_S * max(1.0, layout.size / 1e6)
     site = SitePlan("", "", int(trial.budget * layout.model_bytes), link_bytes_s, link_bytes_s)

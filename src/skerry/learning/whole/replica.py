@@ -40,10 +40,12 @@ class Replica:
             self._tensors[name].data.copy_(held.clamp_max(LARGEST_LOGARITHM).exp() if is_variance else held)
         torch.clear_autocast_cache()
 
-    def take_gradients(self) -> list[Values]:
-        """Of each block. It empties `.grad`, and what `norms` has watched."""
+    def take_gradients(self, batches: int = 1) -> list[Values]:
+        """Of each block, as the mean over that many batches. It empties `.grad`, and what `norms` has watched."""
         gradients: Mapping[str, Values] = {
-            name: _array(tensor.grad.to_dense()) for name, tensor in self._tensors.items() if tensor.grad is not None
+            name: _array(tensor.grad.to_dense().div_(batches))
+            for name, tensor in self._tensors.items()
+            if tensor.grad is not None
         } | {name: _array(errors) for name, errors in self.norms.take().items()}
         for tensor in self._tensors.values():
             tensor.grad = None

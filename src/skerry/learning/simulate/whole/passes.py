@@ -8,6 +8,7 @@ import random
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,7 +18,7 @@ from skerry.learning.align.class_mix import wants_adjustment
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.trial import WholePasses
 from skerry.learning.simulate.whole import worker
-from skerry.learning.simulate.whole.ledger import Ledger
+from skerry.learning.simulate.whole.ledger import Ledger, OutOfBytes
 from skerry.learning.simulate.whole.worker import Survey, Worker
 from skerry.learning.whole.owner import Sent, Stepped
 from skerry.learning.whole.steps import Pace
@@ -26,7 +27,7 @@ from skerry.tasks.model import layout_of
 Weights = Mapping[str, Tensor]
 
 PASS_BITS = 3.0  # a guess at what a pass costs a member for each weight, until one has shown it
-CAUTION = 1.5  # a site sits a pass out unless it could pay for this many
+CAUTION = 1.5  # passes, that the mean site leaves unspent
 ACK_SHARE, VIEW_BITS, STATE_BITS = 0.03, 5, 24  # guesses at what owning costs, beside one copy of each change
 MOST_LAPS, TRACES = 256, 10
 
@@ -46,9 +47,10 @@ def take_passes(
 ) -> Passed:
     """`allowance_bytes` is what each site may send. `deaths` has the progress at which a site is gone."""
     run, traced = _Run(fleet, base, Ledger(fleet.setup.costs, allowance_bytes), deaths), 0
-    while run.take_pass():
-        if fleet.setup.trial.align.trace and traced < (traced := int(TRACES * run.progress)):
-            print(f"{run.progress:.2f}", run.passes, scores(run.weights()), file=sys.stderr, flush=True)
+    with suppress(OutOfBytes):
+        while run.take_pass():
+            if fleet.setup.trial.align.trace and traced < (traced := int(TRACES * run.progress)):
+                print(f"{run.progress:.2f}", run.passes, scores(run.weights()), file=sys.stderr, flush=True)
     return Passed(run.weights(), run.adjusts, run.figures())
 
 
@@ -111,8 +113,11 @@ class _Run:
         model_bytes = layout_of(setup.initial).model_bytes
         parts = {f"{name}_models": each / len(self._sites) / model_bytes for name, each in ledger.by_purpose.items()}
         sending_h = self._busiest_bytes / setup.costs.rate_bytes_s / 3600
-        counts = {"whole_passes": self.passes, **self._counts, "whole_h": sending_h}
-        most = {"most_models": ledger.spent.max() / model_bytes, "allowed_models": ledger.allowance_bytes / model_bytes}
+        counts = {"whole_passes": self.passes, "progress": self.progress, **self._counts, "whole_h": sending_h}
+        most = {
+            "most_models": float(ledger.spent.max()) / model_bytes,
+            "allowed_models": ledger.allowance_bytes / model_bytes,
+        }
         return counts | {"whole_models": sum(parts.values())} | most | parts
 
     def _pass(self, cohort: int, members: list[int], pace: Pace) -> None:
@@ -156,8 +161,9 @@ class _Run:
             heirs = {b: site for b, site in self._lists[self._tenure].items() if site != self._owners[b]}
             for block, size_bytes in sorted(self._gather(Worker.hand_over, list(heirs)).items()):
                 heir = heirs[block] if self._can_pay(heirs[block]) else self._richest(alive)
-                ledger.send("handover", self._owners[block], heir, size_bytes)
-                self._owners[block] = heir
+                if ledger.left(self._owners[block]) > CAUTION * size_bytes:
+                    ledger.send("handover", self._owners[block], heir, size_bytes)
+                    self._owners[block] = heir
 
     def _reserve(self, tenure: int, done: float) -> None:
         reserved, last = self._ledger.reserved, len(self._lists) - 1

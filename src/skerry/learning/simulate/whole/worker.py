@@ -12,7 +12,9 @@ from skerry.data.batches import row_count
 from skerry.learning.align.class_mix import NO_EVIDENCE
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.retention import keeper
 from skerry.learning.simulate.fleet import Shard
+from skerry.learning.simulate.members import keep_parent
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.simulate.whole.rows import batches, labels_of
 from skerry.learning.whole import gradients
@@ -43,6 +45,7 @@ class Worker:
         self._device = torch.device(trial.whole.device or ("cuda" if torch.cuda.is_available() else "cpu"))
         self._model = model = copy.deepcopy(setup.initial).to(self._device)
         load_tensors(model, base)
+        keep_parent(setup, model)
         set_modes(model, dropout=True)
         self._replica = Replica(model, self._settings.side)
         self._blocks = self._replica.blocks
@@ -122,10 +125,11 @@ class Worker:
         with self._replica.norms.watched():
             for _ in range(count):
                 with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
-                    loss = self._members[site]._loss(next(batches)) / count
+                    loss = self._members[site]._loss(keeper.see(self._model, next(batches)))
                 torch.autograd.backward(loss)
+                keeper.add_gradient(self._model)
         try:
-            taken = zip(self._blocks, self._replica.take_gradients(), strict=True)
+            taken = zip(self._blocks, self._replica.take_gradients(count), strict=True)
             return [gradients.write(block, gradient, self._settings.coding) for block, gradient in taken]
         except ValueError:
             return [b""] * len(self._blocks)

@@ -1,0 +1,49 @@
+import pytest
+
+from skerry.errors import BadInput
+from skerry.learning.simulate.run import run
+from skerry.learning.simulate.sweep import grid, trial_of
+
+FLEET = "task=tiny sites=24 seed=1 method=none train=false align.models=3 turns=whole whole.members=8 whole.tenures=3"
+
+
+def figures(line=""):
+    return {name: value for name, value in run(trial_of(next(grid(f"{FLEET} {line}")))).items() if name != "s"}
+
+
+def test_whole_passes_learn_on_nearly_all_of_their_bytes_whatever_the_number_of_workers():
+    found = figures()
+    assert found["candidate"] == 0 and found["accuracy"] > found["plain_accuracy"] + 35
+    assert 0.9 * found["allowed_models"] < found["whole_models"] < found["most_models"] < found["allowed_models"] < 3
+    assert figures("workers=2") == pytest.approx(found, rel=1e-3)
+
+
+def test_deaths_missing_members_and_lost_owners_cost_no_site_its_budget():
+    found = figures("align.dead=0.2 align.late=0.15 whole.lost=0.01")
+    assert found["lost_owners"] > 3 and found["accuracy"] > found["plain_accuracy"] + 35
+    assert found["most_models"] < found["allowed_models"] and found["progress"] > 0.9
+
+
+def test_a_closing_follows_a_gossiped_average_and_is_paid_for():
+    found = figures("method=sketch train=true steps=32 gossip=0.3 whole.closing=24")
+    assert found["passes"] > 0 and found["whole_accuracy"] > found["plain_accuracy"]
+    assert found["whole_models"] + 0.3 < found["align_models"] < 3
+    with pytest.raises(BadInput, match=r"whole\.closing"):
+        figures("whole.closing=5000")
+
+
+def test_a_balanced_metric_finds_rare_faults_in_raw_units(tmp_path):
+    (tmp_path / "task.py").write_text(
+        "from skerry.workloads import pumps\n"
+        "from skerry.workloads.pumps import heldout, site_data\n"
+        "class Station(pumps.Station):\n"
+        "    def draw_site(self, rng):\n"
+        "        super().draw_site(rng)\n"
+        "        self.size, self._makes = 3000, self._makes * 0\n"
+        "site_data, _, heldout = pumps.data_hooks(Station, 0, 20_000)\n"
+        "def build_model():\n"
+        "    return pumps.build_model(64, 1)\n"
+    )
+    line = f"task={tmp_path}/task.py align.models=4"
+    plain, balanced = figures(line), figures(f"{line} metric=balanced_accuracy")
+    assert 100 - balanced["balanced_accuracy"] < (100 - plain["balanced_accuracy"]) / 2
