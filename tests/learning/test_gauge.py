@@ -17,8 +17,8 @@ WEIGHTS = {"a.weight": torch.ones(4, 4), "a.bias": torch.ones(4), "b.weight": to
 class Site:
     """Its gradients are `sizes` times the usual ones, in its two layers."""
 
-    def __init__(self, sizes=(1, 1), loss=1.0, first_loss=1.0, kind=GossipGauge):
-        self.gauge, self.sizes, self.loss = kind(WEIGHTS), sizes, loss
+    def __init__(self, sizes=(1, 1), loss=1.0, first_loss=1.0, kind=GossipGauge, pretrained=False):
+        self.gauge, self.sizes, self.loss = kind(WEIGHTS, pretrained), sizes, loss
         if kind is GossipGauge:
             self.gauge.note_loss(first_loss)
 
@@ -68,6 +68,11 @@ def test_a_loss_that_was_out_of_scale_from_the_start_explains_nothing():
 
 def test_a_site_with_something_new_for_a_trained_model_is_left_alone():
     assert not gossip([Site((50, 50), 5, 5), *(Site(loss=0.05, first_loss=0.05) for _ in range(3))])
+
+
+@pytest.mark.parametrize(("size", "loss", "pretrained"), [(8, 64, False), (40, 50, True), (100, 400, True)])
+def test_a_site_whose_errors_are_large_from_the_start_is_left_alone(size, loss, pretrained):
+    assert not gossip([Site((size, size), loss, loss, pretrained=pretrained), Site(), Site(), Site()])
 
 
 def test_of_two_sites_neither_is_blamed():

@@ -57,7 +57,7 @@ class Recipe:
         self._steps, self._typical_norm = 0, 0.0
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
-        self.gauge, self._was_correcting = GossipGauge(self._named), False
+        self.gauge, self._was_correcting = GossipGauge(self._named, pretrained), False
         self._losses: list[Tensor] = []  # since the last update
         if isinstance(self.optimizer, FleetSGD):
             self.optimizer.trust = self._trust
@@ -119,7 +119,8 @@ class Recipe:
             self._prior.means, self._prior.meetings = state["means"], state["meetings"]
 
     def _hold_gradients(self) -> None:
-        losses, self._losses = [each for each in map(float, self._losses) if math.isfinite(each)], []
+        measured, self._losses = self._losses if self.gauge.is_due(self._steps) else [], []
+        losses = [each for each in map(float, measured) if math.isfinite(each)]
         if not losses:
             return
         self.gauge.note_loss(loss := sum(losses) / len(losses))

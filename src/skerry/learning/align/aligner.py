@@ -71,7 +71,7 @@ class Aligner:
         self.class_mix: ClassMix | None = None  # for the glue to set, if the loss could be adjusted
         self._withheld_losses: dict[int, float] = {}  # by pass of this turn
         self._earlier_losses: tuple[float, float] | None = None
-        self._gauge = PassGauge(self._shared.parameters)
+        self._gauge = PassGauge(self._shared.parameters, pretrained)
 
     @property
     def suspicion(self) -> str | None:

@@ -2,7 +2,7 @@
 
 A sound site's gradient can be a hundred times its peers', as when it alone has some class. But then so is its loss. So
 a larger loss excuses a gradient that is as many times larger, and likewise a smaller one. A loss that was just as much
-too large for the untrained model excuses nothing: it is in other units.
+too large for the run's initial weights excuses nothing: it is in other units.
 
 All sizes are natural logarithms, and NaN where they are unknown.
 """
@@ -23,7 +23,8 @@ LOSS, FIRST_LOSS = -2, -1  # their places in a reading, after the groups'
 LEAST_PEERS = 2  # of two sites that disagree, either may be the faulty one
 ABOVE, BELOW = math.log(4), math.log(6)  # how far a site may be beyond the spread of its peers
 UNKNOWN_LOSS = math.log(8)  # is excused where the losses cannot be compared
-OTHER_UNITS = math.log(6)
+OTHER_UNITS, OTHER_UNITS_TRAINED = math.log(6), math.log(100)  # the second if the run starts from a trained model
+IN_PROPORTION = 0.85  # other units make a gradient as large as the loss, and large errors only as its root
 UNTRAINED_LOSS = math.log(0.25)  # a model that begins below this may know all but one site's rows
 
 
@@ -47,7 +48,8 @@ class Peers(NamedTuple):
 class Gauge:
     """`memory` is the weight of a reading's past. The site is named after `patience` hearings in a row at fault."""
 
-    def __init__(self, weights: Mapping[str, Tensor], memory: float, patience: int) -> None:
+    def __init__(self, weights: Mapping[str, Tensor], memory: float, patience: int, pretrained: bool) -> None:
+        self._other_units = OTHER_UNITS_TRAINED if pretrained else OTHER_UNITS
         self._memory, self._patience, self._groups = memory, patience, _groups(weights)
         self._group_of = {name: number for number, names in enumerate(self._groups) for name in names}
         self.reading: Logs = np.full(len(self._groups) + 2, np.nan)
@@ -103,12 +105,14 @@ class Gauge:
             return
         mean, spread = self._peers
         gaps = self.reading - mean
-        self.has_other_units = gaps[FIRST_LOSS] > OTHER_UNITS + spread[FIRST_LOSS] and mean[FIRST_LOSS] > UNTRAINED_LOSS
+        self.has_other_units = bool(
+            gaps[FIRST_LOSS] > self._other_units + spread[FIRST_LOSS]
+            and mean[FIRST_LOSS] > UNTRAINED_LOSS
+            and np.fmin.reduce(gaps[:LOSS]) > gaps[FIRST_LOSS] * (0.5 if self.is_correcting else IN_PROPORTION)
+        )
         loss = gaps[LOSS] - (gaps[FIRST_LOSS] if self.has_other_units else 0)
         more, less = (UNKNOWN_LOSS, -UNKNOWN_LOSS) if math.isnan(loss) else (max(loss, 0), min(loss, 0))
         expected = (more + less) / 2  # a gradient grows about as the root of the loss
-        if self.has_other_units:  # a site that outweighs the others soon has a lower loss than they, which hides it
-            more = max(more + less / 2, -ABOVE / 2)
         gaps, spread = gaps[:LOSS], spread[:LOSS]
         slack = np.where(self.errors, 0.5, 1)  # so that a fault near the bound is not let go every other step
         is_off = (gaps > more + slack * (ABOVE + spread)) | (gaps < less - slack * (BELOW + spread))

@@ -10,14 +10,16 @@ from torch import Tensor
 from skerry.learning.influence.gauge import FIRST_LOSS, LEAST_PEERS, Gauge, Logs, Peers, logarithm
 from skerry.tensors.addends import Values
 
+MEMORY = 0.75
+EVERY_STEPS = 4  # measuring takes a third as long as a small model's step
 FIRST_BATCHES = 8  # whose mean loss is taken for the untrained model's
 RECENT_MEETINGS = 10
 MEETINGS_TO_NAME, PASSES_TO_NAME = 8, 3
 
 
 class GossipGauge(Gauge):
-    def __init__(self, weights: Mapping[str, Tensor]) -> None:
-        super().__init__(weights, memory=7 / 8, patience=MEETINGS_TO_NAME)
+    def __init__(self, weights: Mapping[str, Tensor], pretrained: bool = False) -> None:
+        super().__init__(weights, MEMORY, MEETINGS_TO_NAME, pretrained)
         self._heard: list[tuple[int, Logs]] = []
         self._batches, self._first_losses = 0, 0.0
 
@@ -25,6 +27,9 @@ class GossipGauge(Gauge):
     def is_compared(self) -> bool:
         """With enough peers to have found a fault, or with all that are to be had."""
         return len(dict(self._heard)) >= LEAST_PEERS or len(self._heard) == RECENT_MEETINGS
+
+    def is_due(self, steps: int) -> bool:
+        return self.is_correcting or steps <= FIRST_BATCHES or steps % EVERY_STEPS == 0
 
     def note_loss(self, loss: float) -> None:
         if self._batches < FIRST_BATCHES:
@@ -55,8 +60,8 @@ class GossipGauge(Gauge):
 class PassGauge(Gauge):
     """The sites' readings add up to their count, sum and sum of squares, from which each takes its own again."""
 
-    def __init__(self, weights: Mapping[str, Tensor]) -> None:
-        super().__init__(weights, memory=0.7, patience=PASSES_TO_NAME)
+    def __init__(self, weights: Mapping[str, Tensor], pretrained: bool = False) -> None:
+        super().__init__(weights, MEMORY, PASSES_TO_NAME, pretrained)
         self._sent: Logs | float = 0.0
 
     @property

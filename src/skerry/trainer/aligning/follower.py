@@ -85,6 +85,7 @@ class Follower:
                 offer = Offer(order.tag)
             case Totals():
                 aligner.apply(order.totals, order.progress, order.missed)
+                trainee.mixer.pass_suspicion = aligner.suspicion
                 offer = Offer(offer.tag, offer.passes + 1, order.lineage)
             case End():
                 handover = aligner.end()
