@@ -43,6 +43,12 @@ def test_a_loader_that_does_not_shuffle_loses_whole_batches():
     assert all(batch in whole for batch in training + withheld) and len(training) == len(whole) - 15
 
 
+def test_a_large_one_is_judged_by_some_whole_batches():
+    _, parts = split_loader(DataLoader(range(400_000), 32), withholding(sites=600))
+    judging = [batch.tolist() for batch in parts.judging()]
+    assert 50 < len(judging) <= 64 and all(batch == list(range(batch[0], batch[0] + 32)) for batch in judging)
+
+
 def test_rows_that_the_sampler_leaves_out_judge_nothing():
     training, parts = split(DataLoader(range(2000), 32, sampler=SubsetRandomSampler(range(1000))))
     withheld = [*parts, *parts.judging()]

@@ -33,6 +33,7 @@ def by_task(site, monkeypatch, rows):
         patch.setattr(jobs, "TaskGradients", noting)
         patch.setattr("skerry.tasks.loading.Task.site_data", lambda *_: Rows(*rows))
         assert jobs.run_job("train", site.bundle) is None
+    assert not noted[0].doubt
     return noted[0].judging
 
 
@@ -44,6 +45,7 @@ def by_loop(site, _, rows):
             cross_entropy(model(features), labels).backward()
             optimizer.step()
             optimizer.zero_grad()
+    assert not run._source._withheld.doubt
     return run._source._withheld.judging()
 
 

@@ -6,6 +6,7 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from skerry.data.batches import Rows, as_data
+from skerry.data.usable import usable_rows
 from skerry.errors import BadInput
 from skerry.validation.copies import LINGERS, MISLEADING, RECURS, REPEATED
 from tests.validation.logs import as_file, as_tensors, cut_of, lines_of, log_of, states_of, trained, windows
@@ -32,6 +33,13 @@ def test_withheld_rows_are_few_and_apart_from_the_training_rows():
 def test_a_site_judges_by_least_rows_if_it_can_and_a_small_fleet_by_more(rows, sites, judging, classes):
     cut = cut_of(Rows(torch.randn(rows, 2), torch.randint(classes, [rows])), sites=sites)
     assert min(judging, 48) <= len(cut.evenly) and judging <= len(cut.judging) <= judging + 0.04 * rows
+
+
+def test_a_site_with_unusable_rows_still_judges_by_least_rows():
+    features = torch.where(torch.rand(400, 1) < 0.09, torch.nan, torch.randn(400, 3))
+    data = as_data((features, torch.randn(400)), "")
+    assert usable_rows(data) < 375
+    assert all(features[cut_of(data, site=site, sites=16).judging, 0].isfinite().sum() >= 48 for site in range(16))
 
 
 def test_a_site_of_17_million_rows_scores_few_and_among_them_each_rare_fault():

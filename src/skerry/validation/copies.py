@@ -14,7 +14,7 @@ from skerry.validation.draw import JUDGES, TRAINS, Uses
 from skerry.validation.reading import Indexes, Reader, TooSlow
 
 READING_S = 10.0
-MOST_VALUES = 1 << 27  # of each class
+MOST_VALUES, MOST_PROBES = 1 << 27, 1024  # that are compared: in all, and rows that judge in a class that is sampled
 MOST_COPIES = 64  # a row that comes more often is a state, as idling is
 COPIED, DISTINCT = 0.75, 0.25  # of a class's rows that judge, which have a copy that trains
 ALIKE = 0.9  # of those, which have the same number of copies
@@ -92,9 +92,10 @@ def _spread(rows: Indexes, most: int) -> Indexes:
 def _are_repeated(reader: Reader, classes: Indexes, uses: Uses) -> bool:
     """Whether one class has copies where another has hardly any, or all rows have the same number of them."""
     shares, numbers = [], [np.zeros(0, np.int64)]
-    for kind in np.flatnonzero(np.bincount(classes[uses == JUDGES]) >= FEWEST_PROBES).tolist():
+    for kind in (kinds := np.flatnonzero(np.bincount(classes[uses == JUDGES]) >= FEWEST_PROBES).tolist()):
         rows = np.flatnonzero(classes == kind)
-        rows = rows[(uses[rows] == JUDGES) | (np.arange(len(rows)) % _step(reader, len(rows)) == 0)]
+        if len(rows) > (most := math.ceil(MOST_VALUES / len(kinds) / reader.width)):
+            rows = np.union1d(_spread(rows[uses[rows] == JUDGES], MOST_PROBES), _spread(rows, most))
         keys = reader.keys(rows, READING_S * len(rows) / len(classes) + 0.1)
         _, which, counts = np.unique(keys, return_inverse=True, return_counts=True)
         judged = which[uses[rows] == JUDGES]
@@ -106,7 +107,3 @@ def _are_repeated(reader: Reader, classes: Indexes, uses: Uses) -> bool:
         return False
     counts = np.bincount(np.concatenate(numbers))
     return any(each <= DISTINCT for _, each in shares) or bool(counts.max() >= ALIKE * counts.sum())
-
-
-def _step(reader: Reader, rows: int) -> int:
-    return math.ceil(rows * reader.width / MOST_VALUES)

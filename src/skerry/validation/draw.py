@@ -41,6 +41,7 @@ class Rules:
     least_rows: int
     withhold: Withhold | None = None
     together: int = 1  # rows in a batch that must stay whole
+    usable: float = 1.0  # the share of the rows that are not known to be left out of their batches
 
     @property
     def most_steering(self) -> int:
@@ -133,7 +134,9 @@ def _draws(structure: Structure, before: Uses, new: Indexes, rules: Rules) -> It
 def _sizes(new: int, rows: int, judges: int, rules: Rules) -> _Sizes:
     """For the `new` rows of a site that has some `judges` already."""
     usual = min(SHARE * rows, max(LEAST_SHARE * rows, 2 * FLEET_ROWS / rules.sites))
-    least = rules.least_rows if rules.least_rows <= LARGEST_SHARE * rows else 0
+    least = rules.least_rows * (rules.least_rows <= LARGEST_SHARE * rows) * 1.0
+    if rules.usable < 1:  # with three standard deviations to spare
+        least = (least + 3 * math.sqrt(least * (1 - rules.usable))) / max(rules.usable, LARGEST_SHARE)
     wanted = max(usual, least, min(FEW_SHARE * rows, FEW_FLEET_ROWS / rules.sites))
     judging = max(usual * new / rows, min(wanted - judges, LARGEST_SHARE * new))
     return _Sizes(judging, min(SHARE * rows, rules.most_steering) * new / rows, min(SHARE * new, judging))

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 from torch.utils.data import IterableDataset, Subset
 
-from skerry.data.batches import Data, row_count
+from skerry.data.batches import Data, row_count, skipped_rows
 from skerry.formats.plan import Withhold
 from skerry.planning.planner import LEAST_ROWS
 from skerry.storage.records import Record
@@ -32,6 +32,7 @@ from skerry.validation.structure import Structure, structure_of
 
 FLEET_SCORED, FEWEST_SCORED, MOST_SCORED = 65_536, 2048, 8192  # rows: in all, and the bounds of a site's limit
 CLASS_SCORED = 256  # rows of each class that are scored at a site that has withheld more than it can score
+HEAVIEST = 3  # times an even share, which a row may weigh
 FEWEST_NEW, LEAST_NEW = 256, 0.1  # rows, or their share. Any fewer that are added all train
 
 MOVED = "its rows have changed places since it began to train, so some of those that judge may have trained"
@@ -82,7 +83,7 @@ class Withholding:
                 return NO_CUT
             stored, is_ours = self._stored()
             if not (is_ours and stored and _is_current(stored, reader)):
-                stored = self._renewed(stored, is_ours, reader, together)
+                stored = self._renewed(stored, is_ours, reader, together, 1 - skipped_rows(data).count / reader.rows)
         assert stored is not None and stored.scored is not None
         uses, most = stored.uses, Rules(self.site.count, (), 0).most_steering
         steering = np.flatnonzero(uses == STEERS)
@@ -109,17 +110,18 @@ class Withholding:
                     return StoredCut.decode(fields), record is self.record
         return None, False
 
-    def _renewed(self, old: StoredCut | None, is_ours: bool, reader: Reader, together: int) -> StoredCut:
+    def _renewed(self, old: StoredCut | None, is_ours: bool, reader: Reader, together: int, usable: float) -> StoredCut:
         structure, seed = structure_of(reader), (old and old.seed) or [self.site.seed, self.site.index]
         before, parent_has_seen, doubt = self._before(old, is_ours, reader, structure)
         new = int((before == NEW).sum())
         if new < min(FEWEST_NEW, LEAST_NEW * reader.rows):
             before[before == NEW] = TRAINS
-        uses = draw(structure, before, Rules(self.site.count, tuple(seed), self.least_rows, self.withhold, together))
+        rules = Rules(self.site.count, tuple(seed), self.least_rows, self.withhold, together, usable)
+        uses = draw(structure, before, rules)
         copies = old.copies if old and (is_ours or self.has_trained) else ""
         if self.checks_copies and not self.withhold and (new == reader.rows or not (is_ours or self.has_trained)):
             copies = doubt_of(reader, structure.kinds * structure.has_classes, uses)
-        scored, weights = _scored(structure, uses, self.site.count, np.random.default_rng(seed))
+        scored, weights = _scored(structure, uses, rules)
         cut = StoredCut(seed, packed(uses), scored=scored.tolist(), weights=weights.tolist(), withhold=self.withhold)
         cut.parent_has_seen, cut.doubt, cut.copies = parent_has_seen, doubt, copies
         if self.record and (new or not is_ours or (old and old.scored is None)):  # rows that are gone may come back
@@ -164,16 +166,16 @@ def _is_current(cut: StoredCut, reader: Reader) -> bool:
     return cut.scored is not None and len(cut.uses) == reader.rows and bool(cut.marks and cut.marks.hold(reader, 0))
 
 
-def _scored(
-    structure: Structure, uses: Uses, sites: int, random: np.random.Generator
-) -> tuple[Indexes, NDArray[np.float64]]:
+def _scored(structure: Structure, uses: Uses, rules: Rules) -> tuple[Indexes, NDArray[np.float64]]:
     """As many of the rows that judge as a site can score in good time, with all classes among them, and weights."""
-    judges = random.permutation(np.flatnonzero(uses == JUDGES))
-    if not len(judges):
-        return judges, np.zeros(0)
+    random, judges = np.random.default_rng(rules.seed), np.flatnonzero(uses == JUDGES)
+    most = min(max(FLEET_SCORED // rules.sites, FEWEST_SCORED), MOST_SCORED)
+    if rules.together > 1 or not len(judges):
+        judges = judges[np.arange(len(judges)) // rules.together % (math.ceil(len(judges) / most) or 1) == 0]
+        return judges, np.ones(len(judges))
+    judges = random.permutation(judges)
     classes = structure.kinds if structure.has_classes else np.zeros(structure.rows, np.int64)
     counts = np.bincount(classes)
-    most = min(max(FLEET_SCORED // sites, FEWEST_SCORED), MOST_SCORED)
     if len(judges) > most:
         limits = np.maximum(most * counts / structure.rows, min(CLASS_SCORED, most / len(counts)))
         is_kept = [np.flatnonzero(classes[judges] == kind)[: math.ceil(each)] for kind, each in enumerate(limits)]
@@ -181,7 +183,7 @@ def _scored(
     judged = np.bincount(classes[judges], minlength=len(counts))
     is_lumped = judged < 2  # whether such a class has a row at all is chance
     weights = np.where(is_lumped, counts[is_lumped].sum() / max(1, judged[is_lumped].sum()), counts / judged.clip(1))
-    weights[is_lumped] = weights[is_lumped].clip(max=3 * structure.rows / len(judges))
+    weights = weights.clip(max=HEAVIEST * structure.rows / len(judges))
     return judges, weights[classes[judges]] / weights[classes[judges]].mean()
 
 
