@@ -12,7 +12,7 @@ import skerry
 from skerry.errors import BadInput
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
-from skerry.trainer.projections import overwrites
+from skerry.trainer.overwriting import overwrites
 from tests.trainer.lone_site import LoneSite
 from tests.trainer.loops import Lookahead, Wrapper
 from tests.trainer.test_loop_habits import Averaging, Projected
@@ -131,6 +131,22 @@ HABITS = {
 def test_a_constraint_without_a_project_is_refused_with_the_line_to_add(tmp_path, monkeypatch, habit, spread):
     with pytest.raises(BadInput, match=r"holds weight to a bound.*project\(model\)"):
         train(tmp_path, monkeypatch, after=HABITS[habit], spread=spread)
+
+
+def test_a_run_that_began_while_constraints_were_inferred_goes_on_but_does_not_align(tmp_path, monkeypatch):
+    (tmp_path / "task.py").write_text(TASK.format(spread=1))
+    site = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400)
+    task, site.stop_at = site_task(site.bundle), 40
+    model, rows = task.build_model(), task._module.site_data(None)
+    optimizer = torch.optim.Adam(model.parameters())
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=640) as run:
+        run._source.load_state_dict({"found": [False, False], "has_matched": False, "sampled": None})  # as 0.7.0 wrote
+        for features, targets in run.batches([rows]):
+            nn.functional.mse_loss(model(features), targets).backward()
+            optimizer.step()
+            HABITS["a clamp"](model.weight.data)
+    assert site.last().label.steps == 40 and run._source.state_dict()["is_lenient"]
+    assert run._source.gradients(loop_is_running=True) is None
 
 
 @pytest.mark.parametrize("habit", ["decay", "noise"])

@@ -13,7 +13,6 @@ import torch
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_map
 
 FAILED_ASSERTION = "device-side assert"
 _DEVICE_ERRORS = (FAILED_ASSERTION, "CUDA error", "CUDNN_STATUS", "CUBLAS_STATUS", "HIP error")
@@ -67,13 +66,15 @@ class _OnHost(TorchFunctionMode):
         if kwargs and kwargs.get("device") is not None:
             kwargs = kwargs | {"device": "cpu"}
         if getattr(func, "__name__", "") not in ("__get__", "__set__"):  # an attribute
-            args, kwargs = tree_map(_to_host, (args, kwargs))
+            args, kwargs = _to_host(args), kwargs and {name: _to_host(each) for name, each in kwargs.items()}
         return func(*args, **(kwargs or {}))
 
 
-def _to_host(value: object) -> object:
-    if isinstance(value, Tensor) and value.device.type not in ("cpu", "meta"):
-        return value.cpu()
+def _to_host(value: Any) -> Any:
+    if isinstance(value, Tensor):
+        return value if value.is_cpu or value.is_meta else value.cpu()
+    if type(value) in (list, tuple):
+        return type(value)(map(_to_host, value))
     return torch.device("cpu") if isinstance(value, torch.device) else value
 
 

@@ -69,20 +69,13 @@ class Constraints:
 
     def __init__(self, model: nn.Module) -> None:
         self.weights: list[Tensor] = [parameter for parameter in model.parameters() if parameter.requires_grad]
-        self.bounds, self.batches = Bounds(model), 0  # since this program started
+        self.bounds = Bounds(model)
         self.habit: str | None = None  # the name of a weight that has been changed again and again
         self._model, self._is_found, self.changes = model, False, 0
         self._sums, self._before = torch.empty(0), list[Tensor]()
 
     def __bool__(self) -> bool:
         return self._is_found
-
-    def note_found(self) -> None:
-        self._is_found = True
-
-    def begin_batch(self) -> None:
-        self.batches += 1
-        self.measure()
 
     def measure(self) -> None:
         if not self:

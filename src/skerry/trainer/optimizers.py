@@ -51,11 +51,6 @@ class OptimizerWatch:
         return list(self._watched)
 
     @property
-    def all_optimizers(self) -> list[Optimizer]:
-        """Also those that were named, and have not stepped since this program started."""
-        return [*self._watched, *self._named - self._watched.keys()]
-
-    @property
     def is_accumulating(self) -> bool:
         return 0 < self.unstepped < MOST_ACCUMULATED
 
@@ -71,7 +66,7 @@ class OptimizerWatch:
         self._updates_before, self._ends_update, self._in_batch = updates_before, ends_update, True
         self.skipped, self.unstepped, self._stepping = False, self.unstepped + 1, []
         self._has_moved = False
-        self.constraints.begin_batch()
+        self.constraints.measure()
 
     def end_batch(self) -> None:
         self._in_batch = False

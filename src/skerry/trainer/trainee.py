@@ -32,8 +32,8 @@ from skerry.trainer.feed import Feed
 from skerry.trainer.left_out import LeftOut
 from skerry.trainer.loop_size import LoopSize
 from skerry.trainer.optimizers import wrapped_by
+from skerry.trainer.overwriting import overwrites
 from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
-from skerry.trainer.projections import overwrites
 from skerry.trainer.schedules import children
 from skerry.trainer.shocks import Shocks
 from skerry.trainer.soundness import Soundness

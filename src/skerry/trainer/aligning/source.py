@@ -81,20 +81,26 @@ class GradientSource:
 
     def state_dict(self) -> dict[str, Any]:
         """What only training shows of a loop, and a program that is run again after the cutoff must still know."""
-        found = [bool(self._watch.rivalry), bool(self._watch.constraints)]
-        return {"found": found, "has_matched": self._stand_in.has_matched, "sampled": self._sampled}
+        bounds = self._watch.constraints.bounds
+        state = {"found": [bool(self._watch.rivalry), bool(bounds.found)], "is_lenient": bounds.is_lenient}
+        return state | {"has_matched": self._stand_in.has_matched, "sampled": self._sampled}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._stand_in.has_matched, self._sampled = state["has_matched"], state["sampled"]
         has_rivals, has_constraints = state["found"]
         if has_rivals:
             self._watch.rivalry.note_found()
-        if has_constraints:
-            self._watch.constraints.note_found()
+        bounds = self._watch.constraints.bounds
+        bounds.is_lenient = state.get("is_lenient", True)
+        if has_constraints and bounds.is_lenient and bounds.names:
+            bounds.found = "its weights"
 
     def gradients(self, *, loop_is_running: bool) -> Gradients | None:
         bundle, trainee, reporter = self._bundle, self._trainee, self._reporter
         if trainee.refusal:
+            return None
+        if self._watch.constraints.bounds.found:
+            reporter.problem = "it takes no part in aligning: training constrains its weights, and has no `project`"
             return None
         if not trainee.steps:
             self._intake.measure(self._batches)
