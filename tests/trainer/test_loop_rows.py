@@ -28,7 +28,7 @@ def test_withheld_rows_never_train_and_batches_keep_their_sizes(rows, drop_last)
     assert len(copies) == pytest.approx(min(0.12 * rows, 64), abs=2)
     trained = set().union(*(rows_of(training) for _ in range(10)))
     assert trained.isdisjoint(rows_of(withheld))
-    assert rows - len(trained | rows_of(withheld)) == pytest.approx(0.04 * rows, abs=1)  # the gaps
+    assert rows - len(trained | rows_of(withheld)) == pytest.approx(0.015 * rows, abs=1)  # the gaps
     assert len(rows_of(parts)) == pytest.approx(0.04 * rows, abs=1)
     assert {len(batch) for batch in [*training, *withheld]} == {len(batch) for batch in loader}
     assert torch.equal(torch.cat(withheld), torch.cat([*parts, *parts.judging()]))
@@ -40,7 +40,7 @@ def test_a_loader_that_does_not_shuffle_loses_whole_batches():
     training, withheld = ([batch.tolist() for batch in part] for part in (training, [*parts, *parts.judging()]))
     assert len(withheld) == 10 and training == sorted(training)
     whole = [batch.tolist() for batch in loader]
-    assert all(batch in whole for batch in training + withheld) and len(training) == len(whole) - 15
+    assert all(batch in whole for batch in training + withheld) and len(training) == len(whole) - 11
 
 
 def test_a_large_one_is_judged_by_some_whole_batches():

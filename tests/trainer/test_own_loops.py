@@ -166,8 +166,8 @@ def test_the_first_bad_batch_rolls_everything_back_and_later_ones_are_skipped(fl
 def test_a_batch_that_cannot_be_read_is_counted_and_is_no_step(fleet):
     site = fleet["bad row"]
     trainer = site.status.trainer
-    assert trainer.skipped_batches == (trainer.steps + trainer.skipped_batches + 17) // 21 > 0  # four are withheld
-    assert "batch 4: ValueError" in trainer.skip_cause
+    assert trainer.skipped_batches == (trainer.steps + trainer.skipped_batches + 15) // 20 > 0  # five are withheld
+    assert "batch 5: ValueError" in trainer.skip_cause
     assert task.SECRET not in json.dumps(site.events("skipped")) + site.output("status.json")
 
 

@@ -21,7 +21,7 @@ def test_withheld_rows_are_few_and_apart_from_the_training_rows():
     data = TensorDataset(torch.arange(2000), torch.randn(2000, 4))
     cut = cut_of(data, site=3, sites=16)
     training = [int(row[0]) for row in cut.training(data)]
-    assert len(cut.steering) == len(cut.judging) == 80 and len(training) == 1760
+    assert len(cut.steering) == len(cut.judging) == 80 and len(training) == 1810
     assert sorted([*training, *cut.untrained]) == list(range(2000))
     assert len({*cut.steering, *cut.judging} & {*cut.untrained}) == 160
 

@@ -20,11 +20,12 @@ from skerry.validation.structure import Structure
 
 NEW, GAP, JUDGES, STEERS, TRAINS = range(5)  # what a row is used for. Once it has had one use, it may have no lower
 
-SHARE, LEAST_SHARE = 0.04, 0.02  # of a site's rows, for each of steering, judging and the gaps; the second if many
+SHARE, LEAST_SHARE = 0.04, 0.02  # of a site's rows, to steer by and to judge by; the second if that is many
+LEAST_GAPS, FULL_GAPS_ROWS = 0.015, 12_000  # gaps get that share at a small site, whose every row counts, and then SHARE
 FLEET_ROWS, SITE_ROWS = 8192, 32  # steer, since they are scored often: in the whole fleet, or at a site if that is more
 FEW_FLEET_ROWS, FEW_SHARE = 256, 0.12  # a fleet with fewer to judge by, or a rare class with fewer, gives up to this
 LARGEST_SHARE = 1 / 6  # that a site gives to reach `least_rows`
-RARE, RARE_EXTRA = 0.05, 0.01  # of the rows: a rare class has fewer, and all those together give no more on top
+RARE, RARE_EXTRA = 0.01, 0.01  # of the rows: a rare class has fewer, and all those together give no more on top
 MOST_BLOCKS = 16
 ENOUGH_GROUPS, FEWEST_GROUPS = 12, 3
 SHORT_SERIES = 2048  # windows, which a model can know by heart
@@ -139,7 +140,8 @@ def _sizes(new: int, rows: int, judges: int, rules: Rules) -> _Sizes:
         least = (least + 3 * math.sqrt(least * (1 - rules.usable))) / max(rules.usable, LARGEST_SHARE)
     wanted = max(usual, least, min(FEW_SHARE * rows, FEW_FLEET_ROWS / rules.sites))
     judging = max(usual * new / rows, min(wanted - judges, LARGEST_SHARE * new))
-    return _Sizes(judging, min(SHARE * rows, rules.most_steering) * new / rows, min(SHARE * new, judging))
+    gaps = min(max(LEAST_GAPS, SHARE * rows / FULL_GAPS_ROWS), SHARE) * new
+    return _Sizes(judging, min(SHARE * rows, rules.most_steering) * new / rows, min(gaps, judging))
 
 
 def _with_each_class(
@@ -149,13 +151,13 @@ def _with_each_class(
     counts, spots = np.bincount(classes), random.random(MOST_BLOCKS)
     shares = counts * (counts > 1) / max(1, counts[counts > 1].sum())
     extra = (np.minimum(FEW_SHARE * counts, FEW_FLEET_ROWS / rules.sites) - sizes.judging * shares).clip(0)
-    extra *= (shares > 0) & (shares < RARE)
+    extra *= (FEW_SHARE * counts >= 2) & (shares < RARE)
     by_rarity = np.argsort(counts, kind="stable")
     extra[by_rarity[extra[by_rarity].cumsum() > RARE_EXTRA * len(classes)]] = 0
     judging = _rounded(sizes.judging * shares + extra, random)
     steering, gaps = (_rounded(each * shares, random) for each in sizes[1:])
     lost, judged = (np.bincount(classes[rows], minlength=len(counts)) for rows in (drawn != TRAINS, drawn == JUDGES))
-    is_lost = lost > np.minimum(counts // 2, 2 * (drawn != TRAINS).mean() * counts + 2)
+    is_lost = lost > np.minimum(counts // 3, 2 * (drawn != TRAINS).mean() * counts + 1)
     is_missed = judged < np.where(extra > 0, 0.75 * judging, (judging - 1) / 2)
     least = min(math.floor(sizes.judging), max(rules.least_rows, 0.75 * sizes.judging))
     if not margin and np.where(is_lost | is_missed, judging, judged).sum() < least:
