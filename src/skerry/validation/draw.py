@@ -21,7 +21,7 @@ from skerry.validation.structure import Structure
 NEW, GAP, JUDGES, STEERS, TRAINS = range(5)  # what a row is used for. Once it has had one use, it may have no lower
 
 SHARE, LEAST_SHARE = 0.04, 0.02  # of a site's rows, to steer by and to judge by; the second if that is many
-LEAST_GAPS, FULL_GAPS_ROWS = 0.015, 12_000  # gaps get that share at a small site, whose every row counts, and then SHARE
+LEAST_GAPS, FULL_GAPS_ROWS = 0.015, 12_000  # gaps get that share at a small site, and SHARE from so many rows
 FLEET_ROWS, SITE_ROWS = 8192, 32  # steer, since they are scored often: in the whole fleet, or at a site if that is more
 FEW_FLEET_ROWS, FEW_SHARE = 256, 0.12  # a fleet with fewer to judge by, or a rare class with fewer, gives up to this
 LARGEST_SHARE = 1 / 6  # that a site gives to reach `least_rows`
