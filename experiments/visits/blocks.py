@@ -81,6 +81,33 @@ def strongest(x, rank):
     return left @ right.mT
 
 
+def orthonormal(x):
+    if not x.is_cuda:
+        return torch.linalg.qr(x)[0]
+    x = F.normalize(x.double(), dim=-2, eps=TINY)
+    lower = torch.linalg.cholesky_ex(x.mT @ x + 1e-12 * torch.eye(x.shape[-1], device=x.device))[0]
+    return torch.linalg.solve_triangular(lower.mT, x, upper=True, left=False).float()
+
+
+def factored(x, rank, grid, run):
+    """Only the best directions, the stronger ones more finely. The left factor is fitted to the rounded right one."""
+    eye = torch.eye(rank, device=x.device)
+    right, x = torch.randn(x.shape[-1], rank, device=x.device), x.bfloat16()
+    for _ in range(run.iterations):
+        right = (orthonormal((x @ (orthonormal(right) if _ else right).bfloat16()).float()).mT.bfloat16() @ x).float().mT
+    energies, turn = torch.linalg.eigh((right.mT @ right).double())
+    right = F.normalize(right @ turn.float(), dim=-2, eps=TINY)
+    energies = energies.maximum(1e-6 * energies[..., -1:]) + TINY
+    spacings = grid * (energies / energies[..., :1]).float()[..., None, :] ** (-run.slope / 2)
+    rights = (right * math.sqrt(x.shape[-1]) / spacings).round()
+    right = rights * spacings / math.sqrt(x.shape[-1])
+    left = torch.linalg.solve_ex(right.mT @ right + 1e-4 * eye, (x @ right.bfloat16()).float().mT)[0].mT
+    spacings = spacings * left.square().mean(-2, keepdim=True).sqrt() + TINY
+    lefts = (left / spacings).round()
+    bits = sum((8 + f.shape[-2] / 2 * (1 + 17.08 * f.square().mean(-2)).log2()).sum() for f in (lefts, rights))
+    return (lefts * spacings) @ right.mT.contiguous(), bits
+
+
 class Blocks:
     """All matrices of one shape, cut into blocks. Owners have `exact`, and each cohort has its own of `views`."""
 
@@ -129,6 +156,16 @@ class Blocks:
             gradients = self.whitened(gradients.bfloat16(), self.shared).float()
         if run.ef and who in self.errors:
             gradients = gradients + run.ef * self.errors[who]
+        if self.kind == "embedding":
+            sent, integers = rest_rounded(gradients, 1.0, 0.0, run.unbiased)
+            used = (gradients != 0).any(-1)
+            return sent, counts and entropy(integers[used][None]) + used.numel() + SCALE_BITS * used.sum()
+        if run.factor:
+            rank = run.up * math.prod(self.cut) / sum(self.cut) / run.factor * (run.more if self.is_small else 1)
+            sent, bits = factored(gradients, min(math.ceil(rank - 0.3), *self.cut), grid / 4, run)
+            if run.ef:
+                self.errors[who] = (gradients - sent).bfloat16()
+            return sent, bits
         rank = min(run.rank, min(self.cut) // 4)
         strong = strongest(gradients, rank) if rank else 0
         grid = grid / (run.fine if self.is_small else 1)

@@ -33,7 +33,7 @@ class Run:
     task: str = "narrow_gearbox"
     seed: int = 1
     members: int = 30  # of a cohort
-    laps: int = 45  # the visits of each site
+    laps: int = 56  # the visits of each site
     stay: int = 1  # passes in a visit
     rows: int = 256  # of a member, in a pass
     away: float = 0.0  # the share of members that miss a pass
@@ -63,7 +63,11 @@ class Run:
     block: int = 256
     fine: float = 3.0  # how much finer the grids of a small tensor are
     # Up
-    up: float = 1.0  # bits a weight; 0 pools the members, unrounded
+    up: float = 0.5  # bits a weight; 0 pools the members, unrounded
+    factor: float = 4.0  # about the bits of a factor's value, which set the rank; 0 sends `rank` directions and the rest
+    more: float = 6.0  # times the rank, for a small tensor
+    slope: float = 0.6  # a direction's precision goes by this power of its strength
+    iterations: int = 2
     rank: int = 4
     updead: float = 0.1
     unbiased: float = 1.0  # 0 is the least-squares factor
@@ -98,7 +102,7 @@ class Rate:
 
     def __init__(self, bits, device):
         self.bits, self.spent, self.count = bits, 0.0, 0
-        self.grid = torch.tensor(4.13 / 2**bits, device=device)
+        self.grid = torch.tensor(3.0 / 2**bits, device=device)
 
     def saw(self, bits):
         self.spent, self.count = self.spent + bits, self.count + 1
@@ -121,11 +125,13 @@ class Trial:
         self.vectors = {name: p.clone() for name, p in params.items() if p.ndim < 2}
         matrices, shapes = [name for name in params if name not in self.vectors], {}
         for name in matrices:
-            shapes.setdefault((params[name].shape, name in (matrices[0], matrices[-1])), []).append(name)
+            is_embedding = isinstance(self.model.get_submodule(name.rpartition(".")[0]), torch.nn.Embedding)
+            kind = "embedding" if is_embedding else "end" * (name in (matrices[0], matrices[-1]))
+            shapes.setdefault((params[name].shape, kind), []).append(name)
         self.cohorts = torch.randperm(SITES).view(-1, run.members).to(device)
         self.groups = [
-            (names, Blocks([params[name] for name in names], run, len(self.cohorts), is_end))
-            for (_, is_end), names in shapes.items()
+            (names, Blocks([params[name] for name in names], run, len(self.cohorts), kind))
+            for (_, kind), names in shapes.items()
         ]
         self.adam = torch.optim.Adam(self.vectors.values(), run.vlr, betas=(run.beta, 0.98), eps=1e-12, foreach=True)
         self.up, self.down, self.again = (Rate(bits, device) for bits in (run.up, run.down, run.again))
