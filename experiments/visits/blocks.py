@@ -96,7 +96,7 @@ def factored(x, rank, grid, run):
     for _ in range(run.iterations):
         right = (orthonormal((x @ (orthonormal(right) if _ else right).bfloat16()).float()).mT.bfloat16() @ x).float().mT
     energies, turn = torch.linalg.eigh((right.mT @ right).double())
-    right = F.normalize(right @ turn.float(), dim=-2, eps=TINY)
+    exact = right = F.normalize(right @ turn.float(), dim=-2, eps=TINY)
     energies = energies.maximum(1e-6 * energies[..., -1:]) + TINY
     spacings = grid * (energies / energies[..., :1]).float()[..., None, :] ** (-run.slope / 2)
     rights = (right * math.sqrt(x.shape[-1]) / spacings).round()
@@ -105,7 +105,7 @@ def factored(x, rank, grid, run):
     spacings = spacings * left.square().mean(-2, keepdim=True).sqrt() + TINY
     lefts = (left / spacings).round()
     bits = sum((8 + f.shape[-2] / 2 * (1 + 17.08 * f.square().mean(-2)).log2()).sum() for f in (lefts, rights))
-    return (lefts * spacings) @ right.mT.contiguous(), bits
+    return (lefts * spacings) @ right.mT.contiguous(), bits, exact
 
 
 class Blocks:
@@ -162,7 +162,12 @@ class Blocks:
             return sent, counts and entropy(integers[used][None]) + used.numel() + SCALE_BITS * used.sum()
         if run.factor:
             rank = run.up * math.prod(self.cut) / sum(self.cut) / run.factor * (run.more if self.is_small else 1)
-            sent, bits = factored(gradients, min(math.ceil(rank - 0.3), *self.cut), grid / 4, run)
+            rank = min(math.ceil(rank * (1 - run.rest) - 0.3), *self.cut)
+            sent, bits, right = factored(gradients, rank, 0.4 if run.rest else grid / 4, run)
+            if run.rest and rank < min(self.cut):
+                rest, integers = fused(gradients - gradients @ right @ right.mT, grid, run.updead, run.unbiased)
+                sent += rest
+                bits = counts and bits + entropy(integers) + gradients[..., 0, 0].numel() * sum(self.cut) * SCALE_BITS
             if run.ef:
                 self.errors[who] = (gradients - sent).bfloat16()
             return sent, bits
@@ -212,7 +217,7 @@ class Blocks:
         return entropy(integers) + bool(run.lines) * SCALE_BITS * len(change) * sum(self.cut)
 
     def shaped(self, change, spacing):
-        """Rounds a few columns at a time, and lets the later ones make up for their error where the loss is steep."""
+        """Rounds a column at a time, and lets the later ones make up for their error where the loss is steep."""
         run = self.run
         side = run.side if run.side in self.sides else self.sides[0]
         if side == 0:
@@ -222,16 +227,15 @@ class Blocks:
         steep = steep / (steep.diagonal(0, -2, -1).mean(-1)[:, None, None] + TINY)
         steep = steep + run.shape * torch.eye(size, device=change.device)
         upper = torch.linalg.cholesky_ex(steep.flip(-2, -1))[0].flip(-2, -1)  # steep = upper @ upper.mT
-        integers, sent, error = (torch.zeros_like(change) for _ in range(3))
-        width = -(-size // run.chunks)
-        for start in range(0, size, width):
-            now = slice(start, start + width)
-            pull = error[..., :start] @ upper[:, :start, now]
-            x = change[..., now] + torch.linalg.solve_triangular(upper[:, now, now], pull, upper=True, left=False)
-            integers[..., now] = ((x / spacing[..., now]).abs() + (0.5 - run.dead)).floor() * x.sign()
-            sent[..., now] = integers[..., now] * spacing[..., now]
-            error[..., now] = change[..., now] - sent[..., now]
-        return (integers.mT, sent.mT) if side == 0 else (integers, sent)
+        pulls = (upper / upper.diagonal(0, -2, -1)[:, None]).mT.contiguous()
+        change, spacing = change.mT.contiguous(), spacing.mT.contiguous()
+        integers, error = torch.zeros_like(change), torch.zeros_like(change)
+        for line in range(size):
+            now = slice(line, line + 1)
+            x = torch.baddbmm(change[:, now], pulls[:, now, :line], error[:, :line]).div_(spacing[:, now])
+            integers[:, now] = x = F.softshrink(x, run.dead).round_()
+            error[:, now] = torch.addcmul(change[:, now], x, spacing[:, now], value=-1)
+        return (integers.mT, (integers * spacing).mT) if side else (integers, integers * spacing)
 
     def step(self, total, pace, decay, now):
         run = self.run
@@ -242,7 +246,7 @@ class Blocks:
                 x = total / rms(total)
                 x = x.mT if i else x
                 self.curvature[i].baddbmm_(x, x.mT, beta=0.95, alpha=0.05)
-        if opt in ("kl", "wmuon"):
+        if opt in ("kl", "wmuon") or run.upwhite:
             for i in self.sides:
                 x = self.whitened(total, {j: root for j, root in self.roots.items() if j != i})
                 x = (x.mT if i else x) / rms(x)

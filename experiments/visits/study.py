@@ -33,7 +33,7 @@ class Run:
     task: str = "narrow_gearbox"
     seed: int = 1
     members: int = 30  # of a cohort
-    laps: int = 56  # the visits of each site
+    laps: int = 45  # the visits of each site
     stay: int = 1  # passes in a visit
     rows: int = 256  # of a member, in a pass
     away: float = 0.0  # the share of members that miss a pass
@@ -63,8 +63,9 @@ class Run:
     block: int = 256
     fine: float = 3.0  # how much finer the grids of a small tensor are
     # Up
-    up: float = 0.5  # bits a weight; 0 pools the members, unrounded
+    up: float = 1.0  # bits a weight; 0 pools the members, unrounded
     factor: float = 4.0  # about the bits of a factor's value, which set the rank; 0 sends `rank` directions and the rest
+    rest: float = 0.0  # the share of the bits for what the factors leave
     more: float = 6.0  # times the rank, for a small tensor
     slope: float = 0.6  # a direction's precision goes by this power of its strength
     iterations: int = 2
@@ -77,13 +78,12 @@ class Run:
     # Down
     down: float = 1.5  # bits a weight at a visit's start; 0 is exact
     again: float = 0.5  # and before its other passes
-    dead: float = 0.1
+    dead: float = 0.2
     predict: int = 1  # from the last view, and with 2 also from its change
-    fisher: float = 0.0  # the power by which blocks with large gradients are rounded more finely
+    fisher: float = 0.5  # the power by which blocks with large gradients are rounded more finely
     lines: float = 0.0  # the same for rows and columns
-    shape: float = 0.0  # the ridge of the curvature that shapes the rounding error; 0 is off
+    shape: float = 0.03  # the ridge of the curvature that shapes the rounding error; 0 is off
     side: int = 1
-    chunks: int = 8
     stop: float = 1.0  # at this share of the run, and save it
 
 
