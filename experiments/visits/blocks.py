@@ -48,7 +48,12 @@ def coarse(x, scale, dead):
     x = x / scale
     integers = (x.abs() + (0.5 - dead)).floor() * x.sign()
     dot = (integers * x).mean((-2, -1), keepdim=True)
-    return integers, dot / (integers.square().mean((-2, -1), keepdim=True) + 1e-12), dot, x.square().mean((-2, -1), keepdim=True)
+    return (
+        integers,
+        dot / (integers.square().mean((-2, -1), keepdim=True) + 1e-12),
+        dot,
+        x.square().mean((-2, -1), keepdim=True),
+    )
 
 
 def profile(rows, columns):
@@ -94,7 +99,9 @@ def factored(x, rank, grid, run):
     eye = torch.eye(rank, device=x.device)
     right, x = torch.randn(x.shape[-1], rank, device=x.device), x.bfloat16()
     for _ in range(run.iterations):
-        right = (orthonormal((x @ (orthonormal(right) if _ else right).bfloat16()).float()).mT.bfloat16() @ x).float().mT
+        right = (
+            (orthonormal((x @ (orthonormal(right) if _ else right).bfloat16()).float()).mT.bfloat16() @ x).float().mT
+        )
     energies, turn = torch.linalg.eigh((right.mT @ right).double())
     exact = right = F.normalize(right @ turn.float(), dim=-2, eps=TINY)
     energies = energies.maximum(1e-6 * energies[..., -1:]) + TINY
@@ -174,7 +181,9 @@ class Blocks:
         rank = min(run.rank, min(self.cut) // 4)
         strong = strongest(gradients, rank) if rank else 0
         grid = grid / (run.fine if self.is_small else 1)
-        sent, integers = (fused if gradients.numel() > 500_000 else rest_rounded)(gradients - strong, grid, run.updead, run.unbiased)
+        sent, integers = (fused if gradients.numel() > 500_000 else rest_rounded)(
+            gradients - strong, grid, run.updead, run.unbiased
+        )
         if counts:
             bits = entropy(integers) + gradients[..., 0, 0].numel() * sum(self.cut) * (SCALE_BITS + rank * FACTOR_BITS)
         sent = sent.add_(strong)
@@ -253,7 +262,7 @@ class Blocks:
                 self.covariances[i].baddbmm_(x, x.mT, beta=run.cov, alpha=(1 - run.cov) / x.shape[-1])
             if now % run.every == 0:
                 self.roots = {i: inverse_root(each, run.ridge) for i, each in self.covariances.items()}
-                if run.upwhite and now % (run.every * run.upwhite) == 0 or now == run.every:
+                if (run.upwhite and now % (run.every * run.upwhite) == 0) or now == run.every:
                     self.shared = {i: root.bfloat16() for i, root in self.roots.items()}
                     self.inverses = {i: torch.linalg.inv(root.float()) for i, root in self.shared.items()}
         step = self.momentum.lerp_(total, 1 - run.beta).lerp(total, run.fresh)

@@ -64,7 +64,9 @@ class Run:
     fine: float = 3.0  # how much finer the grids of a small tensor are
     # Up
     up: float = 1.0  # bits a weight; 0 pools the members, unrounded
-    factor: float = 4.0  # about the bits of a factor's value, which set the rank; 0 sends `rank` directions and the rest
+    factor: float = (
+        4.0  # about the bits of a factor's value, which set the rank; 0 sends `rank` directions and the rest
+    )
     rest: float = 0.0  # the share of the bits for what the factors leave
     more: float = 6.0  # times the rank, for a small tensor
     slope: float = 0.6  # a direction's precision goes by this power of its strength
@@ -177,9 +179,15 @@ class Trial:
         guesses = [group.predict(cohort) for group in blocks]
         typical = []
         if now > 2:
-            costs = [(rms(g.squares.sqrt()) * rms(g.exact - guess)).log() for g, guess in zip(blocks, guesses, strict=True)]
+            costs = [
+                (rms(g.squares.sqrt()) * rms(g.exact - guess)).log() for g, guess in zip(blocks, guesses, strict=True)
+            ]
             sizes = [g.exact[0].numel() for g in blocks]
-            typical = [(sum(c.sum() * n for c, n in zip(costs, sizes, strict=True)) / sum(g.exact.numel() for g in blocks)).exp()]
+            typical = [
+                (
+                    sum(c.sum() * n for c, n in zip(costs, sizes, strict=True)) / sum(g.exact.numel() for g in blocks)
+                ).exp()
+            ]
         bits = sum(g.sent_down(cohort, guess, rate.grid, typical) for g, guess in zip(blocks, guesses, strict=True))
         rate.saw((bits + self.vector_bits) / self.size)
 
@@ -202,7 +210,9 @@ class Trial:
             def pooled(weights):
                 return (vmap(self.loss, (None, 0, 0, 0))(weights, x[part], y[part], shift[part]) * shares[part]).sum()
 
-            for part in torch.arange(run.members).split(run.members if self.device == "cuda" else max(1, 1024 // run.rows)):
+            for part in torch.arange(run.members).split(
+                run.members if self.device == "cuda" else max(1, 1024 // run.rows)
+            ):
                 grads = grad(pooled)(weights)
                 for name, p in self.vectors.items():
                     p.grad += grads[name]
@@ -247,7 +257,7 @@ class Trial:
             self.adam.param_groups[0]["lr"] = pace * run.vlr
             self.adam.step()
             if now > run.stop * self.passes:
-                return torch.save((self.vectors, self.groups), f'/work/lab/{run.task}.state')
+                return torch.save((self.vectors, self.groups), f"/work/lab/{run.task}.state")
 
     def score(self):
         weights, y = self.weights(), self.held_y
@@ -262,7 +272,11 @@ class Trial:
         run = self.run
         bits = run.laps * (self.down.mean() + run.stay * self.up.mean() + (run.stay - 1) * self.again.mean())
         lag = math.sqrt(sum(float((g.exact - g.views[-1]).square().sum()) for _, g in self.groups))
-        return f"{self.passes} passes, " + (f"{bits / 32:.2f} M" if run.up and run.down else "partly unrounded") + (" lost" if math.isnan(lag) else "")
+        return (
+            f"{self.passes} passes, "
+            + (f"{bits / 32:.2f} M" if run.up and run.down else "partly unrounded")
+            + (" lost" if math.isnan(lag) else "")
+        )
 
 
 def workload(name):
