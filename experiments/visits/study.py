@@ -207,13 +207,13 @@ class Trial:
             p.grad = torch.zeros_like(p)
         if not run.up and run.steps == 1 and not run.even:
 
-            def pooled(weights):
+            def pooled(weights, part):
                 return (vmap(self.loss, (None, 0, 0, 0))(weights, x[part], y[part], shift[part]) * shares[part]).sum()
 
             for part in torch.arange(run.members).split(
                 run.members if self.device == "cuda" else max(1, 1024 // run.rows)
             ):
-                grads = grad(pooled)(weights)
+                grads = grad(pooled)(weights, part)
                 for name, p in self.vectors.items():
                     p.grad += grads[name]
                 for total, (names, group) in zip(totals, self.groups, strict=True):
