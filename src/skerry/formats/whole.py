@@ -17,6 +17,7 @@ class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     up_bits: Positive = 0.5  # for each weight of a matrix's gradient, which sets how many directions are sent
     factor_bits: Bits = 4.0  # for a value of the mean direction
     slope: Share = 0.6  # a direction's precision goes by this power of its strength
+    kept: Share = 1.0  # of what those leave out, for the member's next pass
     row_grid: Grid = 1.0  # of an embedding's gradient
     down_grid: Grid = 1.45  # of the change to a view. This costs about 1.5 bits a weight
     dead_zone: Annotated[float, Meta(ge=0, lt=0.5)] = 0.1  # in spacings: a change is rounded this much towards 0

@@ -7,8 +7,8 @@ from torch import nn
 
 from skerry.formats.whole import StepSettings, WholeSettings
 from skerry.learning.align.modes import set_modes
-from skerry.learning.whole import gradients
 from skerry.learning.whole.blocks import cut
+from skerry.learning.whole.gradients import Sender
 from skerry.learning.whole.owner import Owner, Sent
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.steps import Pace
@@ -43,7 +43,7 @@ def train(model, losses, passes=60, settings=SMALL):
             with replica.norms.watched():
                 loss(model).backward()
             for inbox, block, gradient in zip(inboxes, replica.blocks, replica.take_gradients(), strict=True):
-                inbox[member] = Sent(1 / len(losses), gradients.write(block, gradient, settings.coding))
+                inbox[member] = Sent(1 / len(losses), Sender(block, settings.coding).send(gradient))
         for owner, inbox in zip(owners, inboxes, strict=True):
             owner.step(inbox, Pace(1 - number / passes, 0.002))
         if number % 20 == 19:

@@ -3,7 +3,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from skerry.formats.whole import StepSettings, WholeSettings
+from skerry.formats.whole import CodingSettings, StepSettings, WholeSettings
 from skerry.learning.whole import gradients, wire
 from skerry.learning.whole.blocks import cut, spread
 from skerry.learning.whole.owner import Owner, Sent
@@ -24,8 +24,12 @@ KINDS = [(BLOCK, SETTINGS), (BLOCK, WHITENED), (TABLE, SETTINGS), (VECTORS, SETT
 STRONG = noise(1, (200, 3)) @ noise(2, (3, 150))
 
 
+def write(block, gradient, most_bytes=None):
+    return gradients.Sender(block, CODING).send(gradient, most_bytes)
+
+
 def sent(*each, block=BLOCK):
-    return {member: Sent(0.1, gradients.write(block, gradient, CODING)) for member, gradient in enumerate(each)}
+    return {member: Sent(0.1, write(block, gradient)) for member, gradient in enumerate(each)}
 
 
 def passes(owner, seeds, cohorts=1):
@@ -43,22 +47,36 @@ def bits(message):
 
 @pytest.mark.parametrize("scale", [1e-15, 1, 1e12])
 def test_a_gradient_of_any_size_costs_half_a_bit_and_keeps_its_strong_directions(scale):
-    message = gradients.write(BLOCK, scale * (STRONG + 0.1 * noise(3)), CODING)
+    message = write(BLOCK, scale * (STRONG + 0.1 * noise(3)))
     assert 0.45 < bits(message) < 0.6
     assert spread(gradients.read(BLOCK, message) / scale - STRONG) < 0.06 * spread(STRONG)
 
 
 @pytest.mark.parametrize("gradient", [np.ones(SHAPE, np.float32), np.eye(*SHAPE, 149, np.float32), STRONG])
 def test_a_gradient_with_few_directions_gains_no_others(gradient):
-    found = gradients.read(BLOCK, gradients.write(BLOCK, gradient, CODING))
+    found = gradients.read(BLOCK, write(BLOCK, gradient))
     assert spread(found - gradient) < 0.15 * spread(gradient)
+
+
+def test_what_one_message_leaves_out_comes_in_later_ones():
+    def error_of_the_mean(kept):
+        sender = gradients.Sender(BLOCK, CodingSettings(kept=kept, up_bits=1))
+        return spread(np.mean([gradients.read(BLOCK, sender.send(noise(1))) for _ in range(30)], 0) - noise(1))
+
+    assert error_of_the_mean(1) < error_of_the_mean(0) / 3
+
+
+def test_one_wild_gradient_is_soon_forgotten():
+    sender = gradients.Sender(BLOCK, CODING)
+    messages = [sender.send(each) for each in (1e6 * noise(1), STRONG, STRONG)]
+    assert spread(gradients.read(BLOCK, messages[-1])) < 3 * spread(STRONG)
 
 
 def test_unused_rows_of_an_embedding_cost_next_to_nothing():
     few = noise(1) * (np.arange(200) < 6)[:, None]
-    assert 20 * len(message := gradients.write(TABLE, few, CODING)) < len(gradients.write(TABLE, noise(1), CODING))
+    assert 20 * len(message := write(TABLE, few)) < len(write(TABLE, noise(1)))
     assert gradients.read(TABLE, message).any(axis=1).sum() == 6
-    assert gradients.write(TABLE, 0 * few, CODING) == b""
+    assert write(TABLE, 0 * few) == b""
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
@@ -66,14 +84,14 @@ def test_an_unsound_gradient_is_not_sent(value):
     unsound = noise(1)
     unsound[3, 3] = value
     with pytest.raises(ValueError, match="gradient"):
-        gradients.write(BLOCK, unsound, CODING)
+        write(BLOCK, unsound)
 
 
 @pytest.mark.parametrize("block", [BLOCK, TABLE])
 def test_messages_keep_within_a_limit(block):
-    assert 500 < len(gradients.write(block, noise(1), CODING, most_bytes=1300)) <= 1300
+    assert 500 < len(write(block, noise(1), most_bytes=1300)) <= 1300
     assert 500 < len(View.first(block).change_to(noise(5), CODING, most_bytes=1300)) <= 1300
-    assert gradients.write(block, noise(1), CODING, most_bytes=20) == b""
+    assert write(block, noise(1), most_bytes=20) == b""
 
 
 def test_a_change_costs_a_bit_and_a_half_decay_costs_nothing_and_what_is_left_out_follows():

@@ -5,7 +5,7 @@ block, in each pass:
 
     change = owner.change_for(cohort)                                    # since that cohort's last pass
     view = view.changed(change)                                          # at each member; at first `View.first(block)`
-    message = gradients.write(block, gradient at view.weights, coding)   # at each member
+    message = sender.send(gradient at view.weights)                      # at each member
     owner.step({member: Sent(share, message), ...}, pace)                # with whatever has come
 
 An owner is followed by `Owner.handed(block, settings, owner.hand_over())`, or if it was lost, by `Owner(block,

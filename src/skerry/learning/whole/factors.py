@@ -6,7 +6,6 @@ out is only missing, and other members have other directions.
 
 import math
 from dataclasses import dataclass
-from functools import cache
 from typing import Self
 
 import numpy as np
@@ -17,7 +16,6 @@ from skerry.learning.whole.rounding import require_sound, spacing_for
 from skerry.learning.whole.wire import Damaged, Integers
 from skerry.tensors.addends import Values
 
-ITERATIONS = 2
 WEAKEST = 1e-7  # of a direction's energy, against the strongest's: float32 resolves no more
 COARSEST = 1.5  # of a direction's spacing, against its spread
 _GROUPS = 8, 4, 2  # the directions are coded in groups of like precision, which end at these parts of the rank
@@ -65,10 +63,9 @@ class Factors:
 
 
 def _strongest(values: Values, rank: int) -> tuple[Values, Values]:
-    """Energies, and right singular vectors as rows, the strongest first. By subspace iteration."""
-    right = _start(rank, values.shape[1])
-    for _ in range(ITERATIONS):
-        energies, right = _ordered(_ordered(right @ values.T)[1] @ values)
+    """Energies, and right singular vectors as rows, the strongest first. By one step of subspace iteration."""
+    start = _ordered(values[np.argsort(np.vecdot(values, values))[-rank:]])[1]
+    energies, right = _ordered(_ordered(start @ values.T)[1] @ values)
     is_resolved = energies > WEAKEST * energies[0]
     return energies[is_resolved], right[is_resolved]
 
@@ -79,8 +76,3 @@ def _ordered(rows: Values) -> tuple[Values, Values]:
     energies, turn = np.linalg.eigh(exact @ exact.T)
     energies = np.maximum(energies[::-1], 1e-13 * energies[-1] + 1e-30)
     return energies, ((turn[:, ::-1] / np.sqrt(energies)).T @ exact).astype(np.float32)
-
-
-@cache
-def _start(rank: int, width: int) -> Values:
-    return np.random.default_rng(0).standard_normal((rank, width), np.float32)

@@ -12,27 +12,44 @@ from skerry.learning.whole.rounding import Rounded
 from skerry.tensors.addends import Values
 
 FINE_RANKS = 2  # a finely rounded matrix gets this many times its fineness as many directions
+MOST_LEFT_OUT = 4.0  # against the newest gradient, so that one wild gradient does not fill all later messages
 COARSER, MOST_COARSER = 1.25, 64.0  # of a message that was too long
 
 
-def write(block: Block, gradient: Values, settings: CodingSettings, most_bytes: int | None = None) -> bytes:
-    """No bytes if the gradient is 0, or if nothing of it fits. Raises ValueError if it is unsound."""
-    with np.errstate(all="ignore"):
-        if not (size := spread(gradient)) <= rounding.LARGEST:
-            raise ValueError("the gradient is too large, or not finite")
-    coarser = 1.0
-    while size and coarser <= MOST_COARSER:
-        rounded: Factors | Rounded
-        if block.kind == "matrix":
-            rank = max(1, round(_rank(block, settings) / coarser))
-            rounded = Factors.of(gradient, rank, settings.factor_bits, settings.slope)
-        else:
-            rounded = Rounded.of(gradient, coarser * settings.row_grid / block.fineness, by_row=True)
-        message = wire.pack(_label(block), *rounded.arrays)
-        if most_bytes is None or len(message) <= most_bytes:
-            return message
-        coarser *= COARSER
-    return b""
+class Sender:
+    """What one message leaves out of a matrix goes into the member's next (error feedback, Seide et al. 2014).
+
+    That is all its state, and a fresh one may take its place at any time.
+    """
+
+    def __init__(self, block: Block, settings: CodingSettings) -> None:
+        self._block, self._settings = block, settings
+        self._left_out: Values | None = None
+
+    def send(self, gradient: Values, most_bytes: int | None = None) -> bytes:
+        """No bytes if the gradient is 0, or if nothing of it fits. Raises ValueError if it is unsound."""
+        with np.errstate(all="ignore"):
+            if not (size := spread(gradient)) <= rounding.LARGEST:
+                raise ValueError("the gradient is too large, or not finite")
+        wanted, coarser = gradient if self._left_out is None else gradient + self._left_out, 1.0
+        while size and coarser <= MOST_COARSER:
+            rounded = self._rounded(wanted, coarser)
+            message = wire.pack(_label(self._block), *rounded.arrays)
+            if most_bytes is None or len(message) <= most_bytes:
+                if isinstance(rounded, Factors) and self._settings.kept:
+                    left_out = self._left_out = rounded.values()
+                    np.subtract(wanted, left_out, out=left_out)
+                    left_out *= min(self._settings.kept, MOST_LEFT_OUT * size / (spread(left_out) or size))
+                return message
+            coarser *= COARSER
+        return b""
+
+    def _rounded(self, values: Values, coarser: float) -> Factors | Rounded:
+        block, settings = self._block, self._settings
+        if block.kind != "matrix":
+            return Rounded.of(values, coarser * settings.row_grid / block.fineness, by_row=True)
+        rank = max(1, round(_rank(block, settings) / coarser))
+        return Factors.of(values, rank, settings.factor_bits, settings.slope)
 
 
 def read(block: Block, message: bytes) -> Values:

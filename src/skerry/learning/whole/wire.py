@@ -153,7 +153,8 @@ class _Reader:
 def _is_worth_peeling(values: NDArray[Any], level: int) -> bool:
     if level:
         return len(values) >= _FEWEST_LEFT and level < _MOST_LEVELS
-    return len(values) >= _FEWEST_PEELED and np.abs(values[:: len(values) // 128 | 1]).mean() < _WIDEST_PEELED
+    widest = min(_WIDEST_PEELED, len(values) / _FEWEST_PEELED)  # each level takes time
+    return bool(widest >= 1 and np.abs(values[:: len(values) // 128 | 1]).mean() < widest)
 
 
 @cache

@@ -17,7 +17,7 @@ from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
 from skerry.learning.simulate.trial import Setup
 from skerry.learning.simulate.whole.rows import batches, labels_of
-from skerry.learning.whole import gradients
+from skerry.learning.whole.gradients import Sender
 from skerry.learning.whole.owner import Owner, Sent, Stepped
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.steps import Pace
@@ -55,6 +55,7 @@ class Worker:
         self._members = {info.index: TaskGradients(setup.task, model, data, info) for info, data in rows.items()}
         is_balanced = trial.metric == "balanced_accuracy"
         self._labels = {site: labels_of(each.training_rows) for site, each in self._members.items() if is_balanced}
+        self._senders = {site: [Sender(each, self._settings.coding) for each in self._blocks] for site in self._rows}
         self._batches: dict[int, tuple[int, Iterator[Any]]] = {}  # and how many of them a pass takes
         self._views: dict[int, list[View]] = {}  # by cohort, in the order of their last passes
         self._owners: dict[int, Owner] = {}
@@ -129,8 +130,8 @@ class Worker:
                 torch.autograd.backward(loss)
                 keeper.add_gradient(self._model)
         try:
-            taken = zip(self._blocks, self._replica.take_gradients(count), strict=True)
-            return [gradients.write(block, gradient, self._settings.coding) for block, gradient in taken]
+            taken = zip(self._senders[site], self._replica.take_gradients(count), strict=True)
+            return [sender.send(gradient) for sender, gradient in taken]
         except ValueError:
             return [b""] * len(self._blocks)
 
