@@ -3,10 +3,13 @@
 import asyncio
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from simulator.stand_ins import StandInLearner
+from skerry.budget.meter import Purpose
+from skerry.formats.tally import Tally
 from skerry.formats.withheld import Paired, Scored
 from skerry.merge.seal.proposer import LEAST_TRAINERS_S, UNHEARD
 from tests.simulator.given import sealing
@@ -72,3 +75,22 @@ def test_the_seal_ends_while_sites_keep_going_offline(monkeypatch, scoring_s, ot
         churn(fleet, trouble, Random(seed), spell_s=patience_s / 20, within_s=4 * patience_s)
         assert fleet.finals and bool(fleet.finals[0].manifest.corrections) is ships
         contributors(fleet)
+
+
+def test_a_long_wait_does_not_send_the_sums_of_many_classes_again_and_again(monkeypatch):
+    tally = Tally("classes", [[0.5] * 256] * 2)
+
+    async def score(self, correction, *, adjusts):
+        sums = await slow(self, correction, adjusts=adjusts)
+        return replace(sums, final=replace(sums.final, tally=tally), average=replace(sums.average, tally=tally))
+
+    def most_sent_bytes():
+        with sealing(12, 4) as (fleet, _):
+            fleet.record(fleet.machines[SLOW], "FAULT slow")
+            contributors(fleet)
+        return max(sent[Purpose.SEAL] for sent in fleet.network.sent_bytes)
+
+    slow_to_score(monkeypatch, 10 * DAY_S, 1.02)
+    slow, plain_bytes = StandInLearner.score, most_sent_bytes()
+    monkeypatch.setattr(StandInLearner, "score", score)
+    assert most_sent_bytes() - plain_bytes < 4 * 2 * len(msgspec.msgpack.encode(tally))

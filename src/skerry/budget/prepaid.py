@@ -17,6 +17,7 @@ from skerry.storage.disk import Disk
 from skerry.waiting import Backoff
 
 KEY = "prepaid"
+OWN_PART = 32  # of what is left, which is never prepaid. The bytes that aligning leaves are a download and about 4%
 
 
 class Prepaid:
@@ -47,7 +48,7 @@ class Prepaid:
         await account.first_tranche(None)
         with suppress(OSError):  # a restart then forfeits it
             room = ledger.bulk_room
-            amount = max(room // 4, min(max(room // 2, download_bytes), room - max(own_bytes, room // 16)))
+            amount = max(room // 4, min(max(room // 2, download_bytes), room - max(own_bytes, room // OWN_PART)))
             if amount > 0 and not self._paid.is_set():
                 ledger.prepay(amount)
                 await self._write((amount, ledger.spent))
@@ -57,7 +58,7 @@ class Prepaid:
         """Prepay up to one download after all, if the cell records it in time. Only then is it on the disk."""
         account, ledger = self._account, self._account.ledger
         async with self._changing:
-            if (amount := min(download_bytes, ledger.bulk_room * 15 // 16) - ledger.prepaid) <= 0:
+            if (amount := min(download_bytes, ledger.bulk_room - ledger.bulk_room // OWN_PART) - ledger.prepaid) <= 0:
                 return
             ledger.prepay(amount)
             try:

@@ -252,6 +252,7 @@ class Assess(Message, frozen=True, tag=13):
 
     candidate: Candidate | None
     hold_s: Seconds
+    heard: tuple[Count, ...] = ()  # by cell, of how many sites the proposer has sums. A relay sends none of fewer
 
 
 class Assessment(Message, frozen=True):

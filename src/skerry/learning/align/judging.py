@@ -25,7 +25,6 @@ from skerry.formats.tally import Tally
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.shared import MOST_GROWTH
-from skerry.learning.align.sums import Summing, Trial, folded, vote_of
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.masks import Norm
 from skerry.tasks.conversion import in_spreads, spreads_of
@@ -36,6 +35,7 @@ from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
 from skerry.validation.copies import MISLEADING
+from skerry.validation.sums import Summing, Trial, folded, vote_of
 
 MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
 HELDOUT_PARTS, OWN_PARTS = 8, 4  # at least, which show how sure a loss is; and a task's own metric

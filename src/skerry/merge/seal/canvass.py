@@ -9,6 +9,8 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from itertools import islice
 
+from msgspec.structs import replace
+
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.poll import Poll
@@ -107,6 +109,10 @@ def added(parts: Collection[Assessment]) -> Assessment:
     )
 
 
+def summed_sites(assessment: Assessment) -> int:
+    return len(assessment.scorers) + len(assessment.stand_ins)
+
+
 class Relayer:
     def __init__(self, context: Context) -> None:
         self._context, self._quorum = context, majority(len(context.members))
@@ -181,7 +187,10 @@ class Relayer:
         await until(is_done, self._answered, peers.changed, timeout_s=deadline - now())
         if topic is not Survey or sum(each.ready for each in present()) < self._quorum:
             self.awaited = list(filter(is_awaited, context.members))
-        return Relayed(len(present()) >= self._quorum, assessment=added(present()))
+        found, cell = added(present()), context.topology.cell_of(context.me)
+        if isinstance(request, Assess) and 0 < summed_sites(found) <= sum(request.heard[cell : cell + 1]):
+            found = replace(found, withheld=None)  # with many classes they are long, and a wait takes many requests
+        return Relayed(len(present()) >= self._quorum, assessment=found)
 
 
 def newest(slots: Iterable[Slot]) -> Slot:

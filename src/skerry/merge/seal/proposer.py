@@ -19,7 +19,7 @@ from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
-from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest
+from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest, summed_sites
 from skerry.merge.seal.value import Findings
 from skerry.merge.seal.verdict import UNSCORED
 from skerry.waiting import now
@@ -137,7 +137,8 @@ class Proposer:
         self._judged += 1
         while True:
             began = now()
-            by_cell = await self._ask_for_scores(Assess(candidate, hold_s), shift)
+            heard = tuple(summed_sites(fullest.get(cell, Assessment())) for cell in range(len(context.topology.cells)))
+            by_cell = await self._ask_for_scores(Assess(candidate, hold_s, heard), shift)
             found, is_held = self._findings(candidate, _with_earlier(by_cell, fullest)), self._is_quorum(by_cell)
             state, verdict = found.assessment, found.verdict
             has_moved = state.chunks > most_chunks or found.weight > most_weight
@@ -230,7 +231,10 @@ def _with_earlier(by_cell: dict[int, Assessment], fullest: dict[int, Assessment]
     """A relay that goes offline takes its members' scores along, so `fullest` keeps each cell's best answer."""
     for cell, each in by_cell.items():
         kept = fullest.get(cell, each)
-        fullest[cell] = each if len(each.scorers + each.stand_ins) >= len(kept.scorers + kept.stand_ins) else kept
+        if each.withheld and summed_sites(each) >= summed_sites(kept):
+            fullest[cell] = each
+        elif (each.scorers, each.stand_ins) == (kept.scorers, kept.stand_ins):
+            fullest[cell] = replace(each, withheld=kept.withheld)
     chunks, pending, working = (
         sum(getattr(each, name) for each in by_cell.values()) for name in ("chunks", "pending", "working")
     )

@@ -15,13 +15,18 @@ from skerry.merge.seal.verdict import Standing, verdict
 
 MOST_MISSING = 1 / 3  # of the weight
 MISSED = "sites with over a third of the weight missed its last passes"
-SCORECARD_SHARE = 0.125  # of the seal's bytes, for a proposer that sends it twice to each neighbour
-LINE_BYTES = 32  # at most, once packed
+SEAL_SHARE = 1 / 32  # of the seal's bytes. The rest must still give a latecomer both files
+ROOM_SHARE, BUDGET_SHARE = 0.25, 0.02  # of what aligning has left over here, and at most of the smallest budget
+LINE_BYTES, MOST_CLASSES = 32, 256  # at most, once packed
 
 
 def scorecard_bytes(context: Context) -> int:
+    """What it may take. A proposer sends it twice to each neighbour, and a relay to each member."""
     plan, copies = context.plan, 2 * len(context.topology.neighbours(context.me)) + 1
-    return min(int(SCORECARD_SHARE * plan.budget.seal_bytes / copies), LINE_BYTES * (len(plan.sites) + 256))
+    smallest_bytes = min(site.budget_bytes for site in plan.sites)
+    spare_bytes = min(ROOM_SHARE * max(0, context.account.ledger.align_room), BUDGET_SHARE * smallest_bytes)
+    each_bytes = (SEAL_SHARE * plan.budget.seal_bytes + spare_bytes) / copies
+    return min(int(each_bytes), LINE_BYTES * (len(plan.sites) + MOST_CLASSES))
 
 
 class Findings:

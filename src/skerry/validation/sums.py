@@ -51,7 +51,7 @@ class Summing:
         """`tried` has the "average", and may have a "final" and a "parent"."""
         weight, tried = self.weight, {"final": tried["average"], **tried}
         has_loss = math.isfinite(tried["average"].loss)
-        has_own = bool(tried["average"].own) and math.isfinite(tried["average"].own[0])
+        has_own = all(tried[name].own and math.isfinite(tried[name].own[0]) for name in ("average", "final"))
         are_paired = tried["average"].parts and len({len(each.parts) for each in tried.values()}) == 1
         parts = _Errors({name: _column(each.parts if are_paired else [each.loss]) for name, each in tried.items()})
         guessed = _Guessed.of(self, tried)
@@ -89,12 +89,11 @@ class Summing:
         return replace(sums, lead=lead, by_site=(self._site_error(sums, guessed.errors if guessed else parts),))
 
     def _own_excess(self, theirs: Sequence[float], ours: Sequence[float]) -> Paired:
-        """The parts show how sure the difference is. A model that has no score loses by a standard error or more."""
+        """The parts show how sure the difference is."""
         assert self.chosen
         leads = self.weight * self.chosen.merit(1) * (_column(ours) - _column(theirs))
         if not leads[0].isfinite():
-            sign = math.isfinite(ours[0]) - math.isfinite(theirs[0])
-            return Paired(sign * 1e100, abs(sign) * 1e200)
+            return Paired()
         parts = leads[1:][leads[1:].isfinite()]
         total, count = float(leads[0]), max(1, len(parts))
         return Paired(total, max(total**2 / count, float(parts @ parts) / count**2))

@@ -1,0 +1,78 @@
+# One verdict for the seal, and a scorecard of what it could not see
+
+**Decision:** `merge/seal/verdict.py` decides, as one pure function of the pooled sums and of what is known of each site (d77aca1). The learning simulator calls it.
+It supersedes `Withheld.improves`, `Withheld.covers`, `Proposer._covers` and the rules in `formats/class_shares.py`.
+
+## The problems
+
+- Four sites with two classes each, one of them slow: the seal did not wait for it, the others saw no gain, and 65.3 shipped where 86.1 was right. It waited only while the correction looked good.
+- A model that never found a 0.1% fault was "100.0%". Above 170 sites no site had a score. With `metric = "pr_auc"` the report gave accuracy.
+- The rules for absent sites lay in five files, and the learning simulator skipped them.
+- A site sent sums of as little as one row.
+
+## Absent sites
+
+| Option | Why not, or why |
+| --- | --- |
+| A worst case: the gain must cover the absent weight | It asks 5 points with 5% dead, where `turbine` gains 1 to 2 |
+| The same less a declared 5% | Worked out, not built. It asks 19 points with a fifth of 600 sites away at random, 27 after one early death among four, which threw away 9.7 points once, and nothing where 5% alone have a class |
+| Only the judges' recalls, with no shares of classes | Worked out, not built. A spare output then looks like a dead site's class, so labels that start at 1 cost the flagship its gain |
+| **Two bounds, for readings and for classes** | Keeps the verdict of every story in the simulator about contributors and excluded sites |
+
+So the facts stay: each site's rough shares of classes, and how late it gossiped. Three rules on classes became one sum, in which gains and losses on the absent sites' classes offset each other.
+Clipping each class at zero had turned the noise of 100 classes into a risk.
+
+A class of few judging rows is doubted by one lost row, as far as the absent hold more of it. With that excess taken plainly, an early leaver among four sites and 100 classes let a gain of 5 points ship on 7 of 10 seeds. Squared, it was 8 of 10, and
+8 points ship on all. I stopped there: such a site does hold classes that the others have hardly seen.
+
+**Dropped:** the guard for classes of retired sites, with `untaught`. It held for one run and 64 classes, and cost a gain whenever an output was spare. Training now keeps a parent's absent classes, and the seal lists them as unjudged.
+
+## The headline
+
+Sites send, for each class, the squared weights of the rows that only one of two models gets right. That gives a paired standard error for balanced accuracy, F1 and each recall. A task's own metric is computed on the whole and on four parts.
+A clear lead or a trailing headline decides before the old test on errors and loss. Held-out rows are kept in sums of their own, since twins among the withheld rows would drown them in a common sum.
+
+`python -m experiments.seal.truth` sets the verdict beside the true gain:
+
+| Run, on seed 1 | Dead | True gain | Verdict |
+| --- | --- | --- | --- |
+| `tiny`, 6 sites | 0 | 5.5 | Ships, clearly |
+| | 1 | 5.3 | Refused: the dead site could lose more |
+| `tiny`, 20 sites | 0 | 21.4 | Ships, clearly |
+| | 2 | 21.6 | Ships, clearly |
+
+On real nodes, the slow site's case now seals its gain. Four sites with a 0.1% fault and `pr_auc` report 0.82 from 0.77, where the held-out rows give 0.85 from 0.78, and warn that the fault was never found in its 23 rows.
+
+## Small sites
+
+| Option | |
+| --- | --- |
+| Withhold `least_rows` everywhere | A third of a site of 150 rows |
+| Fill up with training rows | The verdict would favour a model that knows them by heart. They now fill only the reported scores, with a warning |
+| Masks that cancel in a cell | One absent member spoils the sum. Not built |
+| **A coarse vote** | The lead to half a standard error, its scale to a factor of two |
+
+`python -m experiments.seal.votes`, four sites of 622 rows in all, 500 draws:
+
+| True gain | Ships, by exact sums | By votes | Called clear, by votes |
+| --- | --- | --- | --- |
+| -6.0 | 1% | 1% | 0% |
+| -2.3 | 7% | 8% | 1% |
+| +4.2 | 52% | 52% | 12% |
+| +10.3 | 93% | 93% | 50% |
+
+## Waiting
+
+The bound on readings also says whether missing scores could turn a refusal round, so the seal waits either way. Three things came from the test under churn, or from reading for it:
+
+- A slow site that went offline for a moment ended the wait, since the short limit for sites that are down had long passed. That limit now starts when the site goes.
+- Each new proposer began the long wait anew. Surveys now hand on the time.
+- A relay that went offline took its cell's scores along. The proposer keeps each cell's fullest answer, and a relay does not send it again.
+
+A trainer was silent while it scored, and so counted as hung after three minutes. It now reports from each forward pass.
+
+## Costs
+
+The scorecard is part of the decided value, so a proposer sends it about 100 times at 600 sites. Packed, it has 9.1 kB there. A small budget keeps the worst lines.
+
+Those few bytes broke a test of a lone site that serves a latecomer, which had passed only by what was left of an open tranche. Aligning leaves a download and 4%, and a site prepaid only 15/16 of that. It now prepays 31/32.
