@@ -67,7 +67,6 @@ def churn(fleet, trouble, random, spell_s, within_s):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(("scoring_s", "others_loss", "ships"), [(0, 0.9, True), (10 * DAY_S, 1.02, False)])
 def test_the_seal_ends_while_sites_keep_going_offline(monkeypatch, scoring_s, others_loss, ships, seed):
-    """Proposers seldom stay for as long as they would wait for the slow site."""
     slow_to_score(monkeypatch, scoring_s, others_loss)
     with sealing(12, 4) as (fleet, trouble):
         run_to(fleet, "sealing")
@@ -94,3 +93,15 @@ def test_a_long_wait_does_not_send_the_sums_of_many_classes_again_and_again(monk
     slow, plain_bytes = StandInLearner.score, most_sent_bytes()
     monkeypatch.setattr(StandInLearner, "score", score)
     assert most_sent_bytes() - plain_bytes < 4 * 2 * len(msgspec.msgpack.encode(tally))
+
+
+def test_the_seal_ends_although_no_proposer_lasts_for_the_whole_wait(monkeypatch):
+    slow_to_score(monkeypatch, 10 * DAY_S, 1.02)
+    with sealing(12, 4) as (fleet, trouble):
+        run_to(fleet, "proposing")
+        patience_s = max(LEAST_TRAINERS_S, fleet.plan.align.duration_s)
+        for _ in range(6):
+            if not fleet.run_until(lambda: fleet.finals, within_s=patience_s / 2):
+                trouble.crash(fleet.events("proposing")[-1].site)()
+        assert fleet.finals and len(fleet.events("proposing")) > 1
+        contributors(fleet)
