@@ -40,22 +40,23 @@ LINGERS = (
     'same, write withhold = "blocks" under [training]'
 )
 RECURS = (
-    "its rows that judge have close copies among those that train. If they are a shuffled log, a gain on them may be "
-    'false: add site_heldout(site) to the task. If patterns recur, write withhold = "rows" under [training]'
+    "its rows that judge have close copies among those that train. If they are a shuffled log, only the rows of a "
+    'site_heldout(site) can show a gain. If patterns recur, write withhold = "rows" under [training]'
 )
 MISLEADING = REPEATED, LINGERS  # such rows must not judge
+DOUBTS = {"": "", "repeated": REPEATED, "lingers": LINGERS, "recurs": RECURS}  # by the names that are stored
 
 
 def doubt_of(reader: Reader, classes: Indexes, uses: Uses) -> str:
-    """Empty if there is none, or if the rows are too slow to read."""
+    """Its name. Empty if there is none, or if the rows are too slow to read."""
     with suppress(TooSlow):
         if _are_repeated(reader, classes, uses):
-            return REPEATED
+            return "repeated"
         beside, elsewhere = _close_copies(reader, classes, uses)
         if len(beside) >= FEWEST_PROBES and beside.mean() - elsewhere.mean() >= LINGERING:
-            return LINGERS
+            return "lingers"
         if len(beside) >= FEWEST_PROBES and (beside | elsewhere).mean() >= RECURRING:
-            return RECURS
+            return "recurs"
     return ""
 
 

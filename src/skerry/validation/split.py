@@ -23,7 +23,7 @@ from skerry.planning.planner import LEAST_ROWS
 from skerry.storage.records import Record
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.undo import random_state_kept, seed_random_state
-from skerry.validation.copies import MISLEADING, doubt_of
+from skerry.validation.copies import DOUBTS, MISLEADING, doubt_of
 from skerry.validation.draw import JUDGES, NEW, STEERS, TRAINS, Rules, Uses, by_groups, draw
 from skerry.validation.marks import Marks
 from skerry.validation.reading import Indexes, Reader
@@ -93,7 +93,8 @@ class Withholding:
         weights = np.array(stored.weights)
         evenly = judging[(weights > 0.5) | (np.random.default_rng(0).random(len(weights)) < weights)]
         evenly = evenly if len(evenly) >= self.least_rows else judging
-        doubt = stored.copies if stored.copies in MISLEADING else stored.doubt or stored.copies
+        copies = DOUBTS.get(stored.copies, "")
+        doubt = copies if copies in MISLEADING else stored.doubt or copies
         return Cut(steering, judging, weights, evenly, np.sort(untrained), doubt)
 
     @property
