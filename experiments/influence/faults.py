@@ -46,7 +46,7 @@ class Fault:
             sound(site, progress)
         else:
             self._train_badly(site, progress, sound)
-        self._note(site.index, "training", site.mixer, site.recipe)
+        self._note(site.index, "training", site.mixer)
 
     def add_to(self, gradients, aligner, sound=TaskGradients.add_to):
         index = gradients._site.index
@@ -81,8 +81,9 @@ class Fault:
                 weight.data.copy_(values)
             site.recipe.optimizer.state.clear()
 
-    def _note(self, index, stage, *parts):
-        for reason in filter(None, (getattr(part, "suspicion", None) for part in parts)):
+    def _note(self, index, stage, part):
+        self.named.pop((index, stage), None)
+        if reason := getattr(part, "suspicion", None):
             self.named[index, stage] = reason
 
 

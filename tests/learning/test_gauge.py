@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import torch
 
+from experiments.influence import unusual
 from experiments.influence.faults import run_with
 from skerry.learning.influence.readings import GossipGauge, PassGauge
 from skerry.trainer.tree import flatten, unflatten
@@ -60,8 +61,10 @@ def test_a_gradient_that_its_loss_explains_is_left_alone(size, loss):
     assert sites[0].step() == pytest.approx([size, size])
 
 
-def test_a_loss_that_was_out_of_scale_from_the_start_explains_nothing():
-    sites = [Site((256, 256), 25.6, 256), *(Site(loss=0.1) for _ in range(3))]
+@pytest.mark.parametrize(("factor", "has_classes"), [(16, True), (256, False)])
+def test_a_loss_that_was_out_of_scale_from_the_start_explains_nothing(factor, has_classes):
+    sites = [Site((factor, factor), factor / 10, factor), *(Site(loss=0.1) for _ in range(3))]
+    sites[0].gauge.has_classes = has_classes
     assert gossip(sites) == [0]
     assert sites[0].step() == pytest.approx([1, 1], rel=0.02)
 
@@ -70,7 +73,9 @@ def test_a_site_with_something_new_for_a_trained_model_is_left_alone():
     assert not gossip([Site((50, 50), 5, 5), *(Site(loss=0.05, first_loss=0.05) for _ in range(3))])
 
 
-@pytest.mark.parametrize(("size", "loss", "pretrained"), [(8, 64, False), (40, 50, True), (100, 400, True)])
+@pytest.mark.parametrize(
+    ("size", "loss", "pretrained"), [(8, 64, False), (100, 100, False), (40, 50, True), (100, 400, True)]
+)
 def test_a_site_whose_errors_are_large_from_the_start_is_left_alone(size, loss, pretrained):
     assert not gossip([Site((size, size), loss, loss, pretrained=pretrained), Site(), Site(), Site()])
 
@@ -118,6 +123,7 @@ LOOP = {"own_loop": "true", "optimizer": "adamw", "rate": "0.003"}
         ({"fault": "hidden", "factor": "16"}, 72.9),
         ({"fault": "all", "factor": "0.0000153"}, 72.9),
         ({"fault": "hidden", "factor": "65536", "onset": "0.5"}, 72.9),
+        ({"fault": "loss", "factor": "256", "onset": "0.5"}, 72.9),
         (LOOP | {"fault": "loss", "factor": "256"}, 71.4),
     ],
 )
@@ -126,3 +132,11 @@ def test_one_faulty_site_of_four_costs_under_a_point_and_is_named(settings, soun
     figures, named = run_with(FLEET | settings)
     assert figures["balanced_accuracy"] > sound_score - 1
     assert {site for site, _ in named} == ({0} if "fault" in settings else set())
+
+
+@pytest.mark.parametrize("settings", [{}, {"own_loop": "true", "optimizer": "sgd", "rate": "0.001"}])
+def test_sound_sites_with_unusual_rows_are_neither_harmed_nor_named(settings):
+    """Without any bound from peers, these fleets score 97.2 and 97.0."""
+    fleet = {"task": unusual.__file__, "sites": "8", "gossip": "20", "align.models": "20", "align.most_passes": "64"}
+    figures, named = run_with(FLEET | fleet | settings)
+    assert figures["r2"] > 96.5 and not named

@@ -34,7 +34,7 @@ HUNG_STEP_S = 60.0  # or one that is still in a step from before the cutoff
 
 _decoder: msgspec.msgpack.Decoder[messages.FromTrainer] = msgspec.msgpack.Decoder(messages.FromTrainer)
 # A trainer that starts after the cutoff has measured none of these, and its checkpoint does not hold them.
-_OF_TRAINING = ("exchanges", "rollbacks", "loss", "drift", "accuracy", "score", "metric")
+_OF_TRAINING = ("exchanges", "rollbacks", "loss", "drift", "accuracy", "score", "metric", "suspicion")
 
 
 class TrainerServer:
@@ -202,7 +202,7 @@ class TrainerServer:
                     self._first_failed_at_s = math.inf
                 elif status.state == "failed":  # no supervisor records this for a program with its own loop
                     self._note_failure()
-                names = ("problem", "skip_cause", "suspicion", *(() if status.state == "training" else _OF_TRAINING))
+                names = ("problem", "skip_cause", *(() if status.state == "training" else _OF_TRAINING))
                 kept = {name: getattr(status, name) or getattr(before, name) for name in names}
                 self._update(replace(status, skipped_rows=max(status.skipped_rows, before.skipped_rows), **kept))
                 self._on_report()

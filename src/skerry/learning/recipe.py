@@ -58,6 +58,7 @@ class Recipe:
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
         self.gauge, self._was_correcting = GossipGauge(self._named, pretrained), False
+        self.gauge.has_classes = label_counts is not None
         self._losses: list[Tensor] = []  # since the last update
         if isinstance(self.optimizer, FleetSGD):
             self.optimizer.trust = self._trust

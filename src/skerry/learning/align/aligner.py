@@ -78,6 +78,10 @@ class Aligner:
         """Why the site has had to hold its gradients to those of the other members."""
         return self._gauge.suspicion
 
+    def expect_classes(self, has_classes: bool) -> None:
+        """More can be told from the size of a classifier's loss than from another's."""
+        self._gauge.has_classes = has_classes
+
     @property
     def turn(self) -> Turn:
         return self._shared.turn

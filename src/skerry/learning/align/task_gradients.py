@@ -64,6 +64,8 @@ class TaskGradients:
         if not (wanted := min(aligner.wanted_rows, row_count(self.training_rows))):
             return
         self.shift.tell(aligner)
+        with suppress(Exception):  # the batches below report what is wrong with the task
+            aligner.expect_classes(self.objective.kind in ("classes", "flags"))
         count = math.ceil(wanted / (self._sampled_rows or self._batch_rows))
         rows = self._sampled_rows or wanted // count
         if self._batches is None or self._rows != rows:

@@ -23,6 +23,7 @@ from skerry.learning.influence.readings import MEETINGS_TO_NAME, RECENT_MEETINGS
 LONGER = 4.0  # times the longest stride that any peer has reported
 FASTER = 4.0  # times the fastest swelling among recent peers
 HELD = 1.5  # in place of both, and against recent peers
+STILL_LONGER = 3.0  # a site that stays below this is let go again, since a sound one may well be the fastest
 SHORT = 0.05  # of the weights' norm: such a stride does no harm
 SLOW = 1e-3  # of the weights' norm, in a step: nor does such a swelling
 ALONG = 0.5  # the cosine with the weights from which a stride swells them
@@ -102,6 +103,8 @@ class Strides:
             self._strikes, self._takings, self._taken = MOST_STRIKES, self._takings + 1, None
             if self._takings >= MEETINGS_TO_NAME:
                 self.suspicion = f"its steps {how}. The excess was taken back. Check its optimizer, machine and code"
+        elif not self.is_held:  # as a site with unusual rows is, once the model has learned them
+            self._takings, self.suspicion = 0, None
         return not (self._is_astray or is_peer_astray)
 
     def hold(self) -> None:
@@ -113,7 +116,8 @@ class Strides:
             self._taken = "made its weights swell or shrink far faster than its peers' did"
             self._undo_swelling()
         if self._runs_ahead:
-            self._taken = "were far longer than its peers'"
+            if self.own.length > STILL_LONGER * max(_lengths(self._heard), default=0.0):
+                self._taken = "were far longer than its peers'"
             self._shorten()
 
     def finish(self) -> None:

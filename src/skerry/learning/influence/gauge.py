@@ -23,7 +23,8 @@ LOSS, FIRST_LOSS = -2, -1  # their places in a reading, after the groups'
 LEAST_PEERS = 2  # of two sites that disagree, either may be the faulty one
 ABOVE, BELOW = math.log(4), math.log(6)  # how far a site may be beyond the spread of its peers
 UNKNOWN_LOSS = math.log(8)  # is excused where the losses cannot be compared
-OTHER_UNITS, OTHER_UNITS_TRAINED = math.log(6), math.log(100)  # the second if the run starts from a trained model
+OTHER_UNITS = math.log(200)  # of a first loss: a site whose readings lie 12 spreads from the rest has nearly that
+OTHER_UNITS_OF_CLASSES = math.log(6)  # an untrained classifier has about the same loss on any rows
 IN_PROPORTION = 0.85  # other units make a gradient as large as the loss, and large errors only as its root
 UNTRAINED_LOSS = math.log(0.25)  # a model that begins below this may know all but one site's rows
 
@@ -49,7 +50,7 @@ class Gauge:
     """`memory` is the weight of a reading's past. The site is named after `patience` hearings in a row at fault."""
 
     def __init__(self, weights: Mapping[str, Tensor], memory: float, patience: int, pretrained: bool) -> None:
-        self._other_units = OTHER_UNITS_TRAINED if pretrained else OTHER_UNITS
+        self._is_pretrained, self.has_classes = pretrained, False
         self._memory, self._patience, self._groups = memory, patience, _groups(weights)
         self._group_of = {name: number for number, names in enumerate(self._groups) for name in names}
         self.reading: Logs = np.full(len(self._groups) + 2, np.nan)
@@ -105,10 +106,11 @@ class Gauge:
             return
         mean, spread = self._peers
         gaps = self.reading - mean
+        least = OTHER_UNITS_OF_CLASSES if self.has_classes and not self._is_pretrained else OTHER_UNITS
         self.has_other_units = bool(
-            gaps[FIRST_LOSS] > self._other_units + spread[FIRST_LOSS]
+            gaps[FIRST_LOSS] > least + spread[FIRST_LOSS]
             and mean[FIRST_LOSS] > UNTRAINED_LOSS
-            and np.fmin.reduce(gaps[:LOSS]) > gaps[FIRST_LOSS] * (0.5 if self.is_correcting else IN_PROPORTION)
+            and np.fmin.reduce(gaps[:LOSS]) > gaps[LOSS] * (0.5 if self.is_correcting else IN_PROPORTION)
         )
         loss = gaps[LOSS] - (gaps[FIRST_LOSS] if self.has_other_units else 0)
         more, less = (UNKNOWN_LOSS, -UNKNOWN_LOSS) if math.isnan(loss) else (max(loss, 0), min(loss, 0))

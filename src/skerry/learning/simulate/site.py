@@ -53,7 +53,6 @@ class Site:
                 self.recipe.step(for_model(next(self._batches), self.model), step / self._steps)
                 self.mixer.after_step(step / self._steps)
                 constrain(self.model)
-        self.mixer.strides.hold()
 
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
         """Returns what reaches the peer."""

@@ -81,6 +81,7 @@ class Follower:
         match order:
             case Begin():
                 trainee.model.zero_grad()
+                aligner.expect_classes(bool(trainee.classes.shares))
                 aligner.begin(order.turn, order.correction, order.state)
                 offer = Offer(order.tag)
             case Totals():
