@@ -4,7 +4,9 @@ import pytest
 import torch
 from torch import nn
 
+from skerry.learning.statistics.panel import Panel, Profile, summed_up
 from skerry.tasks.conversion import readings_of
+from skerry.tasks.scaling.readings import Readings
 from skerry.tasks.targets import FarTargets, Targets
 from tests.learning.test_scales import play, scales, trained, unexplained
 
@@ -97,3 +99,16 @@ def test_faulty_targets_stop_a_site_and_a_range_leaves_them_out_whatever_state_t
     sources = [lambda source=source: limited.within(source())[0] for source in FAULTS[name]]
     for site in with_real_targets(*sources, rounds=range(12)):
         assert site.mixer.may_contribute and scales(site)[1, -1] < 4
+
+
+@pytest.mark.parametrize("share", [0.02, 0.04, 0.05])
+def test_spikes_at_every_site_set_none_apart(share):
+    torch.manual_seed(0)
+    profiles = []
+    for site in range(200):
+        x = 8 + 3 * torch.randn(1024, 2)
+        found = Readings([torch.where(torch.rand(1024, 2) < share, 6553.5 * torch.rand(1024, 2), x)]).columns[-1]
+        parts, far = summed_up({"-1": (found.measures, found.measures.roomy)})
+        profiles.append(Profile(site, 32, parts, far=far))
+    (panel := Panel()).add(profiles)
+    assert not any(map(panel.far_column, profiles))

@@ -362,3 +362,12 @@ def test_a_rated_cap_with_readings_on_the_way_to_it_is_learned():
         return x, x[:, :1] + x[:, 1:] / 500
 
     assert unexplained(trained(*[heater] * 4)[0], heater) < 0.05
+
+
+def test_a_log_that_begins_in_unusual_weather_joins_the_fleet_once_it_has_seen_the_usual():
+    """Its weather is so far off that it is refused until well after the first tenth of training."""
+    batches = itertools.count()
+    sites = trained(*[readings] * 4, lambda: readings(1000 + 200 * (next(batches) < 96)), rounds=range(14))
+    assert "far from the fleet's" in sites[-1].mixer.scales.refusal
+    play(sites, range(14, 70))
+    assert all(site.mixer.may_contribute and error(site) < 0.03 for site in sites)

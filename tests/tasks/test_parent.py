@@ -1,5 +1,6 @@
 """`init_from` goes on from what its file computes, also once that was saved again or the model has grown."""
 
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -7,12 +8,15 @@ import torch
 from safetensors.torch import save_file
 from torch import nn
 
+from skerry.data.batches import Rows
 from skerry.errors import BadInput
+from skerry.learning.statistics.scales import FleetScales
 from skerry.tasks import parent
-from skerry.tasks.conversion import is_scaled
+from skerry.tasks.conversion import is_scaled, measure_scales
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, layout_of, parent_of, restore, state_of
 from skerry.tensors.scales import fold
+from skerry.trainer.proof import is_better_unscaled, sampled
 from tests.tasks.test_scaling import converted, rows, train, worst_r2
 
 
@@ -70,3 +74,15 @@ def test_what_starts_anew_is_named_and_another_models_file_is_refused(trained):
     assert "the end of 2.weight ([3, 32]; the file has [2, 32])" in changes and "0.weight" not in changes
     with pytest.raises(BadInput, match="does not fit the model"):
         parent_of(nn.Sequential(nn.Linear(4, 8), nn.ReLU(), nn.Linear(8, 2)), trained.path)
+
+
+@pytest.mark.parametrize("spreads", [20, 50, 500])
+def test_a_sensor_that_is_stuck_since_the_parent_gets_no_task_refused_and_is_named(trained, monkeypatch, spreads):
+    monkeypatch.setattr(parent, "read_manifest", lambda _: SimpleNamespace(run="may", scales=trained.scales))
+    task, (x, y) = task_of(), flat_rows(2000, 0)
+    mean, spread = (each[3] for name, scales in trained.scales.items() if "inputs" in name for each in scales)
+    x[:, 3], model = mean + spreads * spread, initial_model(task, 0, trained.path)
+    objective, batches = task.objective(model, data := Rows(x, y)), sampled(data)
+    assert not is_better_unscaled(task, model, objective, batches, math.inf)
+    measure_scales(model.train(), objective.loss, batches[:4])
+    assert "input 3 of the layer 0 is stuck" in FleetScales(model).notes()[0]

@@ -97,3 +97,18 @@ def test_a_task_stops_before_its_first_step_or_leaves_those_rows_out(tmp_path, m
     else:
         assert "Add target_range" in failure.problem and site.last() is None
         assert (site.bundle.state_dir / "joined").exists()  # so its node stays, and tries again
+
+
+def test_far_targets_stop_a_loop_whose_batches_are_dicts_and_whose_loss_is_unknown(tmp_path, monkeypatch):
+    site, (x, y) = lone(tmp_path, monkeypatch), rows(tmp_path)
+    model = load_task(site.bundle.task).build_model()
+    optimizer = torch.optim.Adam(model.parameters())
+    with (
+        pytest.raises(BadInput, match="Add target_range"),
+        skerry.join(site.bundle, model, optimizer, rows=2000) as run,
+    ):
+        for batch in run.batches([{"y": b, "x": a} for a, b in zip(x.split(20), y.split(20), strict=True)]):
+            optimizer.zero_grad()
+            nn.functional.mse_loss(model(batch["x"]), batch["y"]).backward()
+            optimizer.step()
+    assert site.last() is None

@@ -19,7 +19,7 @@ from skerry.errors import BadInput, QuotingError
 from skerry.formats.target_range import LINE_TO_ADD, TargetRange
 from skerry.tasks.objective import Loss, Objective, split
 from skerry.tasks.roles import place_of_targets, roles, slopes
-from skerry.tasks.scaling.meter import MOST_COLUMNS, Flags, Range, Sample, are_codes
+from skerry.tasks.scaling.meter import MOST_COLUMNS, Flags, Meter, Range, Sample, are_codes
 from skerry.tasks.scaling.readings import floats_by_place, tensors_by_place
 from skerry.tasks.undo import random_state_kept
 
@@ -149,6 +149,13 @@ class FarTargets:
         if cells.any():
             self.far_rows += int(cells.reshape(len(cells), -1).any(1).sum())
             self.example = float(values[cells][0])
+
+    def see_compared(self, meter: Meter) -> None:
+        """For batches in which no tensor is plainly the targets: what a last layer's outputs were compared with."""
+        if self.targets.real is None and not self.rows and (far := meter.measures.far_share).any():
+            rows, column = meter.sample.rows, int(far.argmax())
+            self.rows, self.far_rows = len(rows), round(far[column] * len(rows))
+            self.example = float(rows[Range.of(rows).far(rows)][0])
 
     def _values(self, batch: Any) -> Tensor | None:
         if self.targets.real is not None or self._masked_batches >= MASKED_BATCHES:

@@ -64,6 +64,7 @@ class Intake:
                     self._sample = None
                 elif len(sample) >= min(LEAST_BATCHES - 1, most_batches(batch)):
                     self._sample = None
+                    self._check_compared_targets()
                     self._check_loop(sample)
             self._trainee.classes.see(batch, has_flags=self._objective.kind == "flags")
             self._trainee.size.offer(batch, begins_epoch=self._trainee.feed.has_begun_epoch)
@@ -94,6 +95,12 @@ class Intake:
         if self._is_loop:
             self._trainee.shocks.is_due |= readings.has_far(batch)
         return batch if self._is_loop else given
+
+    def _check_compared_targets(self) -> None:
+        for scaler in scalers_of(self._trainee.model):
+            if isinstance(scaler, OutputScaler):
+                self._far.see_compared(scaler.meter)
+        self._check_targets()
 
     def _check_targets(self) -> None:
         self._trainee.left_out.far_rows = self._far.far_rows

@@ -33,6 +33,7 @@ from skerry.tensors.scales import Floats, is_identity
 
 LEAST_BATCHES, MEASURE_EVERY = 32, 4  # after the first batches, one of so many is measured
 MEASURED_SHARE = 0.1  # of the run, since a loader may be in the order of time
+RECOUNT = 1.5  # a refused site sums up anew whenever its batches have grown by this factor
 LATE_SHARE = 0.25  # of the run
 MEND_SHARE = 0.75  # of the run, after which too little is left to train anew on mended data
 QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only one greeting of so many asks
@@ -40,6 +41,7 @@ AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
 FAR_READINGS = "{} is far from its usual values in {:.1%} of the rows. They train as they are, so mask a fault"
+STUCK = "{} is stuck far from what the parent knew. The model takes that for normal, and misreads it once it is back"
 CHANGED_SPREADS = 3.0  # a column whose mean has moved by more, or whose spread by a larger factor, holds other data
 DEAD_SHARE, DEAD_SPREADS, ROOM_MADE = 0.03, 256.0, 0.6  # of the rows, of the fleet's spreads, and of what they need
 MOST_NOTES = 3
@@ -97,7 +99,9 @@ class FleetScales:
             for column in np.flatnonzero(columns.measures.far_share)
             if place != -1 or len(self._readings.columns) == 1
         }
-        return [FAR_READINGS.format(name, max(share, 0.001)) for name, share in shares.items()][:MOST_NOTES]
+        stuck = ((each.scaling.name, int(column)) for each in self._scalers for column in np.flatnonzero(each.stuck))
+        notes = [STUCK.format(column_name(self._model, *each)) for each in stuck]
+        return [*notes, *(FAR_READINGS.format(name, max(share, 0.001)) for name, share in shares.items())][:MOST_NOTES]
 
     def check_anew(self) -> None:
         """After a restart. A refused site measures its next batches, and `has_new_data` if they are unlike the last."""
@@ -110,7 +114,8 @@ class FleetScales:
         self._progress = progress
         if was_early and progress >= LATE_SHARE:
             self._obey()
-        self._measure(not self.own.batches or progress < MEASURED_SHARE or self._checks_left > 0)
+        may_be_cleared = bool(self.refusal) and progress < MEND_SHARE  # a log may have begun in unusual weather
+        self._measure(not self.own.batches or progress < MEASURED_SHARE or self._checks_left > 0 or may_be_cleared)
 
     def after_step(self, progress: float) -> None:
         self._batches += 1
@@ -121,6 +126,9 @@ class FleetScales:
             if not self._checks_left:
                 is_mended = not (self._far_column() or self._dead_sensor())
                 self.has_new_data = is_mended or self._is_unlike_its_profile(widened_only=False)
+        elif self._is_measuring and self.refusal and self.own.batches:
+            if self._batches >= RECOUNT * self.own.batches:
+                self._sum_up(progress)
         elif self._is_measuring and is_due:
             self._sum_up(progress)
         self.before_step(progress)
@@ -182,7 +190,7 @@ class FleetScales:
     def _measure(self, is_measuring: bool) -> None:
         """Compiled code can neither measure readings nor find targets, so compiling waits for the first steps."""
         self._is_measuring = is_measuring
-        skips = self.own.batches and not self._checks_left and self._batches % MEASURE_EVERY
+        skips = self.own.batches and not self.refusal and self._batches % MEASURE_EVERY
         self._readings.measuring = is_measuring and not skips
         for scaler in self._scalers:
             scaler.measuring = self._readings.measuring
@@ -215,9 +223,9 @@ class FleetScales:
         return False
 
     def _sum_up(self, progress: float) -> None:
-        """A profile is replaced only if later batches turn out to be unlike the first."""
+        """The profile of a site that is not refused is replaced only if later batches are unlike the first."""
         measured, own = self._measured(), self.own
-        if own.batches and not self._is_unlike_its_profile(widened_only=True):
+        if own.batches and not self.refusal and not self._is_unlike_its_profile(widened_only=True):
             return
         sample = blake3(b"".join(each.mean.tobytes() for _, each in measured.values())).digest(4)
         site, (parts, far) = own.site if own.site >= 0 else int.from_bytes(sample), summed_up(measured)

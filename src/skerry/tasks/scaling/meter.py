@@ -54,6 +54,8 @@ class Range:
 
     def far(self, rows: Values) -> Flags:
         """NaN and infinity are gaps, and not far."""
+        if not (is_out := (rows < self.low - self.width) | (rows > self.high + self.width)).any():
+            return np.asarray(is_out)
         margin = np.where(are_codes(rows), 1, FAR_WIDTHS) * self.width
         return np.asarray(((rows < self.low - margin) | (rows > self.high + margin)) & np.isfinite(rows))
 
@@ -71,9 +73,10 @@ class Sample:
         self._room = min(MOST_ROWS, max(LEAST_ROWS, MOST_VALUES // size))
 
     def add(self, rows: Values) -> None:
-        lots = np.concatenate([self._lots, np.random.default_rng(self.seen).random(len(rows))])
-        kept = np.argsort(lots, kind="stable")[: self._room]
-        self.rows, self._lots, self.seen = np.concatenate([self.rows, rows])[kept], lots[kept], self.seen + len(rows)
+        lots, self.seen = np.random.default_rng(self.seen).random(len(rows)), self.seen + len(rows)
+        if len(self._lots) < self._room or (lots < self._lots[-1]).any():
+            kept = np.argsort(lots := np.concatenate([self._lots, lots]), kind="stable")[: self._room]
+            self.rows, self._lots = np.concatenate([self.rows, rows])[kept], lots[kept]
 
 
 @dataclass(frozen=True)

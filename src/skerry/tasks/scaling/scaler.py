@@ -19,7 +19,7 @@ from skerry.tasks.scaling.targets import Nesting, Output
 from skerry.tensors.scales import is_identity, shrinking
 
 STALE_WIDER, STALE_NARROWER = 8.0, 64.0  # past these a column is in other units than its parent knew
-DEAD = 64.0  # of its parent's spreads: no layer trains beside a constant column that is further out
+DEAD = 16.0  # of its parent's spreads: no layer trains beside a constant column that is further out
 COARSEST_STEP = 0.25  # of a spread, between the neighbouring values of a type
 WATCHED_BATCHES = 2  # an output that no loss has compared with a target by then holds no quantities
 
@@ -37,6 +37,7 @@ class Scaler:
 
     def __init__(self, scaling: Scaling, readings: Readings) -> None:
         self.scaling, self.meter, self._readings = scaling, Meter(scaling.size), readings
+        self.stuck = np.zeros(scaling.size, bool)  # constant, and far from what the parent knew
         self.measuring = self.follows_own = False
         self._autocast: torch.dtype | None = None  # the type that its layer has computed in
         self.values = torch.stack([torch.zeros(scaling.size), torch.ones(scaling.size)]).float()
@@ -73,8 +74,10 @@ class Scaler:
             is_wider = np.hypot(scales[0] - given[0], scales[1]) > STALE_WIDER * given[1]
             is_stale = (moments.spread > 0) & (is_wider | (STALE_NARROWER * scales[1] < given[1]))
             scales = np.where(is_stale, scales, given)
-            is_dead = (moments.mass > 0) & (moments.spread == 0) & (np.abs(moments.mean - given[0]) > DEAD * given[1])
-            scales[0] = np.where(is_dead, moments.mean, scales[0])
+            self.stuck = (
+                (moments.mass > 0) & (moments.spread == 0) & (np.abs(moments.mean - given[0]) > DEAD * given[1])
+            )
+            scales[0] = np.where(self.stuck, moments.mean, scales[0])
         if not self.scaling.fixed:
             self.values.copy_(torch.from_numpy(scales))
 
