@@ -1,5 +1,7 @@
 # Bad cells and bad sites
 
+The screen has been replaced: see [rows train and are scored as they are](rows-as-they-are.md). The panel stands.
+
 **Decision:** each site screens its own batches for wild readings. A panel of 15 to 63 sites' profiles, spread by gossip,
 decides the scales, the outliers and the loss for all.
 

@@ -14,7 +14,7 @@ from skerry.data.usable import usable_rows
 from skerry.errors import BadInput, shareable
 from skerry.fleet.config import load_fleet
 from skerry.tasks.data_check import far_targets
-from skerry.tasks.loading import FleetInfo, SiteInfo, Task
+from skerry.tasks.loading import FleetInfo, SiteInfo, Task, load_task
 from skerry.tasks.model import describe_run
 from skerry.tasks.targets import FarTargets, Targets
 from tests.fleets import write_fleet
@@ -82,6 +82,12 @@ def test_rows_outside_the_range_are_left_out_and_counted_and_no_other_is_changed
         assert features.equal(x[y[:, 0] > 0]) and targets.flatten().equal(y[y > 0])
     assert (skipped_rows(limited).outside, skipped_rows(limited).first, usable_rows(limited)) == (40, None, 960)
     assert not far_targets(task, limited).far_rows
+
+
+def test_faults_of_many_sizes_in_a_fifth_of_the_rows_are_found_before_the_run():
+    x, y = rows(-1e5 - 1e6 * torch.rand(200), every=5)
+    task = task_of((x, y))
+    assert far_targets(task, task.site_data(SITE)).far_rows > 150
 
 
 def test_each_target_may_have_a_range_of_its_own_and_a_gap_is_in_none():
@@ -191,3 +197,8 @@ def test_plan_names_the_site_with_a_far_target_and_the_line_to_add(tmp_path, mon
 def test_a_range_that_makes_no_sense_is_refused_with_the_forms_that_do(tmp_path, given):
     with pytest.raises(BadInput, match=r"training.target_range.*\[low, high\]"):
         planned(tmp_path, target_range=given)
+
+
+def test_a_turbine_that_is_rarely_in_a_wake_gets_no_site_refused():
+    task = load_task("skerry.workloads.wakes")
+    assert not any(far_targets(task, task.site_data(SiteInfo(site, 600, "", "", 0))).far_rows for site in range(8))

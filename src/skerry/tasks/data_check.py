@@ -23,6 +23,7 @@ from skerry.tasks.targets import FarTargets
 from skerry.tasks.undo import random_state_kept
 
 BATCHES, BATCH_ROWS, SCANNED_ROWS = 32, 32, 256
+MOST_FAULTS = 0.25  # of the rows. A site that is training looks for fewer, since a false alarm costs more there
 PLAN_S = 5.0  # after which `plan` reads no more rows, and leaves the rest to `doctor` and the run
 LEAST_CODE_SHARE, BLINDING = 0.03, 256.0  # of the rows, and how many times the code must widen its column's spread
 UNMASKED = 1e-3  # of the loss's usual slope by a feature; squashing a code, as a logarithm does, leaves less
@@ -50,7 +51,7 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
 
 def far_targets(task: Task, data: Data, until_s: float = np.inf) -> FarTargets:
     """Of all rows, or of as many as there is time for."""
-    far = FarTargets(task.targets, _sample(data))
+    far = FarTargets(task.targets, _sample(data), MOST_FAULTS)
     for number, batch in enumerate(in_order(data, SCANNED_ROWS)):
         far.see(batch)
         if not far.rows or (number >= BATCHES and time.monotonic() > until_s):

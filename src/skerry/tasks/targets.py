@@ -4,6 +4,7 @@ No statistic tells a faulty target from a rare and real one, so the user must sa
 """
 
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, TypeVar
 
@@ -19,7 +20,7 @@ from skerry.errors import BadInput, QuotingError
 from skerry.formats.target_range import LINE_TO_ADD, TargetRange
 from skerry.tasks.objective import Loss, Objective, split
 from skerry.tasks.roles import place_of_targets, roles, slopes
-from skerry.tasks.scaling.meter import MOST_COLUMNS, Flags, Meter, Range, Sample, are_codes
+from skerry.tasks.scaling.meter import MOST_COLUMNS, TRIMMED, Flags, Meter, Range, Sample, Values, are_codes
 from skerry.tasks.scaling.readings import floats_by_place, tensors_by_place
 from skerry.tasks.undo import random_state_kept
 
@@ -27,6 +28,7 @@ T = TypeVar("T")
 
 LEAST_FAR_ROWS, LEAST_FAR_SHARE = 3, 0.001  # fewer do not stop a site that is training: clipping absorbs them
 WHOLE_BATCH = 16  # values, from which a batch has a range of its own
+MANY_TARGETS = 8
 MASKED_BATCHES = 8  # a loss that has masked the far targets of so many is taken to mask all
 
 
@@ -114,8 +116,9 @@ class Targets:
 class FarTargets:
     """Counts the rows with a target that is far from a site's others and is not masked, if no range is set."""
 
-    def __init__(self, targets: Targets, usual: Iterable[Any] = ()) -> None:
-        """The `usual` batches show the range, and are not counted."""
+    def __init__(self, targets: Targets, usual: Iterable[Any] = (), trimmed: float = TRIMMED) -> None:
+        """The `usual` batches show the range, and are not counted. Over the `trimmed` share, far ones are usual."""
+        self._trimmed = trimmed
         self.rows = self.far_rows = 0
         self.example: float | None = None  # which must stay at the site
         self.targets, self._masked_batches = targets, 0
@@ -140,7 +143,9 @@ class FarTargets:
             return
         far, self.rows = self._take(values), self.rows + len(values)
         if far.any() and len(rows := values.reshape(-1, far.shape[1]).numpy()) >= WHOLE_BATCH:
-            far &= are_codes(rows) | Range.of(rows).far(rows)  # a log in order of time may have entered a new state
+            far &= are_codes(rows) | Range.of(rows, self._trimmed).far(
+                rows
+            )  # a log in order of time may have entered a new state
         cells = torch.from_numpy(far).view(values.shape)
         if cells.any() and not self.far_rows:
             found = self.targets.slopes(batch, self.targets.place_in(batch) or -1)
@@ -172,8 +177,16 @@ class FarTargets:
             self._sample, self._range = Sample(columns if self._sample is None else 1), None
         self._sample.add(rows := values.reshape(-1, self._sample.rows.shape[1]).numpy())
         if self._range is None or self._sample.seen >= 2 * self._ranged_rows or self._range.far(rows).any():
-            self._range, self._ranged_rows = Range.of(self._sample.rows), self._sample.seen
+            self._range, self._ranged_rows = _range_of(self._sample.rows, self._trimmed), self._sample.seen
         return self._range.far(rows)
+
+
+def _range_of(rows: Values, trimmed: float) -> Range:
+    """Many targets are mostly of one kind, as the turbines of a farm are. One that is quiet may do as the others do."""
+    found = Range.of(rows, trimmed)
+    if rows.shape[1] < MANY_TARGETS:
+        return found
+    return replace(found, width=np.fmax(found.width, np.median(np.nan_to_num(found.width))))
 
 
 def _reordered(batch: Any, order: Tensor) -> Any:

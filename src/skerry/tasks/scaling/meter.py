@@ -9,6 +9,7 @@ is mostly zero. Being far only bears on the scales: every row trains as it is. S
 import math
 from dataclasses import dataclass
 from functools import cached_property
+from statistics import NormalDist
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,7 @@ FAR_WIDTHS = 16.0  # of a normal distribution, some 54 deviations from its mean
 ERROR_CODES = (999, 9999, 32767, 32768, 65535, 99999, 999999)  # with either sign, these are far from one width on
 TRIMMED = 0.05  # of the distinct values, at each end
 FEW_VALUES = 8  # so few distinct values say little of a column's range, which then counts as at least 1 wide
+MANY_VALUES = 64  # of fewer, no more than that are trimmed
 USUAL_ZEROS, LEAST_ZEROS = 0.01, 3  # of the rows, and in number: so many zeros are a machine at rest, and in range
 LEARNED_SPREADS = 10.0  # a network learns a value that lies so far out, beside the others
 MOST_WIDENING, WIDENING_A_SHARE = 32.0, 1000.0  # of the usual spread; far values in 1% of the rows widen it 11 times
@@ -41,16 +43,18 @@ class Range:
     width: Floats
 
     @staticmethod
-    def of(sample: Values) -> "Range":
+    def of(sample: Values, share: float = TRIMMED) -> "Range":
+        """Whatever `share` is trimmed at each end, a normal distribution gets the same width."""
         ordered = np.sort(np.where(np.isfinite(sample), sample, np.nan), 0).astype(np.float64)
         ranks = np.cumsum(np.diff(ordered, axis=0, prepend=-np.inf) > 0, 0)  # among the distinct values, from 1
         distinct, each = ranks[-1], np.arange(sample.shape[1])
-        trimmed = np.where(distinct > 2, np.ceil(TRIMMED * distinct), 0)
+        trimmed = np.where(distinct > 2, np.ceil(np.where(distinct < MANY_VALUES, TRIMMED, share) * distinct), 0)
         low, high = (ordered[(ranks >= rank).argmax(0), each] for rank in (trimmed + 1, distinct - trimmed))
         least = (distinct < FEW_VALUES) * np.maximum(1, np.abs(low) * (low == high))
         rests = np.count_nonzero(sample == 0, axis=0) >= max(LEAST_ZEROS, USUAL_ZEROS * len(sample))
         low, high = np.where(rests, np.minimum(low, 0), low), np.where(rests, np.maximum(high, 0), high)
-        return Range(low, high, np.maximum(high - low, least))
+        stretch = NormalDist().inv_cdf(TRIMMED) / NormalDist().inv_cdf(share)
+        return Range(low, high, np.maximum((high - low) * stretch, least))
 
     def far(self, rows: Values) -> Flags:
         """NaN and infinity are gaps, and not far."""
