@@ -8,6 +8,7 @@ from skerry.data.batches import Data, in_order, row_count, skipped_rows
 from skerry.data.skipping import Guarded
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
+from skerry.ops.gradient_check import check_gradient
 from skerry.ops.readings import check_readings
 from skerry.planning.compute import rows_drawn
 from skerry.tasks.data_check import code_problem, far_targets
@@ -75,8 +76,9 @@ def _compute(bundle: Bundle, task: Task, data: Data, objective: Objective) -> st
         with task.blamed("a trial of training"):
             is_better_unscaled(task, model, objective, sampled(data))
     batch_s = time_batch_s(task, model, data, objective, plan.training.batch_size)
+    gradient = f"; {check_gradient(plan, model, data, objective)}" if plan.align else ""
     if (drawn := rows_drawn(plan, rows, batch_s)) >= rows:
-        return f"this machine will train on all of them, {drawn / rows:,.1f} times"
+        return f"this machine will train on all of them, {drawn / rows:,.1f} times{gradient}"
     has_time = rows_drawn(plan, rows, 0.0) == drawn
     remedy = "remove `steps` from the fleet file" if has_time else "it needs more time, or a larger batch_size"
-    return f"this machine will train on only {drawn:,} of them ({drawn / rows:.1%}): {remedy}"
+    return f"this machine will train on only {drawn:,} of them ({drawn / rows:.1%}): {remedy}{gradient}"
