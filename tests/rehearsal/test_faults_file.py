@@ -72,6 +72,18 @@ def test_spread_gives_each_victim_its_own_moment(tmp_path):
     assert 10 <= min(delays_s) < 10 + T_S < max(delays_s) <= 10 + 2 * T_S
 
 
+def test_a_fault_recurs_at_each_site_with_gaps_of_its_own_around_the_mean(tmp_path):
+    found = injections(tmp_path, KILL | {"sites": [3, 4], "lasts": "5min", "every": "30min"})
+    assert found[0].event == "saved"
+    assert found[0].delay_s != found[1].delay_s
+    spells = [found[0].next()]
+    while len(spells) < 2000:
+        spells.append(spells[-1].next())
+    assert {(spell.site, spell.event, spell.lasts_s) for spell in spells} == {(3, None, 300)}
+    assert sum(spell.delay_s for spell in spells) / len(spells) == pytest.approx(1800, rel=0.1)
+    assert injections(tmp_path, KILL | {"lasts": "5min"})[0].next() is None
+
+
 def test_a_squeezed_run_shortens_times_given_in_seconds(tmp_path):
     faults = Faults.read(write_faults(tmp_path, KILL | {"at": "start+1h", "lasts": "1T"}))
     (injection,) = Faults(faults=faults.faults, speedup=100).injections(PLAN)
@@ -89,6 +101,8 @@ def test_a_squeezed_run_shortens_times_given_in_seconds(tmp_path):
         ({"sites": [100]}, "from 0 to 99"),
         ({"sites": "120%"}, "not a share"),
         ({"sites": "5%", "region": "nort"}, 'did you mean "north"'),
+        ({"every": "1min"}, "must end each time; add lasts"),
+        ({"kind": "partition", "every": "1min", "lasts": "1s"}, "cannot recur"),
         ({"last": "2T"}, 'did you mean "lasts"'),
         ({"kind": "pause", "disk": "empty"}, 'disk goes only with kind = "kill"'),
     ],

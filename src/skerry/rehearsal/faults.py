@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 from typing import Annotated, Literal, Self
@@ -101,6 +101,7 @@ class Fault(Table):
     at: Annotated[Moment, from_text(_parse_moment)]
     spread: Annotated[Span, from_text(_parse_span)] = Span()  # each site is hit up to this much later
     lasts: Annotated[Span, from_text(_parse_span)] | None = None
+    every: Annotated[Span, from_text(_parse_span)] | None = None  # the mean time from its end until it recurs
     disk: Annotated[Literal["intact", "empty", "old"], _word] = "intact"
     silent: bool = False  # peers get no reset, as after a power cut
     one_way: bool = False  # only what the site sends is lost
@@ -122,6 +123,10 @@ class Fault(Table):
             raise ValueError("it has sides, and also sites or a region; keep one")
         if self.kind == "partition" and "spread" in self.model_fields_set:
             raise ValueError("a partition begins for all of its sites at once; remove spread")
+        if self.every and not self.lasts:
+            raise ValueError('a fault that recurs must end each time; add lasts = "5min"')
+        if self.every and self.kind == "partition":
+            raise ValueError('a partition cannot recur; remove every, or use kind = "cut_off"')
         return self
 
 
@@ -139,6 +144,15 @@ class Injection:
     delay_s: float
     lasts_s: float | None
     sides: Sides = ()  # a partition waits for the first such event at any site
+    gap_s: float | None = None  # of `every`
+    seed: int = 0  # of those gaps
+
+    def next(self) -> "Injection | None":
+        """Its `delay_s` counts from the end of this one."""
+        if self.gap_s is None:
+            return None
+        random = Random(self.seed)
+        return replace(self, event=None, delay_s=random.expovariate(1 / self.gap_s), seed=random.getrandbits(64))
 
 
 @dataclass(frozen=True)
@@ -169,9 +183,14 @@ class Faults:
                     Injection(fault, site, event, first_s, lasts_s, sides) for side in sides for site in side
                 ]
                 continue
+            gap_s = fault.every.to_seconds(model_s, speedup) if fault.every else None
+            if gap_s is not None and gap_s <= 0:
+                raise BadInput(f"{place}.every: with no gap the fault never ends; remove every and lasts")
             for site in _affected_sites(fault, plan, taken, random, place):
                 delay_s = first_s + random.random() * fault.spread.to_seconds(model_s, speedup)
-                injections.append(Injection(fault, site, event, delay_s, lasts_s))
+                delay_s += random.expovariate(1 / gap_s) if gap_s else 0
+                seed = random.getrandbits(64) if gap_s else 0
+                injections.append(Injection(fault, site, event, delay_s, lasts_s, gap_s=gap_s, seed=seed))
         return injections
 
 

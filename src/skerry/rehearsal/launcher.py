@@ -213,7 +213,7 @@ class Launcher:
             self._partitioned.append(injection)
         self._affected.add(injection.site)
         self._log(injection, "begin")
-        self._last_progress_unix_s = time.time()  # no events were read meanwhile, and many kills in a row take long
+        self._note_fault(injection)  # no events were read meanwhile, and many kills in a row take long
         if injection.lasts_s is not None:
             self._agenda.enter(injection.lasts_s, 0, self._end, (injection,))
 
@@ -223,7 +223,15 @@ class Launcher:
         self._sites[injection.site].end(injection)
         if injection.sides:
             self._partitioned.remove(injection)
-        self._last_progress_unix_s = time.time()
+        self._note_fault(injection)
+        if again := injection.next():
+            self._pending.append(again)
+            self._agenda.enter(again.delay_s, 0, self._begin, (again,))
+
+    def _note_fault(self, injection: Injection) -> None:
+        """One that recurs for ever must not keep a stalled run going."""
+        if injection.gap_s is None:
+            self._last_progress_unix_s = time.time()
 
     def _log(self, injection: Injection, action: Literal["begin", "end", "missed"]) -> None:
         fault = injection.fault
@@ -237,7 +245,7 @@ class Launcher:
         plan, sites = self._plan, self._sites.values()
         if all(site.gone for site in sites) and not any(site.stage == "finished" for site in sites):
             return not any(site.awaits_room for site in sites)
-        if not self._agenda.empty():
+        if any(not (entry.argument and entry.argument[0].gap_s) for entry in self._agenda.queue):
             return False
         others_may_need_ours = len(sites) < len(plan.sites)  # for as long as they linger
         if all(site.gone or (site.stage == "finished" and not others_may_need_ours) for site in sites):
@@ -297,4 +305,5 @@ class Launcher:
         for site in self._sites.values():
             site.record(billed_bytes[site.index] if billed_bytes else None)
         for injection in self._pending:
-            self._log(injection, "missed")
+            if injection.gap_s is None:
+                self._log(injection, "missed")
