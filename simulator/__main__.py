@@ -1,14 +1,17 @@
-"""`python -m simulator`: fault seeds, or with `timing`, the merge at full scale."""
+"""`python -m simulator`: fault seeds, or with `timing` or `churn`, the merge at full scale."""
 
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import click
 
-from simulator.plans import Setting
+from simulator import weather
+from simulator.fleet import Event
+from simulator.plans import HOUR_S, Setting
 from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
 from skerry.fleet.cells import CELL_SIZE
@@ -20,8 +23,12 @@ def _parse_seeds(text: str) -> range:
     return range(int(first), int(end))
 
 
-def _outcome(seed: int, small: bool, finish: bool) -> Outcome:
-    return run_seed(seed, small=small, finish=finish)[0]
+def _run(seed: int, small: bool, finish: bool, churn: bool) -> tuple[Outcome, list[Event]]:
+    return weather.run_seed(seed) if churn else run_seed(seed, small=small, finish=finish)
+
+
+def _outcome(seed: int, *kinds: bool) -> Outcome:
+    return _run(seed, *kinds)[0]
 
 
 @click.group(invoke_without_command=True, context_settings={"show_default": True})
@@ -33,15 +40,23 @@ def _outcome(seed: int, small: bool, finish: bool) -> Outcome:
 )
 @click.option("--small", is_flag=True, help="Give nine models in ten 200,000 parameters, and not a million.")
 @click.option("--finish", is_flag=True, help="Order each run to finish early, and strike around that moment.")
+@click.option("--churn", is_flag=True, help="Instead, sites come and go for ever, and the fleet must seal in time.")
 @click.pass_context
 def main(
-    context: click.Context, seeds: range, jobs: int, seed: int | None, trace: bool, small: bool, finish: bool
+    context: click.Context,
+    seeds: range,
+    jobs: int,
+    seed: int | None,
+    trace: bool,
+    small: bool,
+    finish: bool,
+    churn: bool,
 ) -> None:
     """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
     if context.invoked_subcommand:
         return
     if seed is not None:
-        outcome, history = run_seed(seed, small=small, finish=finish)
+        outcome, history = _run(seed, small, finish, churn)
         click.echo(
             "\n".join(map(str, [*(history if trace else ()), outcome.setting, outcome.broken or outcome.ending]))
         )
@@ -50,7 +65,7 @@ def main(
     faults: Counter[str] = Counter()
     cut_short: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs) as pool:
-        for run in as_completed([pool.submit(_outcome, seed, small, finish) for seed in seeds]):
+        for run in as_completed([pool.submit(_outcome, seed, small, finish, churn) for seed in seeds]):
             outcome = run.result()
             endings[outcome.ending] += 1
             faults += outcome.faults
@@ -85,6 +100,25 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
     if trace:
         trace.write_text("".join(f"{event}\n" for event in history))
     click.echo(result)
+
+
+@main.command("churn")
+@click.option("--sites", default=96)
+@click.option("--parameters", default=5_000_000, help="The link is scaled with them, so that a model takes 800 s.")
+@click.option("--offline", type=parse_share, default="15%")
+@click.option("--spell", type=parse_duration, default="5min", help="The mean.")
+@click.option("--lead", type=parse_duration, default="1h", help="How long before the cutoff the churn begins.")
+@click.option("--seed", default=0)
+@click.pass_context
+def churn_at_scale(
+    context: click.Context, sites: int, parameters: int, offline: float, spell: float, lead: float, seed: int
+) -> None:
+    """One run of 72 hours under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
+    setting = Setting(sites, parameters=parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
+    plan = replace(setting, rate_bytes_s=parameters / 200, round_trip_s=1.2, packet_overhead_bytes=80).plan()
+    broken = weather.measure(plan, weather.Weather(spell, offline, from_s=plan.cutoff_s - lead), seed, click.echo)
+    click.echo(broken or "in time")
+    context.exit(bool(broken))
 
 
 if __name__ == "__main__":

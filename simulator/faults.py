@@ -6,6 +6,7 @@ memory and not caught up yet. A fault that would lose more memory than a cell su
 
 import itertools
 from collections.abc import Callable, Iterable
+from random import Random
 from typing import Literal
 
 from simulator.disk import Platter
@@ -109,6 +110,25 @@ class Trouble:
         outside = frozenset(self._everyone() if from_sites is None else from_sites) - inside
         self._note("isolate", inside, of=sorted(outside) if from_sites else "everyone")
         return self._cut(Cut(inside, outside), Cut(outside, inside))
+
+    def go_offline(self, site: int) -> Heal:
+        self._note("offline", [site])
+        self.fleet.network.offline.add(site)
+        return lambda: self.fleet.network.offline.discard(site)
+
+    def churn(self, fault: Callable[[int], Heal], share: float, spell_s: float, random: Random) -> None:
+        """From now on and for ever, each site suffers the fault for this share of the time, in spells of that mean."""
+        timeline = self.fleet.timeline
+
+        def leave(site: int) -> None:
+            timeline.after(random.expovariate(1 / spell_s), stay, site, fault(site))
+
+        def stay(site: int, heal: Heal = lambda: None) -> None:
+            heal()
+            timeline.after(random.expovariate(share / (spell_s * (1 - share))), leave, site)
+
+        for site in self._everyone():
+            (leave if random.random() < share else stay)(site)
 
     def cut_one_way(self, site: int, others: Iterable[int], *, outgoing: bool, firewall: bool) -> Heal:
         """It is the one site's link that is broken, so only it counts as harmed."""

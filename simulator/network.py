@@ -73,10 +73,11 @@ class Network:
         self.one_way_s = self.plan.link.round_trip_s / 2
         self.listeners: list[list[Any]] = [[] for _ in self.plan.sites]  # the transports at each site's address
         self.dark: set[int] = set()  # sites without power, whose kernel does not even refuse a connection
+        self.offline: set[int] = set()  # cut off from everyone, without the cost of looking through so many cuts
         self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.sites]  # over all restarts and copies
 
     def passes(self, source: int, target: int, *, dialling: bool = False) -> bool:
         for cut in self.cuts:
             if source in cut.sources and target in cut.targets and (dialling or not cut.firewall):
                 return False
-        return True
+        return source not in self.offline and target not in self.offline

@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.formats.align import AlignPlan, Course, SumSize, TurnReport
+from skerry.formats.align_messages import Handover
+from skerry.merge.align import steering
 from skerry.merge.align.course import after, next_turn, passes_left
 
 CELLS = 8
@@ -110,3 +112,11 @@ def test_a_fleet_whose_last_lap_gained_much_says_so():
 
     course, turns = followed(falling)
     assert course.is_falling and len(turns) == PLAN.laps * CELLS + 1
+
+
+@pytest.mark.parametrize(("place", "cut_short"), [(5, steering.WIDENED), (CELLS, None)])
+def test_turns_that_widen_to_an_end_before_every_cell_has_had_one_are_named(place, cut_short):
+    course = Course(turns=2, passes=120, place=place, width=CELLS, effort=PLAN.site_passes * CELLS)
+    closing = steering.following(PLAN, CELLS, steering.first_baton(PLAN, CELLS), Handover(course), (), None)
+    assert closing.turn.is_closing
+    assert steering.outcome_of(PLAN, CELLS, replace(closing, turn=None)).cut_short == cut_short

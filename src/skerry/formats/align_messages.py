@@ -101,6 +101,9 @@ class Addend(Message, frozen=True, tag=20):
     results: tuple[Result, ...] = ()  # in a roll call after the last pass
     affords: Count | None = None  # there too: the passes that the poorest of those can still pay for
     links: tuple[Link, ...] = ()  # that have broken, or are broken no longer
+    late: Count = 0  # in a roll call after the last pass: those that wanted fewer passes for lack of time
+    gone: Sites = ()  # in a brisk pass, the children that their parents have left out
+    lacks: dict[Count, Count] = {}  # in its count: for each slice, how many sites lack the total
 
 
 class PollTotal(Message, frozen=True, tag=21):
@@ -110,6 +113,7 @@ class PollTotal(Message, frozen=True, tag=21):
     least_rounds: Count = 0  # the total is wanted only from a log of this length or more
     sites: Count = 0  # in the addend that the asker has sent the peer
     holds: bool = False  # if the peer has that, it answers as it would have answered the addend
+    is_kept: bool = False  # by the count of a brisk pass. Other polls get a total of such a pass only from the log
 
 
 class Total(Message, frozen=True):
@@ -124,6 +128,7 @@ class Total(Message, frozen=True):
     must_wait: bool = False  # a roll call found too few ready
     baton: Baton | None = None  # the next one, which ends the turn
     links: tuple[Link, ...] = ()
+    void: Sites = ()  # slices, in the count of a brisk pass, which is never logged
 
 
 class AlignReply(Message, frozen=True):
@@ -136,6 +141,7 @@ class AlignReply(Message, frozen=True):
     lineage: bytes = b""  # of its whole log, if forked
     lacks_addend: bool = False  # of the asker
     is_stranded: bool = False  # it is the slice's root, and has no majority
+    has_strayed: bool = False  # it has sent its addend to another site than the asker
 
 
 AlignRequest = Look | AskHeld | Addend | PollTotal

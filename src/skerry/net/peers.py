@@ -198,6 +198,13 @@ class Peers:
         if not self.is_up(peer):
             self._wakeups[peer].set()
 
+    def expect_back(self, peer: int) -> None:
+        """Others have heard from the peer again, so its last failure here says no more."""
+        if not self.is_up(peer):
+            self.health.presume_up(peer)
+            self._wakeups[peer].set()
+            self._note_health()
+
     def heard_at(self, peer: int, default: float) -> float:
         """Unlike `health.down_since`, this outlasts an outage of the site's own."""
         return max((times[peer] for times in (self._answered_at, self._called_at) if peer in times), default=default)

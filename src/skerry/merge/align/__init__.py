@@ -8,6 +8,8 @@
     rounds        takes the rounds of a turn, at its members
     attendance    says what a member adds to a round
     slice_sum     adds up one slice of one round
+    brisk_pass    takes a pass under churn, with what has come
+    lookout       finds in a few round trips that a member has gone, while members keep going
     tree          says who sends a slice to whom
     log           keeps a turn's finished rounds, on which its members agree
     catch_up      copies rounds from members that are further on

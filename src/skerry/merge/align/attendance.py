@@ -16,6 +16,8 @@ from skerry.merge.align.trainer_port import TrainerPort
 from skerry.waiting import Signal, now, until
 
 READY_SHARES = {0: 0.9, 6: 0.75, 12: 0.5, 20: 1e-9}  # of those that expect to be, from so many roll calls on
+CHURN_WAITS = 6  # are skipped under churn, since some sites are always on their way back
+RETURNS = 4  # the waits begin again whenever a site returns, but take at most this many times as many roll calls
 SLOW_SITES_EVERY = 8  # passes: only those wait for slow links, whose gradients meanwhile gather in their remainders
 REBOOT_S = 180.0  # the longest wait for a large minority: enough for machines to come back
 CALL_BYTES = 4096  # more than one without a payload takes
@@ -34,7 +36,8 @@ def verdict(turn: Turn, end: Position, whole: Addend) -> tuple[int, bool]:
     left = 0 if end.progress >= 1 else turn.passes - end.tries if wanted is None else wanted
     if not end.is_roll_call or (not left and end.progress < 1):
         return left, False
-    share = min(share for waits, share in READY_SHARES.items() if waits <= end.waits)
+    waited = CHURN_WAITS + end.roll_calls if end.is_churning else max(end.waits, end.roll_calls // RETURNS)
+    share = min(share for waits, share in READY_SHARES.items() if waits <= waited)
     share = share if end.lineage else 1  # the first roll call has waited for nobody
     must_wait = ready < share * (ready + whole.coming)
     return left if ready or must_wait else 0, must_wait
@@ -51,6 +54,7 @@ class Part:
         self._excluded: Container[int] = ()
         self._missed_at: dict[int, float] = {}  # when a turn first lacked each, since it was last heard
         self.has_average = self.is_leaving = False
+        self.was_restless = False  # the site's last turn
         self.is_closing = False  # by the observer's order
         self.changed = Signal()
 
@@ -138,6 +142,9 @@ class Attendance:
         waits_for_slow = not end.slow <= self.guests()
         return self.pacing.overdue_s() * (1 + waits_for_slow) + (self._roll_call_s() if end.is_roll_call else 0)
 
+    def due_s(self) -> float:
+        return self._roll_call_s() if self._log.end.is_roll_call else self.pacing.typical_s
+
     async def addends(self, names: list[SliceName]) -> list[Addend]:
         """A member of a cell that was dark can neither shorten the closing nor make it wait."""
         addends, is_lit = await self._addends(names), self._context.me in self._log.lit
@@ -185,6 +192,7 @@ class Attendance:
             short=int(is_short),
             left=round(max(0, owed - affordable)) * is_short,  # once the passes are over, how many it lacks
             coming=int(is_coming()),
+            late=int(self._timely() < self._turn.passes),
             results=(replace(result, votes=votes),) if result else (),
             affords=int(affordable) if part.has_average else None,
         )
@@ -194,7 +202,8 @@ class Attendance:
 
     def _wait_for_many_s(self) -> float:
         """Passes would unlearn what only the absent know, so they wait a while unless those are long gone."""
-        return max(0, max(map(self._part.awaited_until, self._log.missed(self._log.end)), default=-math.inf) - now())
+        missed = () if self._log.end.is_churning else self._log.missed(self._log.end)
+        return max(0, max(map(self._part.awaited_until, missed), default=-math.inf) - now())
 
     def _roll_call_s(self) -> float:
         has_handover = self._turn.number > 0 and self._log.end.progress < 1
@@ -222,7 +231,7 @@ class Attendance:
         me, end = self._context.me, self._log.end
         listed = {other for site, other in end.broken if site == me}
         was_down, self._down = self._down, set(self._context.health.down_since)
-        down = self._down if end.is_roll_call else self._down & (was_down | listed)
+        down = self._down if end.is_roll_call and not end.is_restless else self._down & (was_down | listed)
         heard = {site for site in down if site in end.adders or (site in self._log.lit and site not in end.absent)}
         return tuple((me, other) for other in sorted((heard - listed) | (listed - down)))
 
@@ -232,12 +241,20 @@ class Attendance:
         if self._part.is_closing or (offer and offer.done):
             return 0
         share = min(1.0, self._affordable() / max(1.0, self._owed_passes - end.tries))
-        return max(0, math.floor(share * (self._turn.passes - end.tries) + 0.5))
+        left = max(0, math.floor(share * (self._turn.passes - end.tries) + 0.5))
+        return int(min(left, max(1, self._timely() - end.tries)))
+
+    def _timely(self) -> float:
+        return self.pacing.timely(len(self._context.topology.cells)) if self._log.end.is_churning else math.inf
 
     def _affordable(self) -> float:
-        """Until the site has the average, the commit's bytes are held back."""
-        room_bytes = self._context.account.ledger.align_room
-        return self.pacing.affordable(room_bytes) if self._part.has_average else math.inf
+        """Until the site has the average, the commit's bytes are held back.
+
+        Under churn a site will miss some passes, for which it sends no addend, and that is half of what one costs.
+        """
+        room_bytes, log = self._context.account.ledger.align_room, self._log
+        away = len((log.end.absent - log.end.spent) & log.lit) / len(log.lit) if log.end.is_churning else 0
+        return self.pacing.affordable(room_bytes) / (1 - away / 2) if self._part.has_average else math.inf
 
     def _can_pay(self, amount: float) -> bool:
         room_bytes = self._context.account.ledger.align_room
@@ -245,19 +262,20 @@ class Attendance:
 
     def _is_slow(self) -> bool:
         """A link that was slow in the commit may be sound again, so that counts only while few are slow."""
-        peers, is_past = self._context.peers, self._log.end.had_many_slow and self._part.has_average
+        peers, end = self._context.peers, self._log.end
+        is_past = end.had_many_slow and self._part.has_average
         was_slow = peers.standing.slow and not peers.standing.late and not is_past
-        is_late = self.fetched_slowly or (self.is_fetching and not self._log.end.is_roll_call)
+        is_late = (self.fetched_slowly and not end.is_churning) or (self.is_fetching and not end.is_roll_call)
         return is_late or was_slow or peers.is_own_link_slow()
 
     def _asks_to_return(self) -> bool:
-        """A site that keeps dropping out stays away for longer each time, since each absence stalls the turn."""
+        """A site that keeps dropping out stays away for longer each time, unless others do so too."""
         if self._context.me not in self._log.end.absent:
             self._rounds_absent = 0
             return False
         self._absences += not self._rounds_absent
         self._rounds_absent += 1
-        is_due = self._rounds_absent >= 1 << self._absences - 1
+        is_due = self._log.end.is_churning or self._rounds_absent >= 1 << self._absences - 1
         return is_due and self._can_pay(2 * self.pacing.relaying_bytes) and not self._is_still_dark()
 
     def _is_still_dark(self) -> bool:

@@ -6,11 +6,15 @@ a majority follows can grow, so the longer log wins. If two are equally long and
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from skerry.cell.context import Context
 from skerry.formats.align_messages import AlignReply, PollTotal, SliceName, Total
 from skerry.merge.align.log import Log
+from skerry.merge.align.lookout import Lookout
 from skerry.waiting import Signal, now
+
+ALERT_TRIES = 3  # members that are asked before the leader, while sites keep leaving
 
 
 class CatchUp:
@@ -21,7 +25,9 @@ class CatchUp:
         tag: int,
         slices: int,
         ask: Callable[[int, PollTotal], Awaitable[AlignReply | None]],
+        lookout: Lookout,
     ) -> None:
+        self._lookout = lookout
         self._context, self._log, self._tag, self._slices, self._ask = context, log, tag, slices, ask
         self._leader: int | None = None  # a peer whose log is to be copied
         self._target = 0  # the length of that log
@@ -89,9 +95,11 @@ class CatchUp:
         """From any member that is far enough, so that no one budget pays for it all."""
         context, end, least_rounds = self._context, self._log.end, min(self._target, name.round + 2)
         members = [site for site in context.members if site not in (context.me, *end.absent, *end.slow)]
-        for peer in context.random.sample(members, min(1, len(members))):
-            reply = await self._ask(peer, PollTotal(name, least_rounds)) if context.peers.is_up(peer) else None
-            if reply and reply.total:
-                return reply.total
-        reply = None if self._leader is None else await self._ask(self._leader, PollTotal(name))
+        for peer in context.random.sample(members, min(ALERT_TRIES if self._lookout.is_alert else 1, len(members))):
+            if total := await self._try(peer, PollTotal(name, least_rounds)):
+                return total
+        return None if self._leader is None else await self._try(self._leader, PollTotal(name))
+
+    async def _try(self, peer: int, request: PollTotal) -> Total | None:
+        reply = await self._lookout.answer_of(peer, partial(self._ask, peer, request))
         return reply.total if reply else None

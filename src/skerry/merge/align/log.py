@@ -14,15 +14,16 @@ The closing is also open to the members of dark cells. They begin as absent, and
 Rounds reach the disk in the background. A site that loses some in a crash fetches them again.
 """
 
+import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 
 import msgspec
 from blake3 import blake3
 
 from skerry.fleet.cells import majority
-from skerry.formats.align_messages import Baton, Link, Total
+from skerry.formats.align_messages import Baton, Link, Sites, Total
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, until
 
@@ -32,6 +33,8 @@ LAST_PASSES = 16
 ROUNDS_IN_MEMORY = 4  # besides those that are not yet on disk; peers and the trainer ask for little else
 SHORT_SHARE = 0.4  # of the members: fewer do not shorten a turn, but leave it when their bytes are gone
 MANY_SHARE = 0.25  # of the members: more absent ones are worth a wait
+UNREST_KEPT, CHURN = 63 / 64, 2.5  # from one round to the next, and the unrest that no single fault explains
+FEW_SHARE = 0.1
 MOST_SLOW_SHARE = 0.25  # if more links than these are slow, that is the usual speed
 
 _decoder = msgspec.msgpack.Decoder(list[Total])
@@ -60,6 +63,27 @@ class Position:
     applied: bytes = b""  # the lineage after the last of those
     progress: float = 0.0
     baton: Baton | None = None
+    roll_calls: int = 0  # in a row
+    leavers: frozenset[int] = frozenset()  # the last that were found missing
+    unrest: float = 0.0  # the rounds that have lately found others missing
+
+    @property
+    def is_restless(self) -> bool:
+        """Sites have left more than once, so more may."""
+        return self.unrest > 1
+
+    @property
+    def is_churning(self) -> bool:
+        """Sites keep leaving, so no wait would ever find them all there."""
+        return self.unrest > CHURN
+
+    @property
+    def is_brisk(self) -> bool:
+        return self.is_churning and not self.is_roll_call
+
+    def void(self, passes: int) -> Total:
+        """What the log holds for a slice that the next pass has left out, in a turn of so many."""
+        return Total(b"", self.lineage, max(1, passes - self.tries), toggled=tuple(sorted(self.adders)))
 
     @property
     def finishers(self) -> list[int]:
@@ -138,7 +162,8 @@ class Log:
 
     def _advance(self, entry: bytes, totals: list[Total]) -> None:
         end, lineage, lit = self.end, _lineage_after(entry), self.lit
-        absent = _changed(end.absent, [each.back for each in totals], [each.missing + each.leaving for each in totals])
+        leavers = _leavers(totals, max(2, FEW_SHARE * len(lit)) if end.is_churning else math.inf)
+        absent = _changed(end.absent, [each.back for each in totals], [leavers, *(each.leaving for each in totals)])
         toggled = {site for each in totals for site in each.slow}
         slow = end.slow ^ toggled if toggled else end.slow
         are_many_slow = len(slow & lit) > MOST_SLOW_SHARE * len(lit)
@@ -148,6 +173,9 @@ class Log:
         end = replace(
             end,
             lineage=lineage,
+            roll_calls=end.roll_calls + 1 if end.is_roll_call else 0,
+            leavers=leavers or end.leavers,
+            unrest=UNREST_KEPT * end.unrest + (not leavers <= end.leavers),
             absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
             slow=slow - lit if are_many_slow else slow,
             had_many_slow=end.had_many_slow or are_many_slow,
@@ -156,7 +184,7 @@ class Log:
             adders=end.adders if adders == end.adders else adders,
         )
         end = _after_roll_call(end, totals[0]) if end.is_roll_call else _after_pass(end, totals)
-        if self.missed(end) and not self.missed(self.end):
+        if self.missed(end) and not self.missed(self.end) and not end.is_churning:
             end = replace(end, is_roll_call=True)
         if len(end.spent & lit) >= SHORT_SHARE * len(lit):
             end = replace(end, is_roll_call=True, progress=1.0)
@@ -188,14 +216,21 @@ def _after_pass(end: Position, totals: Sequence[Total]) -> Position:
     return replace(end, passes=end.passes + 1, applied=end.lineage, shapers=shapers, lately=lately)
 
 
-def _changed(sites: frozenset[int], out: Sequence[Sequence[int]], into: Sequence[Sequence[int]]) -> frozenset[int]:
+def _leavers(totals: Sequence[Total], most: float) -> frozenset[int]:
+    """A slice that alone misses more than `most` had a relay that was itself cut off for a moment."""
+    counts = Counter(site for each in totals for site in each.missing)
+    trusted = {site for each in totals if len(each.missing) <= most for site in each.missing}
+    return frozenset(site for site, count in counts.items() if site in trusted or 2 * count > len(totals))
+
+
+def _changed(sites: frozenset[int], out: list[Sites], into: Sequence[Collection[int]]) -> frozenset[int]:
     """The same object if nothing changes, since a long turn has a thousand positions."""
     return sites.difference(*out).union(*into) if any(out) or any(into) else sites
 
 
 def _encode(totals: list[Total]) -> bytes:
     """Without empty links, so that a copy of a round that an earlier release logged has the same lineage."""
-    return msgspec.msgpack.encode([each if each.links else msgspec.structs.astuple(each)[:-1] for each in totals])
+    return msgspec.msgpack.encode([msgspec.structs.astuple(each)[: -1 if each.links else -2] for each in totals])
 
 
 def _lineage_after(entry: bytes) -> bytes:

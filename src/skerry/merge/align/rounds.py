@@ -17,8 +17,10 @@ from skerry.formats.align_messages import Addend, AlignReply, Baton, PollTotal, 
 from skerry.formats.messages import Hello
 from skerry.formats.plan import AlignSchedule
 from skerry.merge.align.attendance import Attendance, Part, verdict
+from skerry.merge.align.brisk_pass import BriskPass, lacks_in
 from skerry.merge.align.catch_up import CatchUp
 from skerry.merge.align.log import Log, Position
+from skerry.merge.align.lookout import Lookout
 from skerry.merge.align.slice_sum import Round, SliceSum
 from skerry.merge.align.tree import Tree
 from skerry.merge.learner import Offload
@@ -52,7 +54,9 @@ class Rounds:
         self.tag, self.turn, self.log, self.attendance = tag, turn, log, attendance
         self._topology = Topology(tuple(self._context.topology.cells[cell] for cell in cells))
         self._sites = frozenset(site for cell in self._topology.cells for site in cell)
-        self._catch_up = CatchUp(self._context, log, tag, self._size.slices, self._ask)
+        self._lookout = Lookout(self._context, lambda: setting.part.purpose_of(b""))
+        self._catch_up = CatchUp(self._context, log, tag, self._size.slices, self._ask, self._lookout)
+        self._reviewed = len(log)  # the rounds whose returning sites have been greeted
         self._sums: list[SliceSum] = []  # of the round at the log's end
         self._returning: set[int] = set()  # absent sites that have asked this one to count them in again
         self._leaving: set[int] = set()  # and spent ones, whose addends may have come too late to say so
@@ -80,6 +84,8 @@ class Rounds:
                     await until(lambda: part.has_average, part.changed)  # which has the first claim on its bytes
                     self._context.emit("align_catching_up", rounds=len(log))
                     await catch_up.run()
+                    if not log.end.adders.isdisjoint(context.peers.unreachable()):  # they were lost in its own outage
+                        context.peers.probe_again()
             return log.end.baton
         finally:
             self._ended, self._sums = True, []
@@ -105,8 +111,9 @@ class Rounds:
         name, log = request.name, self.log
         if peer not in self._sites:
             return AlignReply(0)
+        self._lookout.heard_from(peer)
         if name.round > len(log):
-            self._ahead[:] = [peer]
+            self._ahead[:], self._lookout.leader = [peer], peer
         if isinstance(request, PollTotal) and request.holds and (early := self._early.get((peer, name))):
             request = early if len(early.adders + early.idle) >= request.sites else request
         if isinstance(request, PollTotal):
@@ -114,7 +121,10 @@ class Rounds:
                 await self._hold(each, peer)
             account, total_bytes = self._context.account, self._size.total_bytes
             is_stuck = account.would_stall(total_bytes, self._context.patience_s)  # a total would look like a dead link
-            return await self._reply(peer, name, len(log) >= request.least_rounds and not is_stuck, request.sites)
+            with_total = len(log) >= request.least_rounds and not is_stuck
+            return await self._reply(
+                peer, name, with_total, request.sites, is_copy=not (request.holds or request.is_kept)
+            )
         self._leaving.update(request.leaving)
         if peer in request.back and name.round + 1 >= len(log):
             self._returning.add(peer)
@@ -140,22 +150,32 @@ class Rounds:
 
     async def _hold(self, each: SliceSum, peer: int) -> None:
         with each.holding(peer):
-            await until(lambda: each.total or each not in self._sums, each.settled, self._changed)
+            await until(lambda: each.total or each.is_given_up or each not in self._sums, each.settled, self._changed)
 
-    async def _reply(self, peer: int, name: SliceName, with_total: bool, sites: int = 0) -> AlignReply:
+    async def _reply(
+        self, peer: int, name: SliceName, with_total: bool, sites: int = 0, *, is_copy: bool = False
+    ) -> AlignReply:
         log, each = self.log, self._sum_of(name)
-        total = each.total if each else None
+        is_undecided = is_copy and log.end.is_brisk and name.slice < self._size.slices
+        total = each.total if each and not is_undecided else None
         if name.round < len(log) and log.has_lineage(name.round, name.lineage) and with_total:
             if not (totals := await log.totals(name.round) or []) and self.is_stalled():
                 self._catch_up.take_back(name.round, peer)  # our disk has lost it, and the others cannot go on without
-            total = totals[name.slice] if name.slice < len(totals) else None
+            total = totals[name.slice] if name.slice < len(totals) else self._count_of(name, totals)
         if total and name.lineage in (None, total.lineage) and self._affords(total.payload, 1):
             return AlignReply(len(log), total)
         forked = name.round <= len(log) and not log.has_lineage(name.round, name.lineage)
         working = self._is_working() and not forked and name.round >= len(log) and not (each and each.sends_past(peer))
         lacks_addend = not each or each.lacks(peer, sites)
         lineage, is_stranded = log.end.lineage if forked else b"", bool(each and each.lacks_quorum)
-        return AlignReply(len(log), None, working, forked, lineage, lacks_addend, is_stranded)
+        has_strayed = bool(each and each.has_strayed_from(peer))
+        return AlignReply(len(log), None, working, forked, lineage, lacks_addend, is_stranded, has_strayed)
+
+    def _count_of(self, name: SliceName, totals: list[Total]) -> Total | None:
+        if not (totals and name.round < len(self.log) and (before := self.log.positions[name.round]).is_brisk):
+            return None
+        void = before.void(self.turn.passes)
+        return Total(b"", totals[0].lineage, 0, void=tuple(slice for slice, each in enumerate(totals) if each == void))
 
     def _sum_of(self, name: SliceName) -> SliceSum | None:
         is_current = (name.round, name.lineage) == (len(self.log), self.log.end.lineage)
@@ -170,11 +190,15 @@ class Rounds:
         self._returning &= end.absent
         self._ahead.clear()
         self._doubted.clear()
+        self._look_ahead()
         self._early = {key: addend for key, addend in self._early.items() if addend.name.round >= round}
         finish = partial(self._finish, end, guests)
-        shared = Round(context, self._ask, self._add, finish, log.lit, self._ahead)
+        shared = Round(context, self._ask, self._add, finish, log.lit, self._ahead, self._lookout, attendance.due_s())
         names = [SliceName(self.tag, round, slice, end.lineage) for slice in range(slices)]
-        sums = self._sums = [SliceSum(name, self._tree(guests, round, name.slice, slices), shared) for name in names]
+        trees = [self._tree(guests, round, slice, slices) for slice in range(slices)]
+        brisk = self._brisk_pass(names, trees, guests, shared) if end.is_brisk else None
+        self._sums = brisk.sums if brisk else [SliceSum(*each, shared) for each in zip(names, trees, strict=True)]
+        sums = self._sums[:slices]
         self._changed.fire()
         self._dial_ahead(guests, round + ROUNDS_AHEAD)
         overdue_s = attendance.overdue_s()
@@ -182,14 +206,45 @@ class Rounds:
         contributing = context.tasks.spawn(self._contribute(names, sums))
         doubting = context.tasks.spawn(self._look_for_copy(overdue_s + context.patience_s))
         try:
-            totals = await asyncio.gather(*(each.run(overdue_s) for each in sums))
+            if brisk:
+                longest_s = attendance.pacing.trainer_s(end.setbacks) + context.patience_s
+                totals = await brisk.run(longest_s, self._sources())
+            else:
+                totals = await asyncio.gather(*(each.run(overdue_s) for each in sums))
         finally:
             contributing.cancel()
             doubting.cancel()
         if not end.is_roll_call and context.me not in end.absent and any(total.payload for total in totals):
-            attendance.pacing.note(end.tries, now() - self._catch_up.round_began, context.account.ledger.align_room)
+            duration_s, has_waited = now() - self._catch_up.round_began, any(total.missing for total in totals)
+            attendance.pacing.note(end.tries, duration_s, context.account.ledger.align_room, has_waited=has_waited)
         self._sums = []
         log.append(totals)
+
+    def _brisk_pass(
+        self, names: list[SliceName], trees: list[Tree], guests: frozenset[int], shared: Round
+    ) -> BriskPass:
+        end, star = self.log.end, len(self._sites)
+        count = Tree(self._topology, guests, end.slow, len(self.log), 0, 1, star, end.broken)
+        names = [*names, names[0]._replace(slice=len(names))]
+        return BriskPass(names, [*trees, count], shared, self._lookout, end.void(self.turn.passes))
+
+    def _sources(self) -> list[list[int]]:
+        """The neighbours that take part: in other cells, and in this one."""
+        context, members = self._context, self._sites - self.log.end.absent
+        present = [site for site in context.topology.neighbours(context.me) if site in members]
+        return [[site for site in present if (site in context.members) == is_own] for is_own in (False, True)]
+
+    def _look_ahead(self) -> None:
+        """The log knows sooner than probes do that a site is back. To pass it over would make it miss again."""
+        log, lookout, part = self.log, self._lookout, self._setting.part
+        lookout.leader, lookout.is_alert = None, log.end.is_restless or (part.was_restless and not log.end.passes)
+        if len(log) > 1 and log.end.passes:
+            part.was_restless = log.end.is_restless
+        away = frozenset[int]().union(*{position.absent for position in log.positions[self._reviewed :]})
+        self._reviewed = len(log)
+        for site in sorted(away - log.end.absent):
+            self._context.peers.expect_back(site)
+            lookout.forget(site)
 
     async def _look_for_copy(self, delay_s: float) -> None:
         """A second copy of this site would hold up every round: one gets the addends, and the other is waited for."""
@@ -239,6 +294,9 @@ class Rounds:
             results=_tallied([result for each in addends for result in each.results]),
             affords=min((each.affords for each in addends if each.affords is not None), default=None),
             links=sum((each.links for each in addends), ()),
+            late=sum(each.late for each in addends),
+            gone=sum((each.gone for each in addends), ()),
+            lacks=lacks_in(addends),
         )
 
     async def _add_payloads(self, payloads: list[bytes], is_total: bool) -> bytes:
@@ -260,7 +318,7 @@ class Rounds:
             end.lineage,
             left,
             toggled=tuple(sorted(end.adders.symmetric_difference(whole.adders))),
-            missing=tuple(sorted(self._sites.difference(guests, whole.adders, whole.idle))),
+            missing=tuple(sorted(whole.gone if end.is_brisk else self._sites.difference(guests, heard))),
             leaving=whole.leaving,
             back=whole.back,
             slow=whole.slow,
@@ -281,7 +339,12 @@ class Rounds:
         except Interrupted:  # which only a held call raises
             raise
         except Unreachable:
+            end = self.log.end
+            is_more = end.leavers or end.is_roll_call or self.is_stalled()  # than the one timeout that any fault costs
+            if is_more and self._sums and not self._context.peers.is_up(peer) and peer not in end.absent:
+                self._lookout.alert()  # for the rest of this round
             return None
+        self._lookout.heard_from(peer)
         self._catch_up.note(peer, request.name, reply)
         return reply
 

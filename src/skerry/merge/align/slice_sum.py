@@ -17,7 +17,7 @@ children try the sites above it, since only its own links to those may be broken
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -27,6 +27,7 @@ from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import majority
 from skerry.formats.align_messages import Addend, AlignReply, PollTotal, SliceName, Total
+from skerry.merge.align.lookout import Lookout
 from skerry.merge.align.tree import Tree
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Interrupted
@@ -34,6 +35,8 @@ from skerry.waiting import Backoff, Signal, change, now, race, until
 
 CANDIDATES_POLLED = 4  # after a parent has failed, since its region may have gone with it
 LONGEST_WAIT_PATIENCES = 8  # past the overdue time, for a child that answers polls and still sends nothing
+QUICK_LOOKS, QUIET_GROWTH = 12, 1.25  # later ones get ever rarer, so that a long wait costs few calls
+STRAY_LOOKS = 3  # after so many without news, a child that has sent its addend elsewhere is no longer waited for
 
 
 @dataclass(frozen=True)
@@ -46,6 +49,8 @@ class Round:
     finish: Callable[[Addend], Total]
     lit: frozenset[int]  # the sites of which a total needs a majority
     ahead: list[int]  # the peer that was last seen in a later round, or with one of this round's totals
+    lookout: Lookout | None = None
+    due_s: float = 0.0  # how long the round should take
 
 
 def _sites_in(addend: Addend) -> int:
@@ -60,15 +65,21 @@ class SliceSum:
         self.included: set[int] = set()  # the sites in those
         self._unwilling: set[int] = set()  # peers that are up, but do not work on this slice with us
         self._calls: dict[int, object] = {}  # the latest of each sender
-        self._lagging, self._polling = set[int](), set[int]()
+        self._lagging, self._polling, self._checking = set[int](), set[int](), set[int]()
         self._is_stranded: dict[int, bool] = {}  # for each peer that a poll has found at work on this slice
         self._has_news = self._resend = self._is_lost = False
         self._sent_to: int | None = None
         self.lacks_quorum = False  # as the root
+        self.is_given_up = False  # it will get no total for its children
         self._changed = Signal()
-        self._signals = self._changed, self._peers.changed
+        self._signals = self._changed, self._peers.changed, *([round.lookout.changed] if round.lookout else [])
+        self._silent = round.lookout.silent if round.lookout else set()
         self.total: Total | None = None
         self.settled = Signal()
+
+    @property
+    def has_sent(self) -> bool:
+        return self._sent_to is not None
 
     @property
     def depth(self) -> int:
@@ -106,13 +117,17 @@ class SliceSum:
         passed = takewhile(lambda site: site != self._sent_to, self._tree.ancestors(self._me))
         return self._sent_to is not None and peer in passed
 
+    def has_strayed_from(self, peer: int) -> bool:
+        return self._sent_to not in (None, peer)
+
     def awaited(self) -> list[int]:
         """The peers that this site is waiting for."""
         parent = self._parent()
         return self._awaited_children() or ([] if parent is None else [parent])
 
     async def run(self, overdue_s: float) -> Total:
-        await race(until(lambda: self.total, self.settled), self._climb(), self._mend_when_overdue(overdue_s))
+        looking = [self._look_out(self._round.lookout, now() + overdue_s)] if self._round.lookout else []
+        await race(until(lambda: self.total, self.settled), self._climb(), self._mend_when_overdue(overdue_s), *looking)
         assert self.total
         return self.total
 
@@ -127,9 +142,11 @@ class SliceSum:
 
     async def _climb(self) -> None:
         context, lit, signals, stalled_at = self._round.context, self._round.lit, self._signals, math.inf
+        lookout = self._round.lookout
         while await until(lambda: self._me in self._addends and not self._awaited_children(), *signals):
             self._has_news = self._resend = self._is_lost = self.lacks_quorum = False
             parent = self._sent_to = self._parent()
+            self._unwilling |= self._silent.intersection(self._tree.ancestors(self._me))  # or two roots might finish
             addend = await self._round.add(self._name, self._distinct(), parent is None)
             if parent is not None:
                 await race(self._send(parent, addend), until(partial(self._must_send_again, parent), *signals))
@@ -140,9 +157,9 @@ class SliceSum:
                     await change(*signals)
             elif now() > stalled_at + context.patience_s:  # a shorter lack was only a guest's delay
                 stalled_at = math.inf  # each side of a healed partition has a root, and both may gain a majority now
-                await asyncio.sleep(context.patience_s)
+                await asyncio.sleep(2 * lookout.look_s if lookout and lookout.is_alert else context.patience_s)
             else:
-                self._settle(self._round.finish(addend))
+                self.settle(self._round.finish(addend))
             if self.total:
                 return
 
@@ -177,7 +194,7 @@ class SliceSum:
                 continue
             if reply and reply.total:
                 self._round.ahead[:] = [parent]
-                return self._settle(reply.total)
+                return self.settle(reply.total)
             if not (reply and reply.working and isinstance(request, PollTotal)):
                 break
             if request.holds and not reply.lacks_addend:
@@ -204,10 +221,43 @@ class SliceSum:
         return [site for site in below if site not in self.included and self._is_usable(site)]
 
     def _is_usable(self, site: int) -> bool:
-        return self._peers.is_up(site) and site not in self._unwilling
+        return self._peers.is_up(site) and site not in self._unwilling and site not in self._silent
 
     def _is_heard(self, site: int) -> bool:
         return site in self._addends or self._is_usable(site)
+
+    async def _look_out(self, lookout: Lookout, overdue_at: float) -> None:
+        """On the alert, a site checks on those that it waits for whenever nothing has happened for a moment."""
+        context, due_at, looks = self._round.context, now() + self._round.due_s, 0
+        seen: tuple[int, int | None] | None = None
+        await until(lambda: lookout.is_alert, lookout.changed)
+        await until(lambda: self._me in self._addends, self._changed)
+        parent, leader = next(self._tree.ancestors(self._me), None), None
+        while await until(context.reaches_quorum, self._peers.changed):
+            before, seen = seen, (len(self.included), self._sent_to)
+            looks, children = looks + 1 if seen == before else 0, self._awaited_children()
+            is_due = now() >= due_at or self._sent_to not in (None, parent)
+            is_late = looks and (is_due or 2 * len(children) <= len(self._addends) + 1)
+            for peer in (children if is_late else ()) if children else self.awaited() if is_due else ():
+                lookout.check_on(peer)
+            if is_late and looks % STRAY_LOOKS == 0:
+                self._check({*children, *(self._unwilling if self.lacks_quorum else ())}, may_lag=now() < overdue_at)
+            if looks and leader is not None:
+                self.check_on_leader(leader)
+            if self._has_news and not children:
+                self._resend = True
+                self._changed.fire()
+            leader = lookout.leader
+            await asyncio.sleep(lookout.look_s * QUIET_GROWTH ** min(max(0, looks - QUICK_LOOKS), 64))
+
+    def check_on_leader(self, peer: int) -> None:
+        """It is in a later round, so it has the total."""
+        self._check([peer])
+
+    def _check(self, peers: Iterable[int], *, may_lag: bool = False) -> None:
+        for peer in sorted(filter(self._peers.is_up, set(peers) - self._checking - self._silent)):
+            self._checking.add(peer)
+            self._round.context.tasks.spawn(self._poll(peer, may_lag=may_lag, may_stray=False))
 
     async def _mend_when_overdue(self, overdue_s: float) -> None:
         await asyncio.sleep(overdue_s)
@@ -259,20 +309,23 @@ class SliceSum:
             peers.update(islice(filter(self._is_usable, self._tree.guests()), CANDIDATES_POLLED))
         return set(filter(self._peers.is_up, peers - polled))
 
-    async def _poll(self, peer: int) -> None:
+    async def _poll(self, peer: int, *, may_lag: bool = False, may_stray: bool = True) -> None:
         reply = await self._round.ask(peer, PollTotal(self._name))
+        self._checking.discard(peer)
         if reply and reply.total:
-            self._settle(reply.total)
+            self.settle(reply.total)
+        elif reply and reply.has_strayed and not may_stray and peer in self._awaited_children():
+            self._unwilling.add(peer)
         elif reply and reply.working and reply.rounds == self._name.round:
             self._unwilling.discard(peer)
             self._is_stranded[peer] = reply.is_stranded
             self._is_lost = reply.lacks_addend if peer == self._sent_to else self._is_lost
-        elif reply and reply.working and peer not in self._lagging:  # our poll shows it where to catch up
-            self._lagging.add(peer)
+        elif reply and reply.working and (may_lag or peer not in self._lagging):  # our poll shows it where to catch up
+            self._lagging.update(() if may_lag else [peer])
         elif self._peers.is_up(peer):
             self._unwilling.add(peer)
         self._changed.fire()
 
-    def _settle(self, total: Total) -> None:
+    def settle(self, total: Total) -> None:
         self.total = self.total or total
         self.settled.fire()

@@ -13,6 +13,8 @@ from skerry.merge.align.log import Position
 ORDERED = "`skerry finish` closed it"
 SHORT_OF_BYTES = "sites ran out of bytes for it"
 STUCK = "the members of a turn could not go on with it"
+CHURN = "sites kept leaving, so turns were shortened to end in time"
+WIDENED = "turns widened so far that they ended, before every cell had had one"
 WHOLE_SHARE = 0.9  # of the planned passes, and of the cells: trouble that leaves this many has not cut aligning short
 
 
@@ -31,15 +33,18 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
     turn, before, result, trouble = baton.turn, baton.handover, next(iter(whole.results), None), baton.trouble
     assert turn
     course = rules.after(plan, before.course, turn, result.report if result else TurnReport(0), cells)
-    if lacking := shortfall(whole):
+    lacking, is_late = shortfall(whole), bool(whole.late) and end.tries < turn.passes
+    if lost := max(lacking or 0, is_late * (plan.turn_passes - end.tries)):
         for cell in turn.cells:  # its later turns shrink or go, but the other cells' closing does not
             spare = max(0.0, rules.passes_left(plan, course, cell) - plan.closing_passes)
-            course = replace(course, spent=course.spent | {cell: course.spent[cell] + min(lacking, spare)})
+            course = replace(course, spent=course.spent | {cell: course.spent[cell] + min(lost, spare)})
     if whole.affords is not None and not turn.is_closing:
         course = replace(course, affords=course.affords | dict.fromkeys(turn.cells, whole.affords))
     is_futile = bool(result and result.stopped_gaining)  # so its last try was empty, and no more were wanted
     ended_early = end.tries < turn.passes and (result or end.spent)
-    if (ended_early or lacking) and not is_futile:  # a little is to be expected of cells that make up for a dark one
+    if is_late and not end.spent:
+        trouble = CHURN
+    elif (ended_early or lacking) and not is_futile:  # a little is to be expected of cells that make up for a dark one
         trouble = trouble if baton.dark and not end.spent else SHORT_OF_BYTES
     elif not result or end.passes < WHOLE_SHARE * (end.tries - is_futile):
         trouble = f"no trainer took part in {'much of ' if result else ''}turn {turn.number + 1}"
@@ -57,6 +62,9 @@ def following(
     plan: AlignPlan, cells: int, baton: Baton, handover: Handover, dark: tuple[int, ...], trouble: str | None
 ) -> Baton:
     turn = None if trouble == ORDERED else rules.next_turn(plan, handover.course, cells, dark)
+    course = handover.course
+    if turn and turn.is_closing and course.width > plan.width and course.place < cells:
+        trouble = WIDENED
     return Baton(baton.number + 1, handover, turn, dark, trouble)
 
 
@@ -67,7 +75,7 @@ def outcome_of(plan: AlignPlan, cells: int, baton: Baton) -> Outcome:
         done = course.effort / (plan.site_passes * cells)
     else:
         done = course.passes / plan.passes(cells)
-    is_whole = min(done, 1 - len(baton.dark) / cells) >= WHOLE_SHARE and baton.trouble != ORDERED
+    is_whole = min(done, 1 - len(baton.dark) / cells) >= WHOLE_SHARE and baton.trouble not in (ORDERED, WIDENED)
     candidates = tuple(filter(None, (handover.model, handover.best)))
     return Outcome(candidates, None if is_whole else baton.trouble, course.is_falling)
 

@@ -6,7 +6,8 @@ a majority of the cells can work. So the smaller side of a split, or a fleet wit
 
 Any site may act, and many do at once. They mostly make the same baton. If not, the highest wins.
 
-Whatever else stops a turn, members that reach each other and see no log grow for a long time leave for the seal.
+Whatever else stops a turn, members that reach each other and see no log grow for a long time leave for the seal. News
+of a peer that is back, or catching up, earns more time. Under churn there is always such news, so that has a limit too.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ WITNESSES = 6  # members, spread over its regions, that must all fail before a c
 LOOKS_A_TURN = 4
 LEAST_PATIENCES = 2  # between two looks
 LATE, STUCK = 1.5, 3  # in usual turns
+MOST_STANDSTILLS = 4  # in one round, whatever the news
 
 
 @dataclass(frozen=True)
@@ -51,11 +53,14 @@ class Watch:
         self.waiting: Waiting | None = None
         self.is_stuck = False  # or nearly, so that this is why fellows leave
         self._standstill: tuple[object, float] | None = None  # what the last look saw, and since when
+        self._stood = 0, 0.0  # in which round, and for how long with a quorum
+        self._looked_at = 0.0
 
     async def run(self, baton: Baton, rounds: Rounds | None, usual_s: float) -> Finding:
         """`rounds` are the site's own, if it has the turn."""
         assert baton.turn
         context, found, self.waiting, self._standstill = self._context, None, None, None
+        self._stood = 0, 0.0
         period_s = max(LEAST_PATIENCES * context.patience_s, usual_s / LOOKS_A_TURN)
         order = [cell for cell in rotated(range(self._cells), baton.turn.cells[-1] + 1) if cell not in baton.dark]
         distance = 0 if rounds else order.index(self._cell) if self._cell in order else self._cells
@@ -135,7 +140,9 @@ class Watch:
             return None
         seen = context.peers.recovered_at, len(rounds.log), sum(each.rounds for each in (*nearby, *lit) if each)
         _, since = self._standstill = before if before and before[0] == seen else (seen, self._awake_s())
-        stood_s = self._awake_s() - since
+        awake_s, earlier_s = self._awake_s(), self._stood[1] if self._stood[0] == len(rounds.log) else 0.0
+        self._stood = len(rounds.log), earlier_s + (min(awake_s - self._looked_at, stuck_s / 2) if before else 0)
+        self._looked_at, stood_s = awake_s, max(awake_s - since, self._stood[1] / MOST_STANDSTILLS)
         self.is_stuck = stood_s > stuck_s / 2
         return Finding((), baton.handover, is_hopeless=True) if stood_s > stuck_s else None
 

@@ -1,0 +1,137 @@
+"""Churn that never stops. The fleet must seal in time with most of its passes, though nothing ever heals for good."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+from random import Random
+from typing import Literal
+
+from blake3 import blake3
+
+from simulator.broken import Broken, require
+from simulator.checks import Checks
+from simulator.faults import Heal, Trouble
+from simulator.fleet import Event, Fleet, simulate
+from simulator.loop import Livelock
+from simulator.plans import HOUR_S, Setting
+from simulator.scenario import Outcome
+from skerry.budget.meter import Purpose
+from skerry.formats.plan import Plan
+from skerry.planning.forecast import forecast
+
+Kind = Literal["link", "pause", "power"]
+PASSES_SHARE = 0.8  # of the planned ones
+LATENESS = 2.0  # in durations of the run: a small cell often lacks its quorum, and the plan leaves no time for that
+LEAD_SPELLS = 8  # before the cutoff, when the churn begins
+FINISHING_SPELLS = 30  # after the seal, by which every site has been there for long enough to fetch it
+
+
+@dataclass(frozen=True)
+class Weather:
+    spell_s: float  # the mean
+    share: float = 0.15  # of the time
+    kind: Kind = "link"
+    from_s: float = 10.0
+
+    def begin(self, trouble: Trouble, random: Random) -> None:
+        faults: dict[Kind, Callable[[int], Heal]] = {
+            "link": trouble.go_offline,
+            "pause": trouble.pause,
+            "power": partial(trouble.crash, power_loss=True),
+        }
+        trouble.fleet.timeline.at(self.from_s, trouble.churn, faults[self.kind], self.share, self.spell_s, random)
+
+
+def demand_progress(fleet: Fleet, weather: Weather, by_s: float, passes_share: float = PASSES_SHARE) -> None:
+    """Runs the fleet to its end, and raises `Broken` unless that came in time."""
+    plan = fleet.plan
+    assert plan.align
+    require(fleet.run_until(lambda: fleet.finals, by_s - fleet.now_s), f"progress: no final model by {by_s:.0f} s")
+    manifest, planned = fleet.finals[0].manifest, plan.align.sums.passes(len(plan.cells))
+    passes = sum(correction.passes for correction in manifest.corrections)
+    require(passes >= passes_share * planned, f"progress: {passes} of {planned} passes; {manifest.cut_short}")
+    within_s = FINISHING_SPELLS * max(weather.spell_s, plan.link.patience_s) + plan.align.duration_s
+    fleet.run_until(lambda: all(machine.final for machine in fleet.machines), within_s)
+    late = [machine.site for machine in fleet.machines if not machine.final]
+    require(not late, f"progress: sites {late} lack the final model {within_s:.0f} s after the first had it")
+
+
+def draw(random: Random) -> tuple[Setting, Weather]:
+    """The budget is ample, since what outages cost in bytes does not shrink with a model as small as this one."""
+    cell_size = random.choice([6, 8, 12])
+    cells = random.choice([1, 2, 3] if cell_size == 6 else [1, 1, 2] if cell_size == 8 else [1])
+    setting = Setting(
+        sites=cell_size * cells + random.randrange(3),
+        cell_size=cell_size,
+        round_trip_s=random.choice([0.05, 0.6, 1.2]),
+        packet_overhead_bytes=60,
+        duration_s=2 * HOUR_S,
+        linger_s=100 * HOUR_S,
+        steps=16,
+        passes=random.choice([24, 32]),
+        spare_models=3,
+    )
+    kinds: list[Kind] = ["link", "link", "pause", "power"]
+    return setting, Weather(random.choice([10, 30, 60, 300]), kind=random.choice(kinds))
+
+
+def run_seed(seed: int) -> tuple[Outcome, list[Event]]:
+    random = Random(f"weather {seed}")
+    setting, weather = draw(random)
+    plan = setting.plan()
+    spell_s = max(weather.spell_s, 60) if weather.kind == "power" else weather.spell_s  # restarts forfeit bytes
+    weather = replace(weather, spell_s=spell_s, from_s=plan.cutoff_s - LEAD_SPELLS * spell_s)
+    with simulate(plan, seed) as fleet:
+        broken = endure(fleet, weather, random, LATENESS * plan.duration_s)
+        faults = Counter(event.name.removeprefix("FAULT ") for event in fleet.history if "FAULT" in event.name)
+        cut_short = fleet.finals[0].manifest.cut_short if fleet.finals else None
+        fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
+        ending = "broken" if broken else "finished"
+        return Outcome(seed, setting, ending, broken, faults, cut_short, fingerprint), fleet.history
+
+
+def endure(fleet: Fleet, weather: Weather, random: Random, by_s: float) -> Broken | None:
+    """Returns the first promise that was broken."""
+    checks, trouble = Checks(fleet), Trouble(fleet)
+    weather.begin(trouble, random)
+    fleet.timeline.calls_left *= 100
+    try:
+        try:
+            demand_progress(fleet, weather, by_s)
+        finally:
+            checks.safety(trouble.harmed)
+    except Broken as error:
+        return error.with_traceback(None)
+    except Livelock as error:
+        return Broken(f"progress: {error}")
+    return None
+
+
+def measure(plan: Plan, weather: Weather, seed: int, tell: Callable[[str], None]) -> Broken | None:
+    """One run, which must end by the plan's deadline. Tells when the first site got to each step."""
+    with simulate(plan, seed) as fleet:
+        fleet.network.whole_gossip = True
+        seen: set[tuple[str, object]] = set()
+
+        def watch(_: object, event: Event) -> None:
+            is_step = event.name in ("manifest", "averaged", "turn_over", "aligned", "sealed", "finished")
+            if is_step and (step := (event.name, event.fields.get("number"))) not in seen:
+                seen.add(step)
+                counts = (f"{key} {value}" for key, value in event.fields.items() if isinstance(value, int))
+                tell(f"{event.time_s / HOUR_S:6.2f} h {event.name} {', '.join(counts)}")
+
+        fleet.watchers.append(watch)
+        broken = endure(fleet, weather, Random(seed), plan.duration_s)
+        if plan.align and (finals := fleet.finals):
+            passes = sum(correction.passes for correction in finals[0].manifest.corrections)
+            planned = plan.align.sums.passes(len(plan.cells))
+            tell(f"{passes} of {planned} passes; cut short: {finals[0].manifest.cut_short}")
+            tell(
+                f"{fleet.now_s / HOUR_S:6.2f} h {sum(bool(each.final) for each in fleet.machines)} sites have finished"
+            )
+        sent: Counter[Purpose] = sum(fleet.network.sent_bytes, Counter())
+        planned_bytes, sites = forecast(plan).bytes_by_purpose, len(plan.sites)
+        for name, amount in ((purpose.name.lower(), amount) for purpose, amount in sorted(sent.items())):
+            tell(f"{name:>9}: {amount / sites / 1e6:.2f} MB a site (forecast {planned_bytes.get(name, 0) / 1e6:.2f})")
+        return broken
