@@ -5,7 +5,7 @@ The messages quote a value, so they must stay on this machine.
 
 import time
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, takewhile
 from typing import Any
 
 import numpy as np
@@ -24,7 +24,7 @@ from skerry.tasks.undo import random_state_kept
 
 BATCHES, BATCH_ROWS, SCANNED_ROWS = 32, 32, 256
 MOST_FAULTS = 0.25  # of the rows. A site that is training looks for fewer, since a false alarm costs more there
-PLAN_S = 5.0  # after which `plan` reads no more rows, and leaves the rest to `doctor` and the run
+PLAN_S, DOCTOR_S, SAMPLE_S = 5.0, 60.0, 2.0  # after which no more rows are read, and the rest are left to the run
 LEAST_CODE_SHARE, BLINDING = 0.03, 256.0  # of the rows, and how many times the code must widen its column's spread
 UNMASKED = 1e-3  # of the loss's usual slope by a feature; squashing a code, as a logarithm does, leaves less
 
@@ -49,12 +49,13 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
         raise BadInput(codes[0])
 
 
-def far_targets(task: Task, data: Data, until_s: float = np.inf) -> FarTargets:
+def far_targets(task: Task, data: Data, until_s: float | None = None) -> FarTargets:
     """Of all rows, or of as many as there is time for."""
-    far = FarTargets(task.targets, _sample(data), MOST_FAULTS)
+    far = FarTargets(task.targets, sample := _sample(data), MOST_FAULTS)
+    until_s = time.monotonic() + DOCTOR_S if until_s is None else until_s
     for number, batch in enumerate(in_order(data, SCANNED_ROWS)):
         far.see(batch)
-        if not far.rows or (number >= BATCHES and time.monotonic() > until_s):
+        if not far.rows or (SCANNED_ROWS * number >= BATCH_ROWS * len(sample) and time.monotonic() > until_s):
             break
     return far
 
@@ -85,7 +86,9 @@ def code_problem(task: Task, model: nn.Module, data: Data, site: str) -> str | N
 
 
 def _sample(data: Data) -> list[Any]:
-    return list(islice(shuffled(data, BATCH_ROWS, [0]), BATCHES))
+    """A Dataset's own code may be slow."""
+    batches, until_s = islice(shuffled(data, BATCH_ROWS, [0]), BATCHES), time.monotonic() + SAMPLE_S
+    return [next(batches), *takewhile(lambda _: time.monotonic() < until_s, batches)]
 
 
 def _are_read(task: Task, batches: list[Any], place: int, size: int) -> Any:
