@@ -40,6 +40,6 @@ def decode_decisions(piece: bytes) -> list[Decision]:
 
 
 def _fingerprint(decisions: Sequence[Decision]) -> str:
-    """Without a record's classes, which the names of sums that earlier releases stored do not cover."""
-    named = [(0, *msgspec.structs.astuple(each)[:-1]) if isinstance(each, Record) else each for each in decisions]
+    """Of a record's first six fields, which are all that the names of sums that earlier releases stored cover."""
+    named = [(0, *msgspec.structs.astuple(each)[:6]) if isinstance(each, Record) else each for each in decisions]
     return blake3(msgspec.msgpack.encode(named)).hexdigest(length=8)
