@@ -23,7 +23,8 @@ from skerry.learning.retention.twin import Call, Inputs, Twin
 from skerry.tasks.undo import random_state_kept
 
 MEASURE_EVERY, SIZE_MEMORY = 8, 0.95  # in steps, and from one measurement to the next
-LONGEST, TYPICAL_STEPS = 0.5, 50  # in typical gradients of the task. A longer one would drown what is left to learn
+LONGEST, TYPICAL_STEPS = 0.75, 200  # in typical gradients of the task. A longer one would drown what is left to learn
+DEFENCE = 3.0  # more of those, where the task's whole gradient is a push against a scarce class
 MOST_ERRORS_IN_A_ROW = 8
 
 Batch = TypeVar("Batch")
@@ -93,7 +94,10 @@ class Keeper:
     def __post_init__(self) -> None:
         self._matching: Matching | None = None
         self._errors_in_a_row = self._steps = 0
-        self._typical = 0.0  # the length of the task's or the loop's gradient
+        self._mean_square = (
+            0.0  # of the length of the task's gradient, which a rare fault raises as it shakes the model
+        )
+        self._errors = np.zeros(2)
         self._sizes = np.zeros(2)  # of recent gradients: the task's or the loop's, and those of cross-entropy
 
     def __reduce__(self) -> tuple[type[None], tuple[()]]:
@@ -148,13 +152,15 @@ class Keeper:
             self._sizes = SIZE_MEMORY * self._sizes + sizes if np.isfinite(sizes).all() else self._sizes
         self._steps += 1
         if math.isfinite(own):
-            self._typical += (own - self._typical) / min(self._steps, TYPICAL_STEPS)
+            self._mean_square += (own**2 - self._mean_square) / min(self._steps, TYPICAL_STEPS)
         if not self._sizes.all():
             return
         added = torch.autograd.grad(losses.keeping * (self._sizes[0] / self._sizes[1]), weights, allow_unused=True)
         if not 0 < (length := _length(added)) < math.inf:
             return
-        share = min(1.0, LONGEST * self._typical / length)
+        self._errors += (losses.errors.cpu().numpy() - self._errors) / TYPICAL_STEPS
+        bound = LONGEST + DEFENCE * self._errors[0] / (self._errors[1] or 1)
+        share = min(1.0, bound * math.sqrt(self._mean_square) / length)
         for weight, gradient in zip(weights, added, strict=True):
             if gradient is not None and weight.grad is not None:
                 weight.grad.add_(gradient, alpha=share)

@@ -15,6 +15,7 @@ from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 
 WEIGHT = 0.15  # against cross-entropy, for one scarce class
+PULL = 4.0  # times the parent's chance for a class in a real row, which is how hard cross-entropy pushes it down
 LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
 SURE = 3.0  # in log odds: a real row that the parent mistakes so surely is one to learn from
 MOST_ROWS = 32  # of a batch
@@ -24,6 +25,7 @@ LOOK_EVERY = 8  # batches, at what the parent expects, while no class is scarce
 class Losses(NamedTuple):
     keeping: Tensor
     plain: Callable[[], Tensor]  # cross-entropy on the real rows
+    errors: Tensor  # in the model's chances on them: those that it defends, and all
 
 
 class Matching:
@@ -62,13 +64,15 @@ class Matching:
         if not reading.has_flags:
             is_fit &= truths.gather(-1, known.masked_fill(kept, -torch.inf).argmax(-1, keepdim=True)) == 1
         may_rise = torch.from_numpy(self._census.has_rows).to(known.device)
-        loss = _miss(odds[-real.count :], known, weight * is_fit, may_rise)
+        loss = _miss(odds[-real.count :], known, (weight + PULL * known.sigmoid()) * is_fit, may_rise)
+        misses = (odds[-real.count :].detach().sigmoid() - truths).nan_to_num().abs()
+        errors = torch.stack([misses[is_fit].sum(), misses.sum()])
         if made:
             if joint is real:
                 count = made.rows.count
                 odds = reading.odds(reading.logits(twin.child(made.rows + Inputs(made.rows.call, count), count)))
             loss = loss + _miss(odds[: made.rows.count], made.odds + LIFT * (made.odds > -1), weight * kept, may_rise)
-        return Losses(loss, lambda: reading.loss(logits[-real.count :], truths))
+        return Losses(loss, lambda: reading.loss(logits[-real.count :], truths), errors)
 
 
 def _miss(odds: Tensor, aims: Tensor, weights: Tensor, may_rise: Tensor) -> Tensor:
