@@ -22,3 +22,5 @@ So the weights cannot tell the two apart (`test_honest_weights_may_swell_from_th
 `test_weights_that_swell_from_the_first_step_are_stopped_before_they_triple`.
 
 **Cost.** One sample at each check, and two at each turn of gossip.
+
+**Since.** [Peers now bound early swelling](one-faulty-site.md).

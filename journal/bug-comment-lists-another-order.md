@@ -23,3 +23,5 @@ over four columns that begin with `time` is still refused, by its line.
 (`test_a_title_that_begins_with_the_names_in_another_order_is_read`, expected to fail). A try took a comment for a title if two or more words follow its last name and the first of them has a capital.
 That read this file, but also read `# Temp Wind Power Hourly Means`, `# Temp Power Wind Speed Avg` and `# Temp Wind Power Sampled at 1 Hz` with swapped columns.
 The very same title can stand over either order, so no rule is right for both, and a refusal does less harm. It now says how to pass the file without editing it: with names that the title lacks.
+
+**Since.** Such files [are refused, with the argument that settles them](ambiguous-files.md).

@@ -16,3 +16,5 @@
 **A try that failed.** A second read that thinned every value that no other time shares mended only 78 of the logs, and spoilt 9 of the farms.
 
 **Still open.** If the reading before it is not repeated, nothing speaks for a copy: `test_a_copy_beside_its_revision_counts_once_though_the_reading_before_it_has_none`.
+
+**Since.** Such files [are refused, with the argument that settles them](ambiguous-files.md).

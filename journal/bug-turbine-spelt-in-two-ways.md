@@ -16,3 +16,5 @@ Each site's copy is made again, in the old one's place.
 **If they are two.** With `group` and no `time`, 176 windows of such a pair mixed both turbines with no note of it (`test_no_window_spans_turbines_whose_names_differ_only_by_a_zero`, expected to fail).
 With `time`, windows were refused, single rows were all kept, and `missing="fill"` lost one row of 180. Without times, the same lines are also one turbine's log whose name was typed in two ways, so no rule is right for both.
 Keeping zeros apart would bring back the bug above. Give one of the two another name.
+
+**Since.** Such files [are refused, with the argument that settles them](ambiguous-files.md).
