@@ -26,6 +26,7 @@ A class of few judging rows is doubted by one lost row, as far as the absent hol
 8 points ship on all. I stopped there: such a site does hold classes that the others have hardly seen.
 
 **Dropped:** the guard for classes of retired sites, with `untaught`. It held for one run and 64 classes, and cost a gain whenever an output was spare. Training now keeps a parent's absent classes, and the seal lists them as unjudged.
+On real nodes, one site of five alone had a class and was retired. Its recall was 92.6 before and 94.0 after the next run, which sealed a correction and listed the class.
 
 ## The headline
 
@@ -40,8 +41,11 @@ A clear lead or a trailing headline decides before the old test on errors and lo
 | | 1 | 5.3 | Refused: the dead site could lose more |
 | `tiny`, 20 sites | 0 | 21.4 | Ships, clearly |
 | | 2 | 21.6 | Ships, clearly |
+| `turbine`, 100 sites, 64 steps | 5 | 46.1 | Ships, clearly |
 
-On real nodes, the slow site's case now seals its gain. Four sites with a 0.1% fault and `pr_auc` report 0.82 from 0.77, where the held-out rows give 0.85 from 0.78, and warn that the fault was never found in its 23 rows.
+A gain of one point at 600 sites with 30 dead was checked only on made-up sums.
+
+On real nodes, the slow site's case now seals its gain. At 200 sites the worst sites have scores, on 400 rows each, and the one with shuffled labels comes first. Four sites with a 0.1% fault and `pr_auc` report 0.82 from 0.77, where the held-out rows give 0.85 from 0.78, and warn that the fault was never found in its 23 rows.
 
 ## Small sites
 
