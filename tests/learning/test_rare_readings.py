@@ -112,3 +112,10 @@ def test_spikes_at_every_site_set_none_apart(share):
         profiles.append(Profile(site, 32, parts, far=far))
     (panel := Panel()).add(profiles)
     assert not any(map(panel.far_column, profiles))
+
+
+def test_a_wild_cell_is_named_though_it_comes_after_the_scales_are_known():
+    site, (x, y) = trained(*[SOUND] * 4, rounds=range(12))[0], SOUND()
+    x[3, 1] = 999999
+    assert not site.mixer.scales.notes() and readings_of(site.model).see((x, y))
+    assert site.mixer.scales.notes()[0].startswith("feature 1 is far from its usual values in some of the rows")

@@ -91,9 +91,7 @@ class Intake:
                 return BadInput("all of its targets are outside training.target_range")
         self._far.see(batch)
         self._check_targets()
-        (readings := readings_of(self._trainee.model)).see(batch)
-        if self._is_loop:
-            self._trainee.shocks.is_due |= readings.has_far(batch)
+        self._trainee.shocks.is_due |= readings_of(self._trainee.model).see(batch) and self._is_loop
         return batch if self._is_loop else given
 
     def _check_compared_targets(self) -> None:

@@ -40,7 +40,7 @@ QUIET_GREETINGS, ASK_EVERY = 4, 8  # after so many in a row without news, only o
 AMPLE_ROUNDS = 16  # in which a site that is not cut off meets somebody
 NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
-FAR_READINGS = "{} is far from its usual values in {:.1%} of the rows. They train as they are, so mask a fault"
+FAR_READINGS = "{} is far from its usual values in {} of the rows. They train as they are, so mask a fault"
 STUCK = "{} is stuck far from what the parent knew. The model takes that for normal, and misreads it once it is back"
 CHANGED_SPREADS = 3.0  # a column whose mean has moved by more, or whose spread by a larger factor, holds other data
 DEAD_SHARE, DEAD_SPREADS, ROOM_MADE = 0.03, 256.0, 0.6  # of the rows, of the fleet's spreads, and of what they need
@@ -96,12 +96,18 @@ class FleetScales:
         shares = {
             column_name(self._model, str(place), int(column)): columns.measures.far_share[column]
             for place, columns in self._readings.columns.items()
-            for column in np.flatnonzero(columns.measures.far_share)
+            for column in np.flatnonzero(columns.had_far | (columns.measures.far_share > 0))[:MOST_NOTES]
             if place != -1 or len(self._readings.columns) == 1
         }
         stuck = ((each.scaling.name, int(column)) for each in self._scalers for column in np.flatnonzero(each.stuck))
         notes = [STUCK.format(column_name(self._model, *each)) for each in stuck]
-        return [*notes, *(FAR_READINGS.format(name, max(share, 0.001)) for name, share in shares.items())][:MOST_NOTES]
+        return [
+            *notes,
+            *(
+                FAR_READINGS.format(name, f"{share:.1%}" if share >= 0.001 else "some")
+                for name, share in shares.items()
+            ),
+        ][:MOST_NOTES]
 
     def check_anew(self) -> None:
         """After a restart. A refused site measures its next batches, and `has_new_data` if they are unlike the last."""

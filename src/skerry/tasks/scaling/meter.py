@@ -120,11 +120,11 @@ class Meter:
         rows = torch.full((int(ranks.max()) + 1 if len(ranks) else 0, self.size), math.nan)
         self.add(rows.index_put_((ranks, places), values.detach().flatten().float().cpu()[order]))
 
-    def has_far(self, values: Tensor) -> bool:
-        """Whether these rows have such a value, by the sample so far."""
+    def far_in(self, values: Tensor) -> Flags:
+        """The columns in which these rows have a far value, by the sample so far."""
         rows = values.detach().float().nan_to_num(math.nan, math.nan, math.nan).cpu().numpy()
         ends = np.stack([np.fmin.reduce(rows), np.fmax.reduce(rows)])
-        return bool(len(self.sample.rows) and self._range.far(ends).any())
+        return np.asarray(self._range.far(ends).any(0)) if len(self.sample.rows) else np.zeros(self.size, bool)
 
     @cached_property
     def _range(self) -> Range:

@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterable
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -17,6 +18,7 @@ class Columns(Meter):
         """`shape` is that of a row."""
         self.shape = next(shape[axis:] for axis in range(len(shape) + 1) if shape[axis:].numel() <= MOST_COLUMNS)
         super().__init__(self.shape.numel())
+        self.had_far = np.zeros(self.size, bool)  # since this program started, also once it had stopped measuring
 
     def fitted(self, shape: torch.Size) -> "Columns":
         tails = (self.shape[axis:] for axis in range(len(self.shape) + 1))
@@ -30,25 +32,27 @@ class Readings:
     def __init__(self, batches: Iterable[Any] = (), *, has_real_targets: bool = False) -> None:
         self.columns: dict[int, Columns] = {}
         self.has_real_targets = has_real_targets  # `target_range` vouches for the far ones
-        self.measuring = True
-        for batch in batches:
-            self.see(batch)
         self.measuring = False
+        for batch in batches:
+            self._measure(batch)
 
-    def see(self, batch: Any) -> None:
-        for place, values in floats_by_place(batch).items() if self.measuring else ():
+    def _measure(self, batch: Any) -> None:
+        for place, values in floats_by_place(batch).items():
             shape = values.shape[1:]
             columns = self.columns[place] = (self.columns.get(place) or Columns(shape)).fitted(shape)
             columns.add(values.reshape(-1, columns.size))
 
-    def has_far(self, batch: Any) -> bool:
-        """Far targets that the user has vouched for do not count."""
+    def see(self, batch: Any) -> bool:
+        """Returns whether it has a far value. Targets that the user has vouched for do not count."""
+        if self.measuring:
+            self._measure(batch)
+        has_far = False
         for place, values in floats_by_place(batch).items():
             columns, is_real = self.columns.get(place), self.has_real_targets and place == -1
-            fits = columns and columns.fitted(values.shape[1:]) is columns
-            if columns and fits and not is_real and columns.has_far(values.reshape(-1, columns.size)):
-                return True
-        return False
+            if columns and columns.fitted(values.shape[1:]) is columns and not is_real:
+                columns.had_far |= (far := columns.far_in(values.reshape(-1, columns.size)))
+                has_far |= bool(far.any())
+        return has_far
 
     def state_dict(self) -> dict[int, Any]:
         return {place: [list(each.shape), each.state_dict()] for place, each in self.columns.items()}
