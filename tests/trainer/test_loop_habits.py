@@ -11,10 +11,13 @@ from skerry.learning.align.modes import set_modes
 from skerry.tasks.conversion import convert
 from skerry.tasks.model import layout_of
 from skerry.tasks.tracing.layout import traced
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.initial import site_task
 from skerry.trainer.optimizers import OptimizerWatch
+from tests.tasks.test_valid_pytorch import task_with
 from tests.trainer import task
 from tests.trainer.lone_site import LoneSite
-from tests.trainer.loops import Lookahead, plain
+from tests.trainer.loops import Lookahead, loss_of, plain
 from tests.trainer.test_loop_gradients import BATCHES, Recorder, drive, gradients_of, new_model
 
 
@@ -133,3 +136,18 @@ def test_a_loop_that_is_run_again_after_the_cutoff_knows_its_loss_and_judges_by_
             seen.append(gradients.judging)
     assert seen[0]
     torch.testing.assert_close(*seen)
+
+
+def test_a_loop_that_never_leaves_eval_mode_has_its_readings_and_targets_standardised(tmp_path, monkeypatch):
+    text = "def build_model(): return nn.Sequential(nn.Linear(4, 8), nn.Dropout(0), nn.Linear(8, 1))"
+    text += "\nX, Y = 690 + X, 1500 + 300 * X[:, :1]"
+    model, site = (
+        task_with(tmp_path, text).build_model().eval(),
+        LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=400),
+    )
+    rows, site.stop_at = site_task(site.bundle)._module.site_data(None), 100
+    optimizer = torch.optim.Adam(model.parameters(), 0.03)
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=400) as run:
+        for batch in run.batches([rows]):
+            plain(model, optimizer, batch, 0)
+    assert loss_of(model, rows) < 0.01 * rows[1].var() and not model[1].training
