@@ -1,6 +1,6 @@
 # A loop that stayed in eval mode exploded at every step
 
-**Open. Found by** an independent test of clients, on 105ad6b. A loop on raw kW validated with `model.eval()` and never called `train()` again. Sites ended with 22 to 96 of 2,048 steps.
+**Found by** an independent test of clients, on 105ad6b. A loop on raw kW validated with `model.eval()` and never called `train()` again. Sites ended with 22 to 96 of 2,048 steps.
 
 **Cause.** In eval mode the output is still multiplied by the targets' spread, but the spread is not taken out of the gradient.
 
@@ -8,3 +8,5 @@
 It is undone: the slip is reported as exploding weights, and that was silent.
 
 **Tests.** `test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient` is expected to fail. `test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units` guards against the try.
+
+**A loop that is in eval mode from its first batch** never had its scales measured, so it trained on raw readings with no check: R² 0 in a small test. Each batch now begins with the standardised layers in training mode, where that changes nothing else. A loop that calls `eval()` before every step is still not measured.
