@@ -7,6 +7,6 @@
 **Tried.** dbbfbb1 took it out in both modes. An independent test then showed a loss that fits the model's slopes being judged on wrong ones, so that the seal threw a large gain away.
 It is undone: the slip is reported as exploding weights, and that was silent.
 
-**Tests.** `test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient` is expected to fail. `test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units` guards against the try.
+**Tests.** `test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient` now passes: the spread is taken out in eval mode too, if the backward pass is for the weights. `test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units` guards against the try.
 
 **A loop that is in eval mode from its first batch** never had its scales measured, so it trained on raw readings with no check: R² 0 in a small test. Each batch now begins with the standardised layers in training mode, where that changes nothing else. A loop that calls `eval()` before every step is still not measured.
