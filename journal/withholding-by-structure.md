@@ -22,10 +22,10 @@ The share of judging rows, and in brackets of steering rows, whose state also tr
 
 | A state lasts | 3,000 rows | 12,000 | 100,000 |
 | --- | --- | --- | --- |
-| 8 lines | 0 (1) | 0 (0) | 0 (0) |
-| 48, with 6 turbines | 0 (21) | 0 (0) | 0 (0) |
-| 320, with 40 | 100 (100) | 4 (50) | 0 (0) |
-| 600 | 100 (100) | 77 (77) | 0 (1) |
+| 8 lines | 0 (0) | 0 (0) | 0 (0) |
+| 48, with 6 turbines | 0 (45) | 0 (0) | 0 (0) |
+| 320, with 40 | 100 (100) | 5 (51) | 0 (0) |
+| 600 | 100 (100) | 79 (79) | 0 (1) |
 | 1,600, with 200 | 100 (98) | 100 (100) | 0 (34) |
 
 Through `read_rows`, the logs of 40 and 200 turbines are cut by groups, and nothing leaks. No fixed gap serves the others, and the old search did. With 200 turbines the seal shipped 56.0 for an average of 60.7
@@ -33,6 +33,23 @@ Through `read_rows`, the logs of 40 and 200 turbines are cut by groups, and noth
 it refused two, both of 230 windows. It flags none of the built-in workloads.
 
 Exact copies are refused only if one class has them and another hardly, or if all rows have equally many. Refusing all copies would refuse every table of alarm codes.
+
+On four real nodes and a shuffled log, the seal kept its average of 59.9 with a `site_heldout()`. Without one it shipped 55.5, and called the gain unsure. With six turbines in order it kept its average of 58.8.
+
+## What it costs
+
+Simulated, `task=tiny budget=10 steps=512`, as the mean accuracy of seeds 1 to 6. Only the cut differs.
+
+| Cut | Rows that do not train | 4 sites | 16 sites |
+| --- | --- | --- | --- |
+| 0.7.0's | 8% | 60.5 | 83.6 |
+| Gaps of 4%, and extra rows from each class under 5% (29c44de) | 13%, and about 20% of rare classes | 59.0 | 0.6 lower, on seeds 1 and 2 |
+| **Gaps of 1.5% at a small site, and extra rows only under 1%** (45136b8) | 10% | 61.4 | 83.5 |
+
+The two changes were not measured apart, and four sites vary by points with the draw. On fresh seeds, eight runs of `tiny` and `turbine` with 4 to 8 sites scored 72.4 at 6a76f4d and 72.0 at 0d75ece, which also differ in the seal. Their plain averages were 0.6 lower.
+Large fleets were not measured. There a site of 300 to 1,200 rows now gives 48 to judge by, where it gave 4%.
+
+A site of 17 million windows from `read_rows` is cut in 7.5 s of processor time, with 1 GB more memory for that time. A restart takes 0.1 s, and the record has 390 kB. It scores 256 rows of a fault at 0.1%.
 
 ## The stored cut
 

@@ -94,7 +94,10 @@ def test_r2_is_of_the_pooled_rows_and_names_the_worst_site(judge):
     pooled = pool(judge(sites, linear([[8]]), linear([[10]], 0.5)))
     scores = report(pooled)
     assert (scores.metric, scores.constant, scores.beats_constant, improves(pooled)) == ("r2", 0, True, True)
-    assert (scores.final, scores.average) == pytest.approx((99.0, 88.0), abs=1)
+    judged = (rows.take(torch.from_numpy(cut_of(rows, site=index).judging)) for index, rows in enumerate(sites))
+    x, y = map(torch.cat, zip(*judged, strict=True))
+    right = [100 * float(1 - (guess - y).square().mean() / y.var(correction=0)) for guess in (10 * x + 0.5, 8 * x)]
+    assert [scores.final, scores.average] == pytest.approx(right, abs=0.01)  # 99 and 88, but for the draw
     assert (scores.worst[0].site, scores.worst[0].score) == ("c", pytest.approx(2, rel=0.2))
     assert report(pooled.without_candidate()).final == scores.average
 
