@@ -204,7 +204,7 @@ def train(model, rows, steps, design=None, stored=None):
                 loss += design["made"] * F.huber_loss(margins(got), margins(wanted) + get("lift", 0))
         loss.backward()
         keeper.see(model.train(), (features, labels))
-        keeper.add_gradient(model)
+        keeper.add_gradient(model, is_step=True)
         optimizer.step_if_finite(step / steps) if isinstance(optimizer, FleetSGD) else optimizer.step()
         optimizer.zero_grad()
     return model

@@ -78,7 +78,7 @@ class Recipe:
         """Step by the gradients, and clear them. Returns False, with the weights unchanged, unless all are finite."""
         self._steps += 1
         self._hold_gradients()
-        keeper.add_gradient(self._model)
+        keeper.add_gradient(self._model, is_step=True)
         share = self._rate_share(progress)
         for group, rate in zip(self.optimizer.param_groups, self._rates, strict=True):
             group["lr"] = rate * share

@@ -40,12 +40,12 @@ def _before_step(model: nn.Module, optimizer: Optimizer, args: tuple[Any, ...], 
     if set(model.parameters()).isdisjoint(each for group in optimizer.param_groups for each in group["params"]):
         return None
     if not callable(closure := kwargs.get("closure", args[1] if len(args) > 1 else None)):
-        add_gradient(model)
+        add_gradient(model, is_step=True)
         return None
 
     def completed() -> object:
         loss = closure()
-        add_gradient(model)
+        add_gradient(model, is_step=True)
         return loss
 
     return args[:1], kwargs | {"closure": completed}

@@ -54,10 +54,13 @@ def see(model: nn.Module, batch: Batch) -> Batch:
     return batch
 
 
-def add_gradient(model: nn.Module) -> None:
-    """Once the last batch has left its gradient in the model."""
+def add_gradient(model: nn.Module, *, is_step: bool = False) -> None:
+    """Once the last batch has left its gradient in the model.
+
+    That of a site's own step is bounded. A pass adds up many, so their noise does no harm, and a bound would.
+    """
     if (keeper := vars(model).get(_KEEPER)) and keeper.batch is not None:
-        keeper.add_gradient()
+        keeper.add_gradient(is_step)
 
 
 def _note_call(model: nn.Module, args: Any, kwargs: Any) -> None:
@@ -110,7 +113,7 @@ class Keeper:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.census.load_state_dict(state)
 
-    def add_gradient(self) -> None:
+    def add_gradient(self, is_step: bool) -> None:
         if not (trained := [each for each in self.model.parameters() if each.grad is not None]):
             return
         batch, call, self.batch = self.batch, self.call, None
@@ -118,7 +121,7 @@ class Keeper:
             # Whatever watches a loop's own functions must not take these for its loss.
             with torch.enable_grad(), torch.compiler.set_stance("force_eager"), torch._C.DisableTorchFunction():
                 if (losses := self._losses(batch, call)) is not None:
-                    self._add(losses, trained)
+                    self._add(losses, trained, is_step)
             self._errors_in_a_row = 0
         except Exception as error:
             if is_device_error(error):
@@ -144,7 +147,7 @@ class Keeper:
         self.is_off, self._matching = self.is_off or bool(self._matching), None
         return None
 
-    def _add(self, losses: Losses, weights: Sequence[Tensor]) -> None:
+    def _add(self, losses: Losses, weights: Sequence[Tensor], is_step: bool) -> None:
         own = _length(each.grad for each in weights)
         if self._steps % MEASURE_EVERY == 0 or not self._sizes.all():
             plain = torch.autograd.grad(losses.plain(), weights, retain_graph=True, allow_unused=True)
@@ -160,7 +163,7 @@ class Keeper:
             return
         self._errors += (losses.errors.cpu().numpy() - self._errors) / TYPICAL_STEPS
         bound = LONGEST + DEFENCE * self._errors[0] / (self._errors[1] or 1)
-        share = min(1.0, bound * math.sqrt(self._mean_square) / length)
+        share = min(1.0, bound * math.sqrt(self._mean_square) / length) if is_step else 1.0
         for weight, gradient in zip(weights, added, strict=True):
             if gradient is not None and weight.grad is not None:
                 weight.grad.add_(gradient, alpha=share)

@@ -98,6 +98,6 @@ class OwnLoop:
 
     def step(self, batch: Any, progress: float) -> None:
         torch.autograd.backward(self._loss(self._model, keeper.see(self._model, batch)))
-        keeper.add_gradient(self._model)
+        keeper.add_gradient(self._model, is_step=True)
         self.optimizer.step()
         self.optimizer.zero_grad()

@@ -1,0 +1,75 @@
+# Keeping a class that has no rows this month
+
+**The problem.** In next month's run a fault that occurred nowhere fell from a recall of 95% to 0%, and the run reported a gain. Every row says that the class is not there,
+so cross-entropy pushes it down, and the shared layers drift. Local training does it in a few hundred steps, and the passes by themselves in 30.
+
+**The rigs** are in `experiments/forgetting`. `designs.py` trains one site that has all rows. Month one lacks the last class; month two has it, and lacks two others. `months.py` runs a simulated fleet.
+Every figure is one seed, and a single class's recall moves by 1 to 3 points between runs. `faults` is an MLP with faults at 0.3%, `gearbox` a residual net, and `vibration` a convolutional net with BatchNorm.
+
+## Designs
+
+Each cell has the mean recall of the two absent classes, of the other old ones, and of the new one.
+
+| Design | `faults` | `turbine` | `gearbox` | `vibration` |
+| --- | --- | --- | --- | --- |
+| The parent | 94, 97, 0 | 93, 93, 0 | 71, 67, 0 | 93, 88, 0 |
+| If the classes still had rows | 95, 96, 96 | 94, 94, 92 | 79, 79, 74 | 92, 90, 92 |
+| Plain training | 0, 96, 95 | 0, 94, 92 | 2, 79, 75 | 0, 93, 94 |
+| Absent classes out of the softmax | 0, 97, 93 | 26, 94, 91 | 27, 80, 75 | 15, 92, 93 |
+| That, and an anchor to the parent's weights | 98, 98, 54 | 94, 93, 73 | 53, 78, 58 | 41, 92, 92 |
+| That, and the parent's odds on real rows instead | 94, 98, 90 | 92, 94, 82 | 65, 79, 71 | 46, 92, 91 |
+| Replay of 64 stored rows | 82, 97, 96 | 52, 94, 93 | 29, 79, 72 | 20, 88, 89 |
+| Made rows alone | 92, 97, 94 | 84, 94, 91 | 72, 78, 66 | 41, 78, 77 |
+| **Shipped:** made rows and real ones | 95, 98, 89 | 94, 93, 90 | 74, 77, 69 | 85, 89, 90 |
+
+Replay was the favourite, and lost: a model learns 64 rows by heart. It also needs state from last month, which a new site, a retired one and a parent from elsewhere do not have. More stored rows were not tried.
+The replay in `vibration` ran BatchNorm in eval mode, which by itself does harm (below).
+
+## What each part gains
+
+| Change | By itself |
+| --- | --- |
+| Start made rows only from rows that the parent gets right | The new class: 90.6 to 92.7 in `turbine`, 66 to 69 in `gearbox` |
+| Move them in the ways in which real rows differ | Absent classes: 84 to 91 in `turbine`. Nothing in the others, so half of the rows do |
+| BatchNorm's gradient goes by real rows, not by running statistics | `vibration`: absent 41 to 61, and the others 78 to 91. The starting rows changed in the same trial |
+| Aim one logit above the parent | `vibration`: 84 to 86 |
+| Hold the odds from both sides, where a class has no rows | `vibration`: 86 to 88, and the others gain 1. `gearbox`: the others gain 2.5 |
+| Real rows pull back by the parent's chance | `flags` in a fleet: 61 to 76, from a parent's 78. We had deleted this, since the four workloads above did not need it |
+| Bound the added gradient by the task's | A new class in a short run with embeddings: 80 to 90, against 96.5 in plain training |
+| Loosen that bound where the task's gradient is mostly a push against the class | A fault that looks like another: 33 to 66, from 73 |
+| No bound in the passes | `faults` in a fleet, after three months: 88 to 95 |
+
+What failed:
+
+- **A tighter bound, by the mean length of the task's gradient.** It gave that new class 94, but rare faults fell by 5 points each month, from 94 to 77 in three.
+- **Steering the bound by how far the model lags on made rows.** It fits those well while it loses real ones: 77 after one month.
+- **Steering the lift by the error on real rows.** That error is about one logit in every workload.
+- **Starting from noise with the real rows' covariance:** 52 against 66 in `vibration`.
+- **For `vibration`:** fresher made rows, rows on which the two models disagree most, a shift of the logits, and more weight all lie on one line. Four points of the absent classes cost one of the others. An anchor adds nothing.
+
+## In fleets
+
+| Fleet | The parent | Plain | Shipped | The new class: plain, shipped |
+| --- | --- | --- | --- | --- |
+| `faults`, 4 sites; one class absent, and one 40 times rarer | 93, 94 | 0, 14 | 94, 97 | 89.5, 86 |
+| The same, two months later | | | 94, 96 | 92 with keeping |
+| `flags`, 8 sites, with a bound in the passes | 74, 82 | 0, 0 | 75, 82 | None |
+| `turbine`, 96 sites, 200 steps and no passes, with the tighter bound | 84, 89 | 61, 76 | 90, 93 | 84, 72 |
+| `vibration`, 8 sites, with the tighter bound and no pull | 86, 59 | Not run | 87, 49 | 84 with keeping |
+
+## Which classes
+
+A site cannot go by its own rows. In a skewed fleet it lacks most classes, and would hold them all to the parent. So sites gossip their counts, which covers retired and absent sites with no more rules.
+A class that has only become rarer shows in the parent's chances, which add up to more rows than there are. That needs nothing from last month's manifest.
+
+The gradient is added after the task's or the loop's, from a private copy of the model. Mixing made rows into the batch would be cheaper, but breaks a loop that reshapes its batches, or reads a layer's activations.
+
+## What it costs, and what remains
+
+- A step takes 3 to 8 times as long in these small models while a class is scarce. `plan` does not count that.
+- A new class is learned 2 to 6 points less well, and more in very short runs. `gearbox` loses 2 of its 12 points of gain, and `vibration` nearly all of its 4.
+- `vibration` misses the 5 points, by up to 5 more.
+- Where a tenth of the healthy rows had drifted into an absent fault's region, the false alarms still went: 96.7 to 99.8% of healthy rows were right.
+- A loop that gives no `loss` keeps the bound in the passes too.
+
+Commits c2358b2 and 2667bb0. Tests: `tests/learning/test_retention.py` and `tests/rehearsal/test_absent_faults.py`.
