@@ -99,3 +99,38 @@ def test_no_checkpoint_contributes_raw_readings_that_nobody_has_judged(run, step
     Checkpoints.of(bundle).write(trainee.capture(steps / 1000))
     with pytest.raises(NothingToContribute, match="never compared"):
         asyncio.run(learner_of(bundle).freeze())
+
+
+FAULTS_AFTER_PROVISIONING = """
+def site_data(site):
+    import os
+    x, y = rows(site.index, 0)
+    y[::20] = -99999 if site.name == "north" and os.path.exists({marker!r}) else y[::20]
+    return x, y
+"""
+
+
+def test_a_site_that_meets_far_targets_in_the_run_says_so_and_goes_on_once_the_line_is_added(project):
+    (project.folder / "task.py").write_text(TASK + FAULTS_AFTER_PROVISIONING.format(marker=str(project.folder / "bad")))
+    project.set(start="in 1 s", duration="1 h")
+    project.add("training", "steps = 200_000")
+    project.add("training", 'checkpoint_every = "1 s"')
+    project.add("merge", 'grace = "1 min"')
+    project.provision()
+    (project.folder / "bad").touch()
+    plan = project.bundle("north").plan
+    for name in SITES:
+        project.start(name)
+    project.await_event("north", "trainer_failed")
+    assert "Add target_range" in project.events("north", "trainer_failed")[0]["problem"]
+    assert not last_label(project, "north")
+
+    project.stop("north")
+    project.add("training", "target_range = [-5000, 10_000]")
+    project.provision()
+    project.start("north")
+    wait_until(
+        lambda: (label := last_label(project, "north")) and label.steps and not (label.behind or label.doubted), "steps"
+    )
+    assert project.bundle("north").plan == plan and last_label(project, "north").left_out == 20
+    assert not excluded_at_the_finish(project)
