@@ -14,7 +14,7 @@ Grid = Annotated[float, Meta(ge=0.01, le=8)]  # a spacing, against the spread of
 class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """How coarsely things are sent. Every message says how it was rounded, so a reader needs none of these."""
 
-    up_bits: Positive = 0.5  # for each weight of a matrix's gradient, which sets how many directions are sent
+    up_bits: Positive = 0.6  # for each weight of a matrix's gradient, which sets how many directions are sent
     factor_bits: Bits = 4.0  # for a value of the mean direction
     slope: Share = 0.6  # a direction's precision goes by this power of its strength
     kept: Share = 1.0  # of what those leave out, for the member's next pass
@@ -26,12 +26,13 @@ class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
     bound: Annotated[float, Meta(ge=1)] = 8.0  # a member's gradient counts for at most this many of the median's length
-    rate: Positive = 0.06  # the spread of a matrix's step, against that of its weights in the average
+    rate: Positive = 0.07  # the spread of a matrix's step, against that of its weights in the average
+    end_share: Positive = 0.5  # of that rate, for a small first or last layer
     table_rate: Positive = 0.15  # the same for a row of an embedding
     vector_rate: Positive = 0.01
     statistics_rate: Share = 0.3  # how far BatchNorm's statistics move towards those of a pass
-    momentum: Memory = 0.7
-    fresh: Share = 0.1  # of the newest total in a step, beside the momentum
+    momentum: Memory = 0.8
+    fresh: Share = 0.05  # of the newest total in a step, beside the momentum
     memory: Memory = 0.95  # of squares and covariances, from one step to the next
     # Whitening gains 2 to 10 points on some models and loses as much on others, so it is off. With a ridge, directions
     # that have over this many times the mean energy are whitened. Try 0.03: see journal/whole-passes.md.
@@ -40,6 +41,6 @@ class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    side: Annotated[int, Meta(ge=2)] = 256  # the most rows and columns of a block
+    side: Annotated[int, Meta(ge=2)] = 512  # the most rows and columns of a block
     coding: CodingSettings = CodingSettings()
     step: StepSettings = StepSettings()

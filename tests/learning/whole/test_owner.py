@@ -12,7 +12,7 @@ from skerry.learning.whole.views import View
 from skerry.learning.whole.wire import Damaged
 
 SETTINGS, WHITENED, SHAPE = WholeSettings(), WholeSettings(step=StepSettings(ridge=0.1)), (200, 150)
-CODING = SETTINGS.coding
+CODING = CodingSettings(up_bits=0.5)
 
 
 def noise(seed, shape=SHAPE):

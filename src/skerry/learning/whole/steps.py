@@ -62,8 +62,9 @@ class Muon(Rule):
 
     def step(self, weights: Values, total: Values, pace: Pace) -> None:
         step = self._direction(total)
+        rate = self.settings.rate * (self.settings.end_share if self.block.fineness > 1 else 1)
         weights *= 1 - pace.decay
-        weights -= step * (pace.rate * self.settings.rate / (spread(step) + TINY) * self.block.units)
+        weights -= step * (pace.rate * rate / (spread(step) + TINY) * self.block.units)
 
     def _direction(self, total: Values) -> Values:
         return orthogonal(self._with_momentum(total))
