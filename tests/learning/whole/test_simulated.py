@@ -4,7 +4,7 @@ from skerry.errors import BadInput
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
 
-FLEET = "task=tiny sites=24 seed=1 method=none train=false align.models=3 turns=whole whole.members=8 whole.tenures=3"
+FLEET = "task=tiny sites=24 seed=1 method=none train=false align.models=3 turns=whole whole.members=8"
 
 
 def figures(line=""):

@@ -68,7 +68,6 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
     members: Count = 30  # of a cohort. Cohorts make as many passes as the bytes pay for
     rows: Count = 256  # of a member in a pass
-    tenures: Count = 20  # how many owners each block has, one after the other
     closing: Annotated[int, Meta(ge=0)] = 0  # sketched passes of all sites, at the end
     warm_up: Annotated[float, Meta(gt=0, le=0.5)] = 0.03  # the share of the passes over which the rate rises
     tail: Annotated[float, Meta(gt=0, le=1)] = 0.9  # and over which it falls to nothing

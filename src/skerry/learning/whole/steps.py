@@ -18,7 +18,7 @@ TINY = 1e-30
 NEWTON_SCHULZ = (3.4445, -4.775, 2.0315)  # Muon's coefficients
 SIDES = "rows", "columns"
 LONGEST_STEP = 3.0  # of one weight under Adam, in rates
-LEAST_STATISTICS_PACE, SURVEY_STEPS = 0.1, 8
+SURVEY_STEPS = 8  # in which statistics are taken as they are measured
 
 
 class Pace(NamedTuple):
@@ -140,7 +140,7 @@ class Follow(Rule):
     """For statistics, whose "gradient" is how far they are from what the members measured."""
 
     def step(self, weights: Values, total: Values, pace: Pace) -> None:
-        share = self.settings.statistics_rate * max(pace.rate, LEAST_STATISTICS_PACE)
+        share = self.settings.statistics_rate * math.sqrt(pace.rate)  # so that both lag and noise fade
         weights -= (1.0 if self.steps <= SURVEY_STEPS else share) * total
 
 

@@ -4,6 +4,7 @@ Progress is the share of those bytes that has gone. Each block's owners follow e
 start, so that the others can relay for a site that has yet to pay for owning.
 """
 
+import math
 import random
 import sys
 from collections import Counter
@@ -28,7 +29,8 @@ Weights = Mapping[str, Tensor]
 
 PASS_BITS = 3.0  # a guess at what a pass costs a member for each weight, until one has shown it
 CAUTION = 1.5  # passes, that the mean site leaves unspent
-ACK_SHARE, VIEW_BITS, STATE_BITS = 0.03, 5, 24  # guesses at what owning costs, beside one copy of each change
+ACK_SHARE, VIEW_BITS, STATE_BITS = 0.03, 3, 12  # guesses at what owning costs, beside one copy of each change
+TENURE_SHARE = 0.24  # of a site's bytes: the most that owning a block should take before it is handed over
 MOST_LAPS, TRACES = 256, 10
 
 
@@ -137,7 +139,8 @@ class _Run:
 
     def _list_owners(self, by_size: Sequence[int]) -> list[dict[int, int]]:
         """For each tenure. A block goes to the site that has the least to own so far."""
-        lists, owned = [dict[int, int]() for _ in range(self._settings.tenures)], dict.fromkeys(self._sites, 0)
+        tenures = math.ceil(self._owning_bytes(by_size[0]) / self._ledger.allowance_bytes / TENURE_SHARE)
+        lists, owned = [dict[int, int]() for _ in range(tenures)], dict.fromkeys(self._sites, 0)
         for block in by_size:
             for owners in lists:
                 owners[block] = site = min(owned, key=owned.__getitem__)
@@ -175,7 +178,11 @@ class _Run:
                 reserved[site] += handover_bytes * (number < last)
 
     def _tenure_bytes(self, block: int) -> float:
-        share = self._sizes[block] / sum(self._sizes.values()) / len(self._lists)
+        return self._owning_bytes(block) / len(self._lists)
+
+    def _owning_bytes(self, block: int) -> float:
+        """Through all passes. A large model has such small shares that no block ever changes its owner."""
+        share = self._sizes[block] / sum(self._sizes.values())
         return share * self._ledger.allowance_bytes * (len(self._cohorts) + ACK_SHARE * len(self._sites))
 
     def _by_owner(self, messages: Iterable[tuple[int, bytes]]) -> list[tuple[int, int]]:
