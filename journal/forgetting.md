@@ -54,7 +54,8 @@ What failed:
 | `faults`, 4 sites; one class absent, and one 40 times rarer | 93, 94 | 0, 14 | 94, 97 | 89.5, 86 |
 | The same, two months later | | | 94, 96 | 92 with keeping |
 | `flags`, 8 sites, with a bound in the passes | 74, 82 | 0, 0 | 75, 82 | None |
-| `turbine`, 96 sites, 200 steps and no passes, with the tighter bound | 84, 89 | 61, 76 | 90, 93 | 84, 72 |
+| `turbine`, 96 sites, 200 steps and no passes | 84, 89 | 61, 76 | 89, 93 | 84, 72 |
+| `faults`, 96 sites, 160 steps and no passes, with half the pull | 90, 90 | Not run | 89, 91 | 90 with keeping |
 | `vibration`, 8 sites, with the tighter bound and no pull | 86, 59 | Not run | 87, 49 | 84 with keeping |
 
 ## Which classes
@@ -72,4 +73,6 @@ The gradient is added after the task's or the loop's, from a private copy of the
 - Where a tenth of the healthy rows had drifted into an absent fault's region, the false alarms still went: 96.7 to 99.8% of healthy rows were right.
 - A loop that gives no `loss` keeps the bound in the passes too.
 
-Commits c2358b2 and 2667bb0. Tests: `tests/learning/test_retention.py` and `tests/rehearsal/test_absent_faults.py`.
+In `alarms`, a GRU over embeddings, the absent classes went from 96 to 95 where plain training left 1, and the new class cost nothing.
+
+Commits c2358b2, 2667bb0 and c609f4b. Tests: `tests/learning/test_retention.py` and `tests/rehearsal/test_absent_faults.py`.
