@@ -1,0 +1,483 @@
+# The journal
+
+Each file records one design decision or one bug: the problem, every option that was tried, and its figures. A file describes the code of its day.
+[The manual](../README.md#docs) describes today's. *Current* means that a decision still holds, though its figures and file names may be older.
+
+## Start with these ten
+
+| File | Decision | State |
+| --- | --- | --- |
+| [merge-order](merge-order.md) | The merge averages, then aligns, then seals, so the promises guard a true average | Current |
+| [deciding](deciding.md) | Each site has a write-once slot, decided by Paxos in its cell, so no leader closes the list of contributors | Current |
+| [catching-up](catching-up.md) | A site that may have lost its disk catches up before it votes | Current |
+| [sketch](sketch.md) | Gossip sends a rounded low-rank sketch of the difference between two sites | Current |
+| [taking-turns](taking-turns.md) | One cell at a time fine-tunes the average and hands it on, with no leader | Current; its waits under steady churn are superseded by [churn](churn.md) |
+| [seal](seal.md) | One Paxos decision among all sites ships one correction, or none | Current; its rules for judging and waiting are superseded by [one-verdict](one-verdict.md) |
+| [one-verdict](one-verdict.md) | One pure function says whether a correction gains, and a scorecard lists what it could not judge | Current |
+| [rows-as-they-are](rows-as-they-are.md) | No guess changes a row. The user says which far targets are real | Current |
+| [simulator](simulator.md) | The shipped protocol runs through seeded faults on virtual time | Current |
+| [whole-passes](whole-passes.md) | Passes that send the whole gradient to the owners of its blocks, in the learning simulator | Current, not yet on real nodes |
+
+## Training and gossip
+
+| File | Decision | State |
+| --- | --- | --- |
+| [optimizer](optimizer.md) | The default optimizer is SGD, preconditioned by other sites' statistics, with slow outer momentum | Current |
+| [own-optimizers](own-optimizers.md) | A user's AdamW is left as it is. Sharing its second moments was built and taken out | Current |
+| [loss](loss.md) | The default loss takes out each site's mix of classes | Current |
+| [batchnorm](batchnorm.md) | BatchNorm trains on the fleet's statistics | Current |
+| [buffers](buffers.md) | Changing buffers are averaged by gossip, and held still at the end | Current |
+| [core](core.md) | A wide model trains only the units that gossip can keep in step | Current |
+| [tracing](tracing.md) | A traced forward pass gives the model's structure | Current |
+| [schedule](schedule.md) | Gossip is spread evenly over training, between neighbours | Current |
+| [safety](safety.md) | Drift correction and momentum take only as much of a move as will be sketched again | Current |
+| [compute](compute.md) | How many updates a site makes, and on how many rows | Current |
+| [rules](rules.md) | Each rule of learning was measured by itself, and two were dropped | Current |
+| [exploding-weights](exploding-weights.md) | The limit on the weights' norm rises with the square of the step count | Current |
+| [one-faulty-site](one-faulty-site.md) | Each site holds its gradients and steps to its peers' | Current |
+| [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Current |
+
+## Rows, tasks and users' own loops
+
+| File | Decision | State |
+| --- | --- | --- |
+| [reading-files](reading-files.md) | `read_rows` copies rows once into fixed-size records | Current; its inference of turbines and copies is superseded by [ambiguous-files](ambiguous-files.md) |
+| [ambiguous-files](ambiguous-files.md) | A reading's key is its group and time, and files that break that are refused | Current |
+| [raw-units](raw-units.md) | First and last layers train in standardised coordinates, where a trial shows that this suits the model | Current; its plain means and spreads are superseded by [rows-as-they-are](rows-as-they-are.md) |
+| [bad-data](bad-data.md) | A panel of sites decides the scales, the outliers and the loss for all | Current; its screen of wild readings is superseded by [rows-as-they-are](rows-as-they-are.md) |
+| [bad-batches](bad-batches.md) | Unusable rows are skipped one by one | Current |
+| [small-sites](small-sites.md) | A site with too few rows to hide one sends nothing computed from them | Current |
+| [types-and-devices](types-and-devices.md) | Batches keep their types, frozen weights stay frozen, and trials stay off the GPU | Current |
+| [own-loops](own-loops.md) | A user's loop is followed through PyTorch's public hooks | Current; its inferred constraints are superseded by [constraints-are-stated](constraints-are-stated.md) |
+| [constraints-are-stated](constraints-are-stated.md) | `project` states the constraints on weights, and an unstated one is refused | Current |
+| [scores](scores.md) | The losses and scores for flags and quantities | Current |
+| [scores-of-an-own-loss](scores-of-an-own-loss.md) | A task's own loss is its score, unless it compares outputs with targets | Current |
+
+## The average
+
+| File | Decision | State |
+| --- | --- | --- |
+| [cells](cells.md) | Cells have at least 32 sites, and closed groups of keepers | Current |
+| [commit-codec](commit-codec.md) | A contribution is coded in a few bits a weight, against the initial weights | Current |
+| [encodings](encodings.md) | The first encoding of a contribution, whose exact sums on a shared grid remain | Superseded by [commit-codec](commit-codec.md) |
+| [erasure-codes](erasure-codes.md) | Three whole copies stay, though an erasure code needs fewer bytes | Current |
+| [merge-window](merge-window.md) | One mechanism for every transfer keeps links busy while sites crash | Current |
+| [average-window](average-window.md) | Deaths are found early and in parallel, by a roll call | Current |
+| [storing-deadline](storing-deadline.md) | How long the merge waits for a site that does not store | Current |
+| [latecomers](latecomers.md) | A finished node stays until its neighbours have finished, and can serve the result alone | Current |
+
+## Aligning
+
+| File | Decision | State |
+| --- | --- | --- |
+| [aligning](aligning.md) | All sites made every pass, from a preview of the average | Superseded by [turns](turns.md) and [step](step.md) |
+| [agreeing-on-a-pass](agreeing-on-a-pass.md) | A pass is summed over rotating trees, and its totals go into a log | Current; its deadline and timeouts are superseded by [taking-turns](taking-turns.md) |
+| [turns](turns.md) | What turns gain in accuracy, and how the fleet finds their shape | Current |
+| [step](step.md) | A pass sketches a whitened gradient with error feedback, at 2 bits a value | Current |
+| [gap](gap.md) | Tuning that step and its schedule did not close the gap to centralized training | Current |
+| [churn](churn.md) | Under churn a pass goes on with what has come | Current |
+| [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
+
+## Validation and the seal
+
+| File | Decision | State |
+| --- | --- | --- |
+| [withholding-by-structure](withholding-by-structure.md) | A site withholds blocks with gaps, or whole groups, and stores the cut | Current |
+| [withheld-rows](withheld-rows.md) | Windows were recognised by their overlap, and withheld as series or stretches | Superseded by [withholding-by-structure](withholding-by-structure.md) |
+| [last-guard](last-guard.md) | Sites pool sums, to compare the model with a constant and with its parent | Current; its rules for shipping are superseded by [one-verdict](one-verdict.md) |
+| [proving-a-gain](proving-a-gain.md) | A paired test of errors and loss decided alone. It now settles only close cases | Superseded by [one-verdict](one-verdict.md) |
+| [beside-the-parent](beside-the-parent.md) | `verify` compares a model with its parent by class and by site | Current |
+
+## The byte budget
+
+| File | Decision | State |
+| --- | --- | --- |
+| [budget-split](budget-split.md) | How the planner shares the budget between gossip and the merge | Current; its preview is superseded by [merge-order](merge-order.md) |
+| [least-budget](least-budget.md) | Which budgets are too small to plan | Current |
+| [running-dry](running-dry.md) | Sites that ran out of bytes were mended by removing waste, with no more slack | Current |
+| [own-contribution-first](own-contribution-first.md) | A site that is short of bytes saves its own contribution first | Current |
+| [mending](mending.md) | Lost pieces are made again from what a site still has | Current |
+| [resuming](resuming.md) | A transfer that was cut off resumes, from any holder | Current |
+
+## The network
+
+| File | Decision | State |
+| --- | --- | --- |
+| [transport](transport.md) | The receiver grants bytes to its senders, at its link's rate | Current |
+| [long-links](long-links.md) | On a long link, a sender spreads what it owes over a round trip | Current |
+| [overload](overload.md) | Timeouts follow measured delays, and dials in vain have an allowance | Current |
+| [middleboxes](middleboxes.md) | Stuck connections are dialled again, with no keepalives | Current |
+| [overlay](overlay.md) | Sites behind NAT meet through Nebula | Current |
+
+## A site, and the operator's tools
+
+| File | Decision | State |
+| --- | --- | --- |
+| [trainer-and-daemon](trainer-and-daemon.md) | The daemon has the network and the disk, and the trainer has PyTorch | Current |
+| [storage](storage.md) | Votes and pieces are kept in SQLite, with checksums | Current |
+| [stored-formats](stored-formats.md) | Stored records gain fields without changing their digests | Current |
+| [bundles](bundles.md) | Each site has one folder, run after run | Current |
+| [month-two](month-two.md) | What the second run needs: a missing parent, retired keys and old runs | Current |
+| [input](input.md) | A unit is accepted only if it has one likely meaning | Current |
+| [observer](observer.md) | The observer asks every site directly | Current |
+| [steering](steering.md) | An order to finish only moves the cutoff | Current |
+| [fetch](fetch.md) | `fetch` rebuilds the model from many sites' pieces | Current |
+
+## Testing and measuring
+
+| File | Decision | State |
+| --- | --- | --- |
+| [rehearsal-launcher](rehearsal-launcher.md) | How `skerry local` runs a fleet on one machine | Current |
+| [learning-simulator](learning-simulator.md) | There is one simulator of learning, and it runs the shipped recipe | Current |
+| [workloads](workloads.md) | Workloads are designed to need all of their weights | Current |
+| [audit](audit.md) | An audit judges real processes from outside | Current |
+
+## Reviews and measurements
+
+These decide nothing, and hold for the commits that they name.
+
+- [assumptions](assumptions.md): What the code assumes of TCP, TLS, SQLite and PyTorch, and how each was checked
+- [design-review](design-review.md): Six reviews of the code's structure
+- [new-user-models](new-user-models.md): Two dozen tasks and loops, written as a new user would
+- [failing-cases](failing-cases.md): Users' cases that failed, and the tests that hold them
+- [real-size](real-size.md): One run of turns with 50M parameters, on 66 machines
+- [first-end-to-end](first-end-to-end.md): The figures of the first commit that ran end to end
+- [performance-0.2.1](performance-0.2.1.md): The figures of release 0.2.1
+
+## Bugs, by mechanism
+
+[Known issues](../docs/known-issues.md) says which are still open. Where a mechanism has been replaced, its bugs show why.
+
+### Reading files
+
+- [`read_rows` read named gaps as values, counted copies, and lost windows](bug-10-gaps-copies-and-stamps.md)
+- [A rare abort at exit, suspected in pyarrow's read-ahead](bug-34-abort-at-exit.md)
+- [Sites meant different things by one input](bug-71-one-meaning-at-every-site.md)
+- [The search for the header dropped rows, swapped columns and read totals](bug-72-every-line-accounted-for.md)
+- [Files and rows were missed, or counted twice](bug-73-every-file-once.md)
+- [Files that changed were read as if they stood still](bug-74-one-state-of-the-files.md)
+- [Times, turbines' names and large integers were misread](bug-75-times-names-and-integers.md)
+- [Rows called averages, and a footer that counts records, were refused](bug-averages-and-footers-refused.md)
+- [A flipped bit in the copy of a site's rows changed them for good](bug-cached-rows-go-bad.md)
+- [A folder that was cleared and filled again was read in part](bug-cleared-folder-read-in-part.md)
+- [A comment could list the columns in another order than `names`](bug-comment-lists-another-order.md)
+- [An export that was rewritten during the read gave a small part of its rows](bug-export-read-while-rewritten.md)
+- [A header in other words was taken for units, and a row with a gap for a title](bug-header-in-other-words.md)
+- [Over 10 totals in a row trained as rows](bug-many-totals-train-as-rows.md)
+- [A turbine called SUM03 was a total, and `T01 Total` was a row](bug-names-and-subtotals.md)
+- [Rows without a label could not be indexed](bug-rows-without-a-label-could-not-be-indexed.md)
+
+### Inferring turbines and copies in files
+
+Replaced by [refusing ambiguous files](ambiguous-files.md).
+
+- [A reading that a file held twice beside its revision counted twice](bug-copy-beside-its-revision.md)
+- [Readings that were alike by chance were taken for copies](bug-equal-readings-thinned.md)
+- [A farm whose turbines all stand still at times was refused](bug-farm-in-a-stop-refused.md)
+- [Exports that revise many readings were refused](bug-many-revisions-refused.md)
+- [One turbine's log was refused for a revised reading](bug-revised-reading-refused.md)
+- [A turbine whose name was spelt in two ways counted twice](bug-turbine-spelt-in-two-ways.md)
+- [Unnamed turbines that stand still while their files overlap count once](bug-unnamed-turbines-that-stand-still.md)
+
+### The screen of wild readings and targets
+
+Replaced by [rows as they are](rows-as-they-are.md).
+
+- [A model that masks a code such as -9999 trained on other values than it ships with](bug-04-masked-features.md)
+- [One bad cell or site ruined the model for all](bug-07-one-bad-cell-or-site.md)
+- [A frequent code trained as a reading that the final model never meets](bug-frequent-codes-were-pulled-in.md)
+- [A row's huge weight is taken for a bad cell](bug-huge-row-weights.md)
+- [A fleet that first measured late pulled in a code that all sites have](bug-late-first-batches-pull-in-a-code.md)
+- [A quiet column at one site made the fleet pull in another column's code](bug-quiet-column-pulled-in-every-code.md)
+- [A target that is rarely far from zero is never learned](bug-rare-real-targets-dropped.md)
+- [A set point that is rarely lowered ruins the model](bug-rare-set-points-pulled-in.md)
+- [A salvage forgot which codes pass, and sealed a ruined model](bug-salvage-forgets-a-code.md)
+- [The screen took the widest tensor for the features, and all others for weights](bug-screen-guessed-by-width.md)
+- [The screen lost a rare class, by its shocks or by its weights](bug-screen-guessed-the-targets.md)
+- [Wild targets that did not stand last were trained on](bug-targets-that-come-first.md)
+- [The withheld score left out real rows that the model missed](bug-withheld-score-drops-real-rows.md)
+
+### Scales, raw units, and judging a site's readings
+
+- [Standardising guessed wrongly for some models](bug-08-standardising-guessed.md)
+- [A convolution's far code passed `plan`, and `status` named its steps as features](bug-convolutions-code-passed-plan.md)
+- [A sensor that was dead in most rows cost its site a place in the model](bug-dead-sensor-excludes-site.md)
+- [A loop that stayed in eval mode exploded at every step](bug-eval-mode-explodes.md)
+- [A far code blinded its feature, and nothing said why](bug-far-code-blinded-its-feature.md)
+- [A loss that is flat for some errors was taken for a mask](bug-flat-loss-taken-for-a-mask.md)
+- [A loss that takes the logarithm of its targets was refused, with a harmful remedy](bug-logarithm-in-the-loss-refused.md)
+- [A loss in shares of rated power is refused, and the remedy shipped a weak model](bug-loss-in-shares-of-a-rating.md)
+- [A site that was told to mend its data stayed refused once it had](bug-mended-data-stays-refused.md)
+- [A restart during an outage let readings that nobody had judged into the average](bug-restart-admits-unjudged-readings.md)
+- [With 2% of spikes at every site, one of four like sites is excluded](bug-spikes-exclude-a-like-site.md)
+- [A `Standardized` model was refused by chance, and told to use `Standardized`](bug-standardized-refused-by-chance.md)
+- [`Standardized` took the rows' weights for the targets](bug-standardized-scaled-the-weights.md)
+- [A stream in the order of time was measured by its first rows](bug-stream-measured-by-its-first-rows.md)
+- [A sensor that had died since last month stopped its site's node](bug-stuck-sensor-stops-next-run.md)
+- [The trial of standardising refused a loss that leaves out rows with a code](bug-trial-judges-masked-rows.md)
+- [A timestamp that nothing reads gets a site excluded](bug-unread-timestamp-excludes-a-site.md)
+
+### Unusable rows, and faulty sites
+
+- [Weights that grew 2% a step reached ten times their norm before they were rolled back](bug-15-steady-explosions.md)
+- [Bad rows were skipped on only some paths](bug-69-bad-rows-on-every-path.md)
+- [A site that lost 98% of its rows trained on the rest at its full weight](bug-dwindling-rows-keep-their-weight.md)
+- [One bad line at a stream's end stopped an own loop at every start](bug-loop-stream-error-ends-every-start.md)
+- [A trainer whose every batch gave NaN was never replaced](bug-loss-stays-nan.md)
+- [One site with a flipped sign ruins a small fleet's model](bug-one-site-flips-a-sign.md)
+- [A stream with one corrupt file made its trainer fail again and again](bug-stream-with-a-bad-file.md)
+
+### Inferring constraints on weights
+
+Replaced by [`project`](constraints-are-stated.md).
+
+- [A loop's bound was refused only at a wiped site](bug-bound-refuses-a-late-site.md)
+- [A task's clamp was lost if its optimizer wrapped another](bug-clamp-in-a-wrapping-optimizer.md)
+- [Three kinds of clamp were lost in the final model](bug-constraints-in-the-passes.md)
+- [A constraint that acts less than once in 16 batches does not hold in the correction](bug-rare-constraints.md)
+- [A copy into the weights was taken for a rare constraint](bug-rare-writes-taken-for-constraints.md)
+- [A task's bound, or one that a loop reaches late, does not hold in raw units](bug-unseen-bounds-on-standardised-layers.md)
+
+### Own loops and optimizers
+
+- [Own loops went wrong in silence](bug-09-own-loops.md)
+- [Own loops died at the cutoff on PyTorch 2.6](bug-31-pytorch-2-6.md)
+- [A loop that added a group to its optimizer could never resume](bug-added-parameter-group.md)
+- [An optimizer that never calls `Optimizer.__init__` crashed every trainer in aligning](bug-bare-wrapper-crashes-in-aligning.md)
+- [A loop that failed in `skerry.join` left no event](bug-failure-to-join-is-silent.md)
+- [Two kinds of own loop shipped a bad model in silence](bug-loops-that-undo-the-fleet.md)
+- [Modules were in the wrong mode in the passes](bug-modes-in-the-passes.md)
+- [One NaN among a loop's withheld rows threw away all of aligning](bug-one-gap-silences-a-loop.md)
+- [A restart after the cutoff took a loop out of aligning](bug-restart-forgets-the-loop.md)
+- [Own loops that are slow to join again lose aligning](bug-slow-loops-lose-aligning.md)
+- [A tie made inside `skerry.join` spoiled the average](bug-tie-made-inside-join.md)
+- [Trying an optimizer fired its hooks, and skipped one that wraps another](bug-trying-an-optimizer-left-traces.md)
+
+### Tracing a model, its buffers and its encoding
+
+- [A large buffer that changed unplanned was merged coarsely](bug-16-unplanned-buffer.md)
+- [A heavy site's death left the others' contributions as noise, and light sites bloated the sum](bug-47-uneven-weights.md)
+- [A model that updates a buffer in place could not be traced](bug-48-a-later-pass-spoiled-the-trace.md)
+- [Masks and sentinels set the scale of grids, steps and guards](bug-48-masks-set-scales.md)
+- [A transposed view was taken for a second tensor](bug-49-transposed-tie.md)
+- [An early `finish` skips the holding of codebooks](bug-early-finish-and-codebooks.md)
+- [A forward pass that writes to a weight hung every trainer](bug-forward-pass-writes-weights.md)
+- [A table with `max_norm` was planned, and then refused at every site](bug-max-norm-refused-falsely.md)
+- [Asking for more precision excluded every site](bug-more-precision-excludes-all.md)
+
+### Losses and scores
+
+Trials with made-up outputs were replaced by [watching the loss on real rows](scores-of-an-own-loss.md).
+
+- [The loss and the axes were guessed](bug-70-guessed-loss-and-axes.md)
+- [An upgraded run scored 16% on held-out rows, and nothing said why](bug-drawn-values-scored-with-another-seed.md)
+- [The target in the largest unit alone steered and judged aligning](bug-largest-unit-judges-alone.md)
+- [A loop with a quantile loss was judged by squared errors](bug-quantile-loop-judged-by-squares.md)
+- [A quiet spell in `site_heldout()` made aligning unlearn the faults](bug-quiet-held-out-rows.md)
+- [A quiet spell at the start of the held-out rows changed what was scored](bug-quiet-spell-changes-the-score.md)
+- [Scores counted what the task's loss did not ask for](bug-scores-ignore-the-loss.md)
+- [A square output trained against transposed targets](bug-square-and-transposed.md)
+- [Beside a hand-written cross-entropy, weights passed for targets](bug-weights-beside-a-hand-written-loss.md)
+
+### Checkpoints, and restarting a trainer
+
+- [A passing read error set a site back to step 0, or excluded it](bug-52-read-error-is-not-damage.md)
+- [Checkpoints counted batches that were not in the weights](bug-64-steps-and-updates.md)
+- [Late and wiped sites contributed noise, and a punctual one was excluded](bug-65-holding-the-model.md)
+- [One clean restart changed or ended a site's learning](bug-66-checkpoint-contents.md)
+- [A stop exited with 0 and no checkpoint, and a process pool killed the trainer](bug-67-signals.md)
+- [Failed, hung and starved trainers were never replaced](bug-68-supervising.md)
+- [After an outage that spared one site, the others took that site's model](bug-fleet-takes-lone-survivors-model.md)
+- [A restart after the cutoff took a task's stream out of the judging](bug-restart-silences-a-stream.md)
+- [A lost disk shut a sound site out of aligning, and let a refused one in](bug-who-may-align-without-a-checkpoint.md)
+
+### Choosing withheld rows, and the search for twins
+
+Replaced by [withholding by structure](withholding-by-structure.md).
+
+- [Withheld windows overlapped those that trained](bug-13-withheld-windows.md)
+- [After a run that was called off, the next was judged on rows that had trained its parent](bug-called-off-run-forgets-trained-rows.md)
+- [A log of several turbines sealed a loss](bug-log-of-turbines-seals-a-loss.md)
+- [Rows that had trained were judged as unseen once they had moved](bug-moved-rows-are-judged-as-unseen.md)
+- [Rows that recur exactly are withheld with all their copies](bug-recurring-rows-never-train.md)
+- [A healthy fleet with short logs threw away its correction](bug-short-logs-never-seal.md)
+- [The search for twins harmed sound data](bug-twins-found-in-sound-rows.md)
+- [Withheld rows had twins in training, so the seal shipped a model that knew them by heart](bug-withheld-rows-had-twins-in-training.md)
+
+### The seal's test of a gain
+
+The rules are now [one verdict](one-verdict.md).
+
+- [The seal judged on the rows that had picked the model](bug-02-the-seal-judges-on-its-own-pick.md)
+- [Aligning ended below `align = false`](bug-11-aligning-did-harm.md)
+- [A fleet of 622 rows sealed a loss of 2 points by chance](bug-few-rows-favour-a-loss.md)
+- [The seal ships a loss that the sites' held-out rows could see](bug-held-out-rows-had-no-say.md)
+- [One class's loss outvoted a gain of 28 points](bug-one-class-outvotes-a-clear-gain.md)
+
+### The seal's rules for absent sites
+
+Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping absent classes](forgetting.md).
+
+- [With one cell of three away to the end, a moderate gain is not sealed](bug-a-lost-cell-costs-the-gain.md)
+- [One site's outage made the fleet seal a loss, and report a gain](bug-absent-site-is-unlearned.md)
+- [The seal shipped the loss of classes that the other sites had little of](bug-class-that-others-have-little-of.md)
+- [One early death cost a fleet with skewed classes its gain](bug-early-death-costs-a-skewed-fleet-its-gain.md)
+- [A site with classes of its own died early, and the seal shipped a loss](bug-early-death-of-a-site-with-its-own-class.md)
+- [After an early `finish`, the seal weighed an excluded site too lightly](bug-early-finish-weighs-excluded-sites-too-lightly.md)
+- [The fleet sealed a loss after it had excluded its heaviest site](bug-excluded-site-is-unlearned.md)
+- [A large fleet sealed away a class that only a few absent sites had](bug-few-absent-sites-with-their-own-class.md)
+- [A few rows of a class of its own made an early leaver count in full](bug-few-rows-of-an-own-class.md)
+- [One death in twenty threw away a gain on rare faults](bug-guard-ignores-rare-faults.md)
+- [The guard for an absent site was off where it mattered most](bug-guard-trusts-the-judges-score.md)
+- [With 100 classes, one early death costs a small fleet its gain](bug-many-classes-cost-the-gain.md)
+- [In next month's run, the seal gave no weight to a site that was down](bug-next-run-forgets-a-site-that-is-down.md)
+- [One late addend let the seal take an absent site as seen](bug-one-late-addend-makes-a-finisher.md)
+- [After an outage that lasts until the cutoff, the seal weighs a lost site too lightly](bug-outage-until-the-cutoff.md)
+- [A retired site's classes are not guarded among more than 64, and `untaught` can be wrong](bug-retired-classes-past-64.md)
+- [The next run unlearns what only a retired site knew](bug-retired-site-is-unlearned.md)
+- [Retiring a site cost the next run its gain, if the model had a spare output](bug-retiring-with-a-spare-output.md)
+- [The run after a salvage does not guard the site that it went without](bug-run-after-a-salvage-forgets-the-gone-site.md)
+- [A salvage gave no weight to a gone site's share of the parent](bug-salvage-forgets-the-parents-site.md)
+- [A salvage unlearned what a gone site knew, and took a spare for a contributor](bug-salvage-unlearns-a-gone-site.md)
+
+### Waiting and deciding in the seal
+
+- [The seal waited for scores that could not come](bug-01-the-seal-waits-for-trainers.md)
+- [The manifest listed several corrections](bug-25-several-corrections.md)
+- [Waits of aligning and the seal named no site, and one outlasted the plan](bug-29-waits-that-name-nobody.md)
+- [One broken link kept a bare quorum from ever sealing](bug-a-poor-relay-stops-the-seal.md)
+- [Sites that others could reach were taken to be absent at the seal](bug-broken-links-hide-a-cells-scores.md)
+- [After `finish` in aligning, a restart in the seal dropped all passes](bug-finish-then-restart-drops-the-passes.md)
+- [After an order to seal, a dead cell was awaited about four times as long as promised](bug-finish-waits-for-each-candidate.md)
+- [A full disk was awaited like a trainer that is about to score](bug-full-disk-holds-up-the-seal.md)
+- [A site that was cut from the proposer was never asked for its score](bug-one-relay-hides-a-score.md)
+
+### Passes and turns under faults
+
+- [Connections that kept breaking stopped the passes](bug-12-connections-that-keep-breaking.md)
+- [One death stopped a cell that was short of bytes](bug-22-one-death-in-a-short-cell.md)
+- [With one cell cut off, the majority stopped aligning](bug-24-a-cut-off-cell-stops-the-majority.md)
+- [After its own outage, a site presumed a long-dead member to be up](bug-a-dead-peer-is-presumed-up.md)
+- [A turn whose majority needed a slow member slept in nearly every pass](bug-a-majority-that-needs-a-slow-member.md)
+- [A link that had been slow made a relay of one that still was](bug-a-past-slow-link-hides-a-present-one.md)
+- [Aligning stood still with a majority up and connected](bug-absent-on-both-sides.md)
+- [Broken links between live members stopped the passes](bug-broken-links-stop-the-passes.md)
+- [A dark cell that came back took no part in the closing](bug-dark-cell-misses-the-closing.md)
+- [A dark cell that reached only one of the others held up the closing](bug-half-dark-cell-holds-up-the-closing.md)
+- [A long outage threw aligning away](bug-outage-ends-aligning.md)
+- [Sites that miss nearly all passes leave a weaker model](bug-passes-without-much-of-the-weight.md)
+- [Two broken links slow the passes](bug-two-broken-links-slow-the-passes.md)
+
+### Saving contributions, excluding sites, and slow links
+
+- [Slow processors left a fleet without a model](bug-18-overload.md)
+- [A site on a flapping link was never saved, and never got the model](bug-20-a-flapping-site-is-never-saved.md)
+- [Two seeds that no longer show](bug-21-and-23-old-seeds.md)
+- [The fleet waited for one crawling downlink](bug-29-one-crawling-downlink.md)
+- [The run's clock counted answers, and was not read again](bug-50-the-runs-clock.md)
+- [Storing deadlines excluded healthy sites](bug-51-storing-deadlines.md)
+- [A site that had just come back from an outage got itself excluded](bug-a-site-just-back-admits-a-fault.md)
+- [One restart stopped a cell that had as many members down as `plan` said it survives](bug-bare-quorum-restart.md)
+- [A flapping member renewed a dead one's grace period](bug-flapping-renews-grace.md)
+- [A member that keeps restarting puts off a dead one's exclusion](bug-restarts-put-off-an-exclusion.md)
+- [One slow downlink makes a fleet of four late](bug-slow-downlink-among-four.md)
+
+### The byte cap, and running out of bytes
+
+- [Faults use up a site's bytes, and it never finishes](bug-19-and-26-running-dry.md)
+- [A restart forgot more bytes than the margin](bug-35-uncounted-on-a-full-disk.md)
+- [Aligning spent bytes that were kept for what follows it](bug-36-an-overdraft-at-each-restart.md)
+- [Bytes that only a lost disk had counted](bug-37-and-38-what-a-lost-disk-forgets.md)
+- [One caller could spend the bytes of the merge](bug-60-one-caller-drains-a-site.md)
+- [`doctor` on a new disk passed the cap](bug-61-doctor-on-a-new-disk.md)
+- [A site that is billed both ways can pass its own bill](bug-billed-both-ways.md)
+- [Snapshots and last month's model spent the bytes of the result](bug-downloads-drain-the-result.md)
+- [Sums were made again while their maker held bytes back](bug-held-back-sums-are-made-again.md)
+- [A dozen `status` calls left `fetch` no bytes](bug-looks-spend-the-first-download.md)
+- [Neighbours that could spare the parent model did not send it](bug-parent-refused-though-affordable.md)
+- [While the relay is down, Nebula's handshakes can pass the cap](bug-relay-outage-passes-the-cap.md)
+- [`status` kept `finish` out, on a path that strips TCP Fast Open](bug-status-keeps-finish-out.md)
+
+### Serving latecomers
+
+- [A site that finishes after its cell can serve only a part of the result](bug-late-finisher-prepays-too-little.md)
+- [A site that finished without a quorum serves nobody](bug-late-finisher-serves-nobody.md)
+- [One site that was started again could not serve a small model](bug-one-site-started-again-cannot-serve.md)
+- [A site that was rolled back after the seal waited for a quorum that had left](bug-rolled-back-site-waits-for-a-quorum.md)
+- [Aligning left too little for a sum that uneven weights had made larger](bug-uneven-sum-and-latecomers.md)
+- [A site that died as the seal began was not provided for](bug-unnoticed-latecomer.md)
+
+### Disks and stored files
+
+- [A flipped bit in a database's header stopped a site for good](bug-27-database-header.md)
+- [A node could not start on a full disk](bug-28-starting-on-a-full-disk.md)
+- [One file from last month made the fleet publish last month's work](bug-46-files-of-another-run.md)
+- [Plain files had no checksums, no repair and no named wait](bug-53-plain-files.md)
+
+### Keys, strangers and the overlay
+
+- [A second relay left tunnels broken](bug-33-a-second-relay.md)
+- [The fleet's own callers shut its ports](bug-59-own-callers-as-strangers.md)
+- [Sites obeyed a key that they had retired](bug-62-retired-keys.md)
+- [An IPv6 stranger passed for a neighbour](bug-ipv6-lookalike.md)
+- [Retiring a site gave its neighbours' overlay addresses to others](bug-overlay-addresses-shift.md)
+- [A restored authority founded a second overlay, or forgot which keys to block](bug-overlay-after-a-restore.md)
+- [A node whose key was retired in training ended with a traceback](bug-retired-in-gossip.md)
+- [A restored authority brought a retired key back](bug-retired-key-returns.md)
+- [A retired observer was told to start the nodes again](bug-retired-observer-is-not-told.md)
+
+### Keeping rows private
+
+- [A row that was taken for a header left the site](bug-39-a-row-in-status.md)
+- [A contribution without gossip showed single rows of a small site](bug-41-contributions-show-rows.md)
+- [`least_rows` counted skipped rows, and ignored scores](bug-63-least-rows-counts-usable-rows.md)
+- [A loop's rows were guessed from its batches](bug-loop-rows-were-guessed.md)
+- [A loop that overstated its rows was believed unless it had a plain DataLoader](bug-overstated-rows-in-a-list.md)
+- [A site's score on fewer than `least_rows` withheld rows was published](bug-scores-of-few-withheld-rows.md)
+
+### Provisioning, salvaging and the next run
+
+- [Four faults of operating](bug-32-four-faults-of-operating.md)
+- [One `provision` could lose a live run's plan](bug-54-lost-plan.md)
+- [Moving to another run overwrote a model, and could not be repeated or undone](bug-55-moving-between-runs.md)
+- [Sites trained with last month's code](bug-56-stale-task-files.md)
+- [A salvage was planned from today's files](bug-58-salvage-from-the-record.md)
+- [`doctor` as root left files that the node could not use](bug-doctor-as-root.md)
+- [Sites could not find a stuck run's average to start from](bug-init-from-an-average.md)
+- [With a restored authority, mending a salvage made it a run from scratch](bug-salvage-becomes-a-fresh-run.md)
+- [A salvage dropped a wide model's core](bug-salvage-drops-the-core.md)
+- [A plan copied from a site was overwritten](bug-sites-plan-is-overwritten.md)
+- [After the start, an earlier draft of the fleet file passed for an undo](bug-stale-draft-passes-for-an-undo.md)
+- [Bundles in which a trial had run overwrote the real sites' state](bug-trial-state-overwrites-sites.md)
+
+### Upgrades
+
+- [An own loop's daemon outlived an upgrade unnoticed](bug-daemon-outlives-an-upgrade.md)
+- [A plan of 0.2.1 could still wait for ever for full disks](bug-old-plans-lack-the-first-deadline.md)
+- [The first run after an upgrade was failed against its parent](bug-parent-of-an-earlier-release.md)
+- [An upgrade reopened a finished run, or dropped its aligning](bug-upgrade-and-the-seal.md)
+- [An upgrade in a turn burnt the bytes for aligning](bug-upgrade-in-a-turn-burns-the-passes.md)
+
+### What the tools report
+
+- [The manifest did not say what was in the model](bug-05-the-manifest-and-the-preview.md)
+- [The report's headline was wrong, and `plan` accepted a useless budget](bug-14-headline-and-tiny-budget.md)
+- [`local` ended a working fleet, and left a daemon behind](bug-30-the-launcher-gave-up.md)
+- [The manual said what the code does not do](bug-45-the-manual.md)
+- [`fetch` and `verify` vouched for what they had not seen](bug-57-fetch-and-verify.md)
+- [A closing that stopped for lack of gain said that bytes had run out](bug-a-futile-closing-blames-the-bytes.md)
+- [A fleet that kept its average named no reason](bug-a-kept-average-names-no-reason.md)
+- [Four messages of the tools were false](bug-false-messages.md)
+- [`fetch --wait` slept through a run that another observer had finished](bug-fetch-waits-for-a-finished-run.md)
+- [`fetch --wait` waited for scores while the sites that had the model left](bug-fetch-waits-while-sites-leave.md)
+- [`--json` stopped at 64 kB, with status 0](bug-json-cut-off.md)
+- [A restart after the cutoff set a site's exchanges to 0](bug-status-forgets-the-exchanges.md)
+- [`status` did not say why the average was kept](bug-status-silent-on-no-gain.md)
+- [`verify` passed a model as of use whose held-out R² was -119,000](bug-verify-clears-a-ruined-model.md)
+
+### Tests, and the accuracy target
+
+- [Two small fleets miss the 2 points](bug-17-two-small-cases.md)
+- [A test of aligning failed on some processors](bug-43-blocks-on-other-processors.md)
+- [Fault tests had been eased after they failed](bug-44-eased-fault-tests.md)
+- [Three stories had passed by their timing](bug-three-stories-passed-by-their-timing.md)
