@@ -53,6 +53,14 @@ def test_one_slow_site_does_not_set_the_pace_of_the_passes():
     assert mixed.cutoff_s == pytest.approx(plan_for(usual).cutoff_s, abs=HOUR_S)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest budget sets every site's plan")
+def test_one_poor_site_does_not_set_the_passes_of_the_others():
+    usual = northwake()
+    poor = SitePlan("poor", "", 300_000_000, 250_000, 250_000)
+    rich, mixed = plan_for(usual), plan_for(dataclasses.replace(usual, sites=(poor, *usual.sites[1:])))
+    assert mixed.align.sums.passes(len(mixed.cells)) > 0.9 * rich.align.sums.passes(len(rich.cells))
+
+
 def test_a_pass_is_not_padded_far_past_the_whole_gradient():
     assert plan_for(request(8, [(30, 30)], 1e5)).align.sums.each_pass.total_bytes < 2000
 
