@@ -65,3 +65,31 @@ A calm fleet keeps the old sums, which lose no slice and need no count. The log 
 At 600 sites the plan fills 85% of aligning's time, so slower passes would miss the deadline. Churn never heals, so under churn alone a turn ends when its share of
 `align_time` is used, at the pace that its members measure. One round counts for three passes at most, so an outage shortens nothing. No clock decides what is agreed.
 
+Under churn a site also reckons that it will miss some passes, which then cost it half. That took the run in spells of 5 minutes from 1,072 passes to 1,154, with a few smaller changes.
+
+## Results
+
+At 5941457, `python -m simulator churn --spell ...`: 96 sites, 72 hours, a tenth of the model and the link, churn from an hour before the cutoff at 62.2 h.
+
+| Spells | Average | Sealed | Passes, of 1,374 | Absent at the closing's end |
+| --- | --- | --- | --- | --- |
+| 30 min | 62.5 h | 65.6 h | 1,192 (87%) | 34 |
+| 5 min | 62.5 h | 66.4 h | 1,154 (84%) | 27 |
+| 1 min | 62.6 h | 67.4 h | **1,061 (77%), which misses the aim of 80%** | 39 |
+
+Each made all 78 closing passes. What was lost was lost for bytes, in the second lap, although the mean site spent only 31 to 34 of the 46 MB planned for passes. Repairs, hand-overs and relaying
+fall unevenly, and the poorest 40% of a cell shorten its turn. Some sites also run out before the closing ends. Letting a poor site sit passes out should recover much of that, and was not built.
+
+At 600 sites in spells of 5 minutes, the closing alone took 23 to 30 s a pass once it was under way, against 13.6 planned, over 10 passes. No whole run of that size was simulated, nor one with the real
+128 slices. In spells of 1 minute, the pace of one cell predicts that 600 sites keep about two thirds of their passes.
+
+| Check | Result |
+| --- | --- |
+| Fresh seeds of small fleets with `--churn` | 31 of 31 sealed in time and broke no promise. In 5, over a third of the weight missed the last passes, and the manifest said so |
+| 12 real sites, each cut off for 5 s after gaps of 28 s | 49 of 49 passes, at 1.3 s each, and one final model. Aligning took it from 65.3 to 70.2 |
+| A tenth of the slices void and their gradients thrown away, in the learning simulator: `tiny`, 16 sites, 2 slices, one seed | 76.5, against 76.0 |
+
+## Not mended
+
+On a budget of 1.7 MB, a lost third of a cell raises upkeep from 146 to 341 kB and deciding from 39 to 73 kB, or 118 on slow processors. Both come out of the 436 kB for passes. The margin and the
+last reserve hold 592 kB, but the cap and the seal rest on them, and no safe way to release them was found in the time.
