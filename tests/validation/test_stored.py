@@ -162,3 +162,12 @@ def test_the_cut_that_an_earlier_release_stored_is_kept(site):
     site.settings["has_trained"] = True
     for _ in range(2):
         assert site.start(range(1000))[:2] == (set(range(3, 1000, 25)), set(range(9, 1000, 25))) and not site.doubt
+
+
+def test_a_site_whose_rows_have_grown_restarts_in_a_later_run(tmp_path):
+    site = Site(tmp_path)
+    site.start(range(2000))
+    site.next_run()
+    _, judging, trained = site.start(range(3000))
+    _, later, _ = site.start(range(4000))
+    assert judging <= later and not later & trained and site.parent_has_seen is False

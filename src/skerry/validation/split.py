@@ -146,7 +146,7 @@ class Withholding:
             if is_sure and is_new.all():  # no row is known again: noise may be added to each as it is read
                 uses[: len(old.uses)], is_sure = old.uses[: reader.rows], reader.rows >= len(old.uses)
             is_sure |= not self.has_trained
-            has_seen = old.parent_has_seen or (self.has_trained_parent and (not is_sure or is_new.all()))
+            has_seen = old.parent_has_seen or (self.has_trained_parent and (not is_sure or bool(is_new.all())))
             return uses, has_seen, old.doubt or MOVED * (not is_sure)
         if not is_sure or (self.withhold not in (None, old.withhold) and not is_new.all()):
             return fresh, True, ""
