@@ -65,6 +65,11 @@ A class that has only become rarer shows in the parent's chances, which add up t
 
 The gradient is added after the task's or the loop's, from a private copy of the model. Mixing made rows into the batch would be cheaper, but breaks a loop that reshapes its batches, or reads a layer's activations.
 
+## Quantities that passed for flags
+
+A sigmoid output with targets between 0 and 0.45 read as a flag that is never up, so it was held to the parent. On four real nodes whose curve had changed, month two ended at an R² of 53, and `verify` passed it.
+Flags may be smoothed or mixed, so 0 and 1 cannot be asked of them. But one batch of them has at most five values, and keeping now ends at the first that has more. Batches of five targets or fewer cannot show that.
+
 ## What it costs, and what remains
 
 - A step takes 3 to 8 times as long in these small models while a class is scarce. `plan` does not count that.

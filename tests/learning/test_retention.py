@@ -164,6 +164,21 @@ def test_quantities_train_exactly_as_without_it():
     assert all(map(torch.equal, trained(True), trained(False)))
 
 
+@pytest.mark.parametrize("last", [nn.Sigmoid(), nn.Softmax(1)], ids=["shares of a rating", "shares of a whole"])
+def test_quantities_between_0_and_1_train_exactly_as_without_it(last):
+    def trained(keeps):
+        model = child_of(parent, keeps=keeps)
+        recipe = Recipe(model, None, loss=lambda model, batch: functional.mse_loss(model(batch[0]), batch[1]))
+        for step in range(40):
+            features = torch.randn(32, 16)
+            recipe.step((features, last(0.3 * features[:, :2] + levels)), step / 40)
+        return list(model.parameters())
+
+    parent, levels = dense(2, last), torch.tensor([-2.0, -5.0])
+    parent[-2].bias.data = levels.clone()
+    assert all(map(torch.equal, trained(True), trained(False)))
+
+
 def test_the_model_itself_meets_no_made_row_and_its_copies_keep_nothing():
     model, seen = child_of(parent_of("batch norm")), []
     with model[0].register_forward_hook(lambda *call: seen.append(len(call[1][0]))):

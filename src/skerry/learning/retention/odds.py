@@ -13,6 +13,7 @@ from skerry.tasks.outputs import are_chances, line_up
 
 LEAST_CHANCE = 1e-7
 LEAST_SPAN = 2.5  # between a typical row's highest and lowest logits
+MOST_LEVELS = 5  # in one batch's flags, if they are smoothed, mixed and missing. Quantities between 0 and 1 have more
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,8 @@ class Reading:
     def truths(self, labels: Tensor) -> Tensor | None:
         """1 where a class is there, 0 where it is not, and NaN where the label is missing. None for quantities."""
         labels, shape = labels.to(self.device).float(), (len(labels), -1, self.classes)
+        if (self.has_flags or self.is_one_hot) and len(torch.unique(labels[labels.isfinite()].half())) > MOST_LEVELS:
+            return None
         labels = labels.reshape(shape).argmax(-1).float() if self.is_one_hot else labels
         is_missing = ~((labels >= 0) & (self.has_flags | (labels < self.classes)))
         known = labels.masked_fill(is_missing, 0)
