@@ -22,6 +22,8 @@ An error that is 10% higher is no news where both models explain 99.9% of a site
 **One verdict.** The rule is in `formats/setbacks.py` and feeds `trails_parent`, so the summary, the metrics and `verify` agree. A failure on withheld rows is never cleared.
 
 **What remains.** A parent that calls nearly every row healthy has a recall for that class which a better model can trail by 5 points, and that fails too. The tallies have no precision to tell.
-Where only some sites can score the parent, a class's fall compares all sites' rows with theirs. Its standard errors are on theirs alone.
+
+**Where only some sites can score the parent,** as after a lost disk or an upgrade, the first version set their score of it beside all sites' score of the final model.
+A fourth site with easy rows of a class then hid its loss at the other three, and one with hard rows made `verify` print "82.4% against 100.0%" for two equal models. Lines now carry `paired`, the final model's score on the parent's rows.
 
 Commit 5126ee5. Tests: `tests/verify/test_use.py`.

@@ -1,5 +1,6 @@
 """What `verify` says of a model beside its parent and beside a constant, from what sites find on their own rows."""
 
+import re
 from types import SimpleNamespace
 
 import numpy as np
@@ -109,3 +110,24 @@ def test_a_model_that_is_no_worse_is_hardly_ever_failed_by_chance(classes, sites
 
 def test_many_small_sites_show_together_what_none_can_show_alone():
     assert failed_share(0, 96, 40, 0, 8) > 0.95
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_site_that_cannot_score_the_parent_neither_hides_a_lost_class_nor_invents_one(judge, is_lost):  # noqa: F811
+    """As after a lost disk. The fourth site has most rows of class 2, and its own are easier, or else harder."""
+    sites = [faults(seed, [0.93, 0.03, 0.04] if seed < 3 else [0.1, 0.05, 0.85]) for seed in range(4)]
+    for rows in sites[:3]:
+        rows.features[:, 2] *= torch.where(torch.rand(20_000) < (0.5 if is_lost else 0.035), 0.4, 1)
+    sites[3].features[:, 2] *= 2 if is_lost else 0.4
+    final = linear(torch.eye(3).tolist(), [0.5, 0, 0])
+    mixed = judge(sites, final, final, parent=KNOWS_ALL)[:3] + judge(sites, final, final)[3:]
+    whole, alone = checks_of(mixed)["parent"], checks_of(mixed[:3])["parent"]
+    assert alone.status == ("failed" if is_lost else "passed")
+    assert whole.status == alone.status
+    assert re.findall(r"\S+ against [\d.]+", whole.detail) == re.findall(r"\S+ against [\d.]+", alone.detail)
+
+
+def test_where_only_held_out_rows_have_scored_the_parent_they_are_quoted(judge):  # noqa: F811
+    sites, hooks = [faults(0, [0.4, 0.3, 0.3])], {"site_heldout": lambda _: faults(1, [0.4, 0.3, 0.3])}
+    [found], [beside] = (judge(sites, KNOWS_ALL, KNOWS_ALL, parent=each, **hooks) for each in (None, KNOWS_ALL))
+    assert "100.0% against 100.0%" in checks_of([replace(found, heldout=beside.heldout)])["parent"].detail

@@ -48,6 +48,7 @@ def pooled_report(sums: Withheld, training: TrainingPlan, names: Sequence[str]) 
         weakest_classes=card.classes[:FEW],
         unjudged=card.unjudged.first(FEW),
         heldout=_heldout_line(heldout, chosen) if heldout else None,
+        paired=_paired(shown, chosen),
     )
 
 
@@ -87,7 +88,11 @@ def _heldout_line(sums: Withheld, chosen: Metric | None) -> Line:
     metric, family = sums.headline(chosen), sums.beside_parent
     final, average = (metric.of(sums.scores(each, chosen)) for each in (sums.final, sums.average))
     parent = metric.of(family.scores(family.parent, chosen)) if family else None
-    return Line(metric.name, sums.rows, final, average, parent)
+    return Line(metric.name, sums.rows, final, average, parent, paired=_paired(sums, chosen))
+
+
+def _paired(sums: Withheld, chosen: Metric | None) -> float | None:
+    return sums.headline(chosen).of(some.scores(some.final, chosen)) if (some := sums.with_parent) else None
 
 
 def _site_metric(sums: Withheld, chosen: Metric | None) -> Metric:
@@ -127,9 +132,12 @@ def _class_lines(sums: Withheld) -> Iterator[Line]:
         parent, changes = _recalls(family.parent, len(rows)), _padded(family.parent.changes.sums[0], len(rows))
         more = _rights(family.parent, len(rows)) - _rights(family.final, len(rows))
         leads = np.where(np.isnan(parent), np.nan, more / np.sqrt(np.where(changes > 0, changes, 1)))
+    paired = (
+        _recalls(some.final, len(rows)) if (some := sums.with_parent) and some.final else np.full(len(rows), np.nan)
+    )
     for number, count in enumerate(rows):
         ours, before, theirs, lead = (_short(each[number]) for each in (final, average, parent, leads.round(1)))
-        yield Line(str(number), round(count), ours, before, theirs, lead)
+        yield Line(str(number), round(count), ours, before, theirs, lead, paired=_short(paired[number]))
 
 
 def _rights(model: Scored, width: int) -> Floats:

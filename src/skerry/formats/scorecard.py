@@ -24,6 +24,11 @@ class Line(Struct, frozen=True):
     parent: float | None = None
     parent_lead: float | None = None  # over the final model, in standard errors
     constant: float | None = None  # the error of the site's own mean, where targets are quantities
+    paired: float | None = None  # the final model's score on the parent's rows, if not all of these have scored that
+
+    @property
+    def beside_parent(self) -> float | None:
+        return self.final if self.paired is None else self.paired
 
 
 class Unjudged(Struct, frozen=True):
@@ -110,6 +115,7 @@ class WithheldScores(Struct, frozen=True, kw_only=True):
     unjudged: Unjudged = Unjudged()  # with the first few names
     heldout: Line | None = None  # on the rows of `site_heldout`, and named after its metric
     is_gain_clear: bool | None = None  # beyond chance. None if no correction was sealed
+    paired: float | None = None  # as in a `Line`
 
     @property
     def is_of_use(self) -> bool:

@@ -18,7 +18,8 @@ def setbacks(card: Scorecard) -> list[str]:
     doubt = NormalDist().inv_cdf(1 - CHANCE / max(1, len(card.classes) + card.left_out))
     classes = [each for each in card.classes if _lead_beyond_bound(each) > doubt]
     found = [
-        f"the recall of class {each.name} is {each.final:.1f}% against {each.parent:.1f}%, on {each.rows:,} rows"
+        f"the recall of class {each.name} is {each.beside_parent:.1f}% against {each.parent:.1f}%, "
+        + (f"on {each.rows:,} rows" if each.paired is None else "on the rows that scored both")
         for each in classes[:FEW]
     ]
     found += [f"so is that of {len(classes) - FEW:,} more classes"] * (len(classes) > FEW)
@@ -45,7 +46,7 @@ def is_site_behind(metric: Metric, site: Line, parent_lead: float | None) -> boo
 
 def _lead_beyond_bound(line: Line) -> float:
     """In standard errors."""
-    if line.final is None or line.parent is None or (fall := line.parent - line.final) <= CLASS_POINTS:
+    if line.beside_parent is None or line.parent is None or (fall := line.parent - line.beside_parent) <= CLASS_POINTS:
         return 0.0
     return (line.parent_lead or 0) * (1 - CLASS_POINTS / fall)
 

@@ -20,8 +20,7 @@ def describe_losses(aligned: AlignStatus | Correction) -> str:
 
 def describe_withheld(scores: WithheldScores) -> str:
     metric = Metric.named(scores.metric)
-    others = {"the average": scores.average, "a constant": scores.constant, "the parent": scores.parent}
-    beside = ", ".join(f"{metric.format(value)} for {name}" for name, value in others.items() if value is not None)
+    beside = _beside(metric, {"the average": scores.average, "a constant": scores.constant}, scores)
     rows = f"{scores.rows:,} withheld rows"
     if scores.sampled_rows:
         rows = f"{scores.rows:,} rows, of which {scores.sampled_rows:,} may also have trained"
@@ -30,8 +29,17 @@ def describe_withheld(scores: WithheldScores) -> str:
 
 
 def describe_parent(scores: WithheldScores) -> str:
-    metric = Metric.named(scores.metric)
-    return f"{metric.words} {metric.format(scores.final) or 'unknown'} against {metric.format(scores.parent)}"
+    line = scores.heldout if scores.parent is None and scores.heldout else scores
+    metric, final = Metric.named(scores.metric), line.final if line.paired is None else line.paired
+    return f"{metric.words} {metric.format(final) or 'unknown'} against {metric.format(line.parent)}"
+
+
+def _beside(metric: Metric, others: dict[str, float | None], scores: WithheldScores | Line) -> str:
+    parent = "the parent"
+    if scores.paired is not None:
+        parent += f" on some of the rows, where this model has {metric.format(scores.paired)}"
+    values = others | {parent: scores.parent}
+    return ", ".join(f"{metric.format(value)} for {name}" for name, value in values.items() if value is not None)
 
 
 def budget_would_help(is_falling: bool, cut_short: str | None, scores: WithheldScores | None) -> bool:
@@ -90,8 +98,8 @@ def doubts(scores: WithheldScores) -> Iterator[Row]:
 
 
 def _describe_heldout(line: Line) -> str:
-    metric, others = Metric.named(line.name), {"the average": line.average, "the parent": line.parent}
-    beside = ", ".join(f"{metric.format(value)} for {name}" for name, value in others.items() if value is not None)
+    metric = Metric.named(line.name)
+    beside = _beside(metric, {"the average": line.average}, line)
     return f"{metric.words} {metric.format(line.final) or 'unknown'} on {line.rows:,} rows of site_heldout(); {beside}"
 
 
