@@ -47,6 +47,20 @@ A gain of one point at 600 sites with 30 dead was checked only on made-up sums.
 
 On real nodes, the slow site's case now seals its gain. At 200 sites the worst sites have scores, on 400 rows each, and the one with shuffled labels comes first. Four sites with a 0.1% fault and `pr_auc` report 0.82 from 0.77, where the held-out rows give 0.85 from 0.78, and warn that the fault was never found in its 23 rows.
 
+## When held-out rows may not overrule
+
+At first any held-out rows decided. A later week without faults then vetoed every model that found more of them, for its few more false alarms. On eight real nodes with a fault each,
+the balanced accuracy stayed at 43.3, where 0.7.0 sealed 61.6. One site's rows could also decide for a whole fleet.
+
+| Option | |
+| --- | --- |
+| Ask for rows of every class | With 100 classes one is always missing, and then a shuffled log has no remedy. Not built |
+| Fill the missing classes in from the withheld rows | It serves only scores that follow from recalls. Not built |
+| **Set them aside if the classes that they lack changed more, and clearly** | 61.5 |
+
+A loop that standardises its inputs had its raw held-out rows judge, since the model still beat a constant on them: 70.6 for a model of 79.6, and a gain that was called clear. A site now tries the average on its withheld rows
+both in the loop and as they are, and drops its held-out rows if the second is worse. Three sites of four saw that on 150 rows, which left the fourth without a say.
+
 ## Small sites
 
 | Option | |

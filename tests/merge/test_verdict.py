@@ -163,16 +163,24 @@ def test_600_sites_with_skewed_classes_seal_40_points_though_30_have_died(classe
     assert verdict(sums, chosen, sites).ships
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_an_early_leaver_costs_no_gain_of_eight_points_among_a_hundred_classes(seed):
+def ships_without_an_early_leaver(gain, seed):
     random = np.random.default_rng(seed)
     mixes = random.dirichlet([0.5] * 100, 4)
     rows = random.multinomial(480, mixes[1:].mean(0))
     gained = random.binomial(rows, 0.08) - random.binomial(rows, 0.02)
-    sums = recalls(rows, 0.6, 0.6 + gained / np.maximum(rows, 1) + 0.08 - gained.sum() / 480, 3)
+    sums = recalls(rows, 0.6, 0.6 + gained / np.maximum(rows, 1) + gain - gained.sum() / 480, 3)
     sites = [Standing(ROWS, True, True, encode_shares(mix)) for mix in mixes[1:]]
     leaver = Standing(0, False, False, encode_shares(mixes[0]), rows=ROWS, traced=round(0.2**2 * ROWS))
-    assert verdict(sums, None, [*sites, leaver]).ships
+    return verdict(sums, None, [*sites, leaver]).ships
+
+
+def test_an_early_leaver_costs_no_gain_of_eight_points_among_a_hundred_classes():
+    assert all(ships_without_an_early_leaver(0.08, seed) for seed in range(10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each class of few judging rows is doubted by one more")
+def test_an_early_leaver_costs_no_gain_of_five_points_among_a_hundred_classes():
+    assert all(ships_without_an_early_leaver(0.05, seed) for seed in range(10))
 
 
 @pytest.mark.parametrize(
@@ -181,3 +189,34 @@ def test_an_early_leaver_costs_no_gain_of_eight_points_among_a_hundred_classes(s
 def test_a_site_that_has_not_scored_is_worth_waiting_for_whichever_way_the_others_lean(judges, final, is_open):
     sums = recalls([1000] * 4, 0.9, final, judges)
     assert verdict(sums, None, fleet(judges, 1, has_finished=True)).is_open is is_open
+
+
+@pytest.mark.parametrize("chosen", [None, BALANCED, Metric.named("loss")])
+@pytest.mark.parametrize("faults", [0, 1])
+def test_a_quiet_week_of_held_out_rows_does_not_decide_on_faults(chosen, faults):
+    """A model that finds more faults raises a few more false alarms."""
+    rows, quiet, blind, keen = [1000, 140, 140], [8000, faults, 0], [0.996, 0.3, 0.3], [0.98, 0.6, 0.6]
+    assert improves(replace(recalls(rows, blind, keen), heldout=recalls(quiet, blind, keen)), chosen)
+    assert not improves(replace(recalls(rows, keen, blind), heldout=recalls(quiet, keen, blind)), chosen)
+
+
+def test_held_out_rows_that_lack_one_class_of_many_still_overrule_withheld_ones():
+    flattering, true = recalls([100] * 20, 0.7, 0.98), recalls([0] + [40] * 19, 0.7, 0.65)
+    assert not improves(replace(flattering, heldout=true))
+
+
+def test_the_held_out_rows_of_a_few_sites_do_not_decide_for_all():
+    fleets, one_sites = recalls([4000, 4000], 0.7, 0.9, 20), recalls([50, 50], 0.95, 0.9)
+    assert improves(replace(fleets, heldout=one_sites))
+    assert not improves(replace(fleets, heldout=one_sites, sampled_rows=8000)), "unless the others may have trained"
+
+
+def test_a_few_sites_held_out_rows_guard_a_class_that_no_withheld_row_has():
+    fleets, one_sites = recalls([4000, 4000, 0], 0.8, 0.85, 20), recalls([50, 50, 50], 0.8, [0.85, 0.85, 0.2])
+    assert improves(fleets) and not improves(replace(fleets, heldout=one_sites))
+
+
+def test_held_out_rows_on_which_the_tasks_own_headline_is_unknown_do_not_overrule_it():
+    sums = recalls([4000, 4000], 0.7, 0.7, own_weight=ROWS)
+    sums = replace(sums, final=replace(sums.final, own=900), average=replace(sums.average, own_excess=Paired(5, 1)))
+    assert improves(replace(sums, heldout=recalls([400, 400], 0.7, 0.65)), Metric("pr_auc", "higher"))

@@ -18,10 +18,12 @@ from skerry.formats.plan import TrainingPlan
 from skerry.formats.reporting import scorecard
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld, pool
+from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.seal.verdict import Standing, verdict
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
+from skerry.tasks.scoring import predictions
 from skerry.trainer.aligning import judging
 from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
@@ -383,3 +385,27 @@ def test_rows_with_copies_in_training_do_not_judge_but_held_out_ones_do(judge, m
     sites = [Rows(rows.features.repeat(3, 1), torch.cat([rows.labels] * 3)) for rows in map(climate, range(4))]
     assert not pool(judge(sites, linear([[8]]), linear([[10]]))).final
     assert improves(pool(judge(sites, linear([[8]]), linear([[10]]), site_heldout=lambda site: climate(site.index))))
+
+
+@pytest.mark.parametrize(("scale", "noise", "judges"), [(1, 0, True), (1, 0.5, True), (4, 0, False)])
+def test_held_out_rows_do_not_judge_a_loop_that_scales_its_inputs(scale, noise, judges):
+    """On its raw rows the model still beats a constant, but it will never meet such rows."""
+    torch.manual_seed(0)
+    scales, model = torch.tensor([scale, 1.0]), linear(torch.eye(2).tolist())
+    withheld, heldout = (Rows(each * scales, each.argmax(1)) for each in torch.randn(2, 200, 2))
+    task = load_task("skerry.tasks.tiny")
+    task._module = SimpleNamespace(site_heldout=lambda site: heldout)
+    objective, batches = task.objective(model, withheld), list(in_order(withheld, 50))
+
+    def loop():
+        yield from ()
+        scaled = [(x / scales + noise * torch.randn(x.shape), y) for x, y in batches]
+        return 1.0, [1.0] * len(batches), list(predictions(objective, model, scaled))
+
+    site, training = SiteInfo(0, 1, "a", "", 0), TrainingPlan(1, 32, 1.0, least_rows=16)
+    gradients = Mock(judging=batches, repeats=1, is_sampled=False, doubt="", shift=Mock(adjust=lambda _: None))
+    with pytest.raises(StopIteration) as end:
+        next(
+            Judging(site, 5000, training, model, {"average": state_of(model)}).by_loop(gradients, task, objective, loop)
+        )
+    assert end.value.value.final and bool(end.value.value.heldout) == judges

@@ -38,6 +38,7 @@ from skerry.validation.copies import MISLEADING
 from skerry.validation.sums import Summing, Trial, folded, vote_of
 
 MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
+ROUNDING = 1.02  # times an error, which another precision or device can explain
 HELDOUT_PARTS, OWN_PARTS = 8, 4  # at least, which show how sure a loss is; and a task's own metric
 
 Tried = tuple[float, list[float], list[Prediction]]  # what a loop makes of a model: the first three of `Trial`
@@ -114,14 +115,27 @@ class Judging:
         objective: Objective,
         try_model: Callable[[], Generator[Any, None, Tried]],
     ) -> Generator[Any, None, Withheld]:
-        """Held-out rows do not pass through the loop, so they judge only if it takes the outputs as the task would."""
+        """Held-out rows do not pass through the loop, so they judge only if it uses the model as the task would."""
         withheld, heldout = _Rows(self._readable(lambda: gradients.judging)), self._heldout(task)
         for name in self._each_model(gradients, withheld, heldout) if withheld else ():
             if not self._may_know(name):
                 withheld.tried[name] = Trial(*(yield from try_model()))
+            if name == "average" and heldout and self._needs_the_loop(objective, withheld):
+                heldout.batches.clear()
             if task and withheld.tried["average"].guesses:
                 self._try(name, task, objective, heldout)
         return self._sums(gradients, objective, withheld, heldout, _Rows([]))
+
+    def _needs_the_loop(self, objective: Objective, rows: _Rows) -> bool:
+        """Whether the average does worse on the rows as they are than in the loop, as when that scales them."""
+        tried = {"average": rows.tried["average"], "final": Trial(0.0, [], self._guesses(objective, rows))}
+        if not all(each.guesses for each in tried.values()):
+            return False
+        sums = Summing(0, self.rows, len(rows), objective.kind, None).sums(tried)
+        if not (sums.average and sums.average.tally):
+            return False
+        (errors,) = sums.by_site
+        return sums.average.excess.standard_errors < -1 and errors.error > ROUNDING * errors.average_error
 
     def _may_know(self, name: str) -> bool:
         return name == "parent" and self.parent_may_know_rows

@@ -2,8 +2,9 @@
 
 It asks two things. `docs/seal.md` says the same for users, and `journal/one-verdict.md` has the measurements.
 
-**Did the judges gain?** A clear difference in the headline decides: first on the sites' held-out rows, then on their
-withheld ones. Where neither is clear, little can be lost either way, and a paired test on errors and loss decides.
+**Did the judges gain?** A clear difference in the headline decides: first on the sites' held-out rows, if they
+speak for the same sites and classes, then on their withheld ones. Where neither is clear, little can be lost either
+way, and a paired test on errors and loss decides.
 
 **Could the sites that nobody heard lose more than that?** Passes unlearn what only an absent site knows, and no sum of
 the others can show it. So the gain has to cover a bound, both for the absent sites' readings and for their classes:
@@ -26,8 +27,9 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.formats.class_shares import decode_shares
+from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
-from skerry.formats.tally import CLEARLY
+from skerry.formats.tally import CLEARLY, Floats
 from skerry.formats.withheld import Paired, Withheld
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
@@ -37,6 +39,7 @@ TRAILING = -1.0  # standard errors by which the headline may fall, whatever the 
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
+LACKING = 0.25  # of a class's share of other rows, under which a few rows do not stand for it
 LONE_SITES = 4  # among no more, each may be alone in what it knows
 USUALLY_AWAY = 0.1  # of the weight. If more is, most of the rare faults may be there
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
@@ -63,11 +66,19 @@ class Verdict(NamedTuple):
     is_open: bool = False  # the sites that have not scored could turn it round
 
 
+class _Recalls(NamedTuple):
+    """Of each class. Flags have two rows: up, and down."""
+
+    shares: Floats  # of the rows
+    changes: Floats  # from the average to the candidate
+    variances: Floats
+
+
 def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) -> Verdict:
     """`sums` are those of the sites that have scored, and `chosen` is the plan's metric."""
     if 2 * sum(each.weight for each in sites if each.has_scored) <= sum(each.weight for each in sites):
         return Verdict(False, UNSCORED, is_open=True)
-    heldout = sums.heldout if sums.heldout and _sees_the_model(sums.heldout) else None
+    heldout = sums.heldout if sums.heldout and _may_judge(sums.heldout, sums) else None
     gains, is_clear = _gains(sums, heldout, chosen)
     witness = heldout if heldout and _is_suspect(sums) else sums
     unheard = [not each.has_scored for each in sites]
@@ -121,6 +132,33 @@ def _headline_lead(sums: Withheld, chosen: Metric | None) -> float:
         lead = rare if abs(rare.total) - CLEARLY * rare.error > abs(lead.total) else lead
     is_flattered = sums.wanted and not sums.own_weight
     return Paired(lead.total - MIX_POINTS * bool(is_flattered), lead.squares).standard_errors
+
+
+def _may_judge(heldout: Withheld, sums: Withheld) -> bool:
+    """Held-out rows overrule withheld ones, so they must speak for the same sites, classes and headline."""
+    if not _sees_the_model(heldout) or _overlook(heldout, sums):
+        return False
+    are_partial = 2 * heldout.weight <= sums.weight or bool(sums.own_weight and not heldout.own_weight)
+    return not are_partial or _is_suspect(sums) or _overlook(sums, heldout)
+
+
+def _overlook(rows: Withheld, others: Withheld) -> bool:
+    """Whether the larger change is in classes that only the `others` show, as when a quiet week lacks faults."""
+    ours, theirs = _recall_changes(rows), _recall_changes(others)
+    if ours is None or theirs is None or ours.shares.shape != theirs.shares.shape:
+        return False
+    lacks = (ours.shares < LACKING * theirs.shares) & (ours.shares * rows.rows < LEAST_CLASS_ROWS)
+    unseen, error = abs(theirs.changes[lacks].sum()), math.sqrt(theirs.variances[lacks].sum())
+    return bool(unseen > max(CLEARLY * error, abs(ours.changes[~lacks].sum())))
+
+
+def _recall_changes(sums: Withheld) -> _Recalls | None:
+    if not (sums.final and sums.final.tally and sums.average and sums.average.tally and sums.average.changes):
+        return None
+    final, average = np.array(sums.final.tally.sums), np.array(sums.average.tally.sums)
+    rows = np.where(average[1::2] > 0, average[1::2], np.inf)
+    variances = np.array(sums.average.changes.sums) / rows**2
+    return _Recalls(average[1::2] / sums.weight, (final - average)[::2] / rows, variances)
 
 
 def _sees_the_model(heldout: Withheld) -> bool:
