@@ -36,6 +36,9 @@ Exact copies are refused only if one class has them and another hardly, or if al
 
 On four real nodes and a shuffled log, the seal kept its average of 59.9 with a `site_heldout()`. Without one it shipped 55.5, and called the gain unsure. With six turbines in order it kept its average of 58.8.
 
+A model that has the turbine's name among its features learns nothing of one that is withheld whole. With 12 turbines at each of four real nodes, R² was 97.7 for 0.7.0's 99.6, and the report said 70.3.
+So such a site withholds blocks, which gave 99.6. Looking for a column that is constant in each group would also catch a copy of that name, but an engine's fixed properties look the same, and there groups are right.
+
 ## What it costs
 
 Simulated, `task=tiny budget=10 steps=512`, as the mean accuracy of seeds 1 to 6. Only the cut differs.

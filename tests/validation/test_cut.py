@@ -5,6 +5,7 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
+from skerry import read_rows
 from skerry.data.batches import Rows, as_data
 from skerry.data.usable import usable_rows
 from skerry.errors import BadInput
@@ -101,6 +102,24 @@ def test_nor_of_one_whose_states_span_hundreds_of_lines_if_it_is_long_enough(kin
     assert set(np.delete(log["state"], cut.untrained)).isdisjoint(log["state"][cut.judging])
 
 
+LEAKS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its states outlast the gaps, but too few to be seen"
+)
+
+
+@pytest.mark.parametrize("together", [1, 32])
+@pytest.mark.parametrize("kind", [pytest.param("many", marks=LEAKS), "gaps", "long"])
+def test_no_state_of_a_short_log_in_tensors_both_trains_and_is_withheld_unless_it_is_refused(kind, together):
+    random, turbines, lasts = np.random.default_rng(0), 40 if kind == "many" else 6, 100 if kind == "long" else 8
+    times = np.arange(12_000 // turbines)[:, None] + random.integers(lasts, size=turbines)
+    states = (times // lasts * turbines + np.arange(turbines)).ravel()
+    states = states if kind == "many" else states[random.random(len(states)) > 0.05]
+    readings = random.normal(size=(states.max() + 1, 32))[states] + random.normal(0, 0.1, (len(states), 32))
+    cut = cut_of(TensorDataset(torch.tensor(readings), torch.tensor(states % 4)), together, checks_copies=True)
+    withheld = states[np.concatenate([cut.steering, cut.judging])]
+    assert cut.doubt in MISLEADING or set(np.delete(states, cut.untrained)).isdisjoint(withheld)
+
+
 def test_a_subset_that_shuffles_a_log_is_cut_in_the_logs_order():
     whole = as_tensors(log_of())
     data = as_data(Subset(whole, torch.randperm(len(whole))[:10_000].tolist()), "")
@@ -174,6 +193,16 @@ def test_whole_groups_are_withheld_where_there_are_enough(tmp_path, turbines, wi
     data = as_file(log, tmp_path)
     cut = cut_of(data, withhold=withhold)
     assert states_of(data, cut.judging).isdisjoint(states_of(data, trained(data, cut))) == is_whole
+
+
+@pytest.mark.parametrize(("withhold", "training"), [(None, 12), ("groups", 11)])
+def test_each_turbine_trains_if_the_model_is_told_which_it_is(tmp_path, withhold, training):
+    """It could learn nothing of one that is withheld whole, in this run or any later one."""
+    lines = (f"{line // 12},{line % 12},{line % 7},{line % 2}\n" for line in range(4800))
+    (path := tmp_path / "log.csv").write_text("time,turbine,wind,label\n" + "".join(lines))
+    columns = {"features": ["turbine", "wind"], "time": "time", "group": "turbine"}
+    data = read_rows(path, **columns, cache=tmp_path / "cache")
+    assert len(states_of(data, trained(data, cut_of(data, withhold=withhold)))) == training
 
 
 def test_groups_that_are_not_there_are_refused():

@@ -65,6 +65,10 @@ class Converter:
         return names
 
     @property
+    def is_group_a_feature(self) -> bool:
+        return bool(self._options.group and column_key(self._options.group) in map(column_key, self.features))
+
+    @property
     def knows_order(self) -> bool:
         """Without times, nothing says in which order a turbine's files were written."""
         names = [name for name, _ in self._groups] or [""] * (self._files_done + 1)

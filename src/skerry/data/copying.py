@@ -51,6 +51,7 @@ class Summary(msgspec.Struct):
     notes: list[str] = []
     has_time: bool = False
     groups: list[str] = []  # their names, by number. Without times, a name has a number for each of its files
+    is_group_a_feature: bool = False
     knows_order: bool = True  # of each group's rows
     checksum: str = ""  # of all that comes before the summary, and of its other fields
 
@@ -93,7 +94,7 @@ def _copy(
                 )
             raise BadInput(f"{source}: there are no rows. Give the site data, or take it off the roster.")
         writer.summary.columns, writer.summary.knows_order = converter.features, converter.knows_order
-        writer.summary.groups = converter.group_names
+        writer.summary.groups, writer.summary.is_group_a_feature = converter.group_names, converter.is_group_a_feature
         writer.summary.notes = notes.sentences() + [f"gaps by column: {list_names(gaps, 5)}"] * bool(gaps)
         out.flush()
         with opened(draft) as descriptor:

@@ -64,7 +64,8 @@ def by_groups(structure: Structure, withhold: Withhold | None) -> bool:
             'Pass group="..." to read_rows, or write withhold = "blocks" under [training].'
         )
     are_short = count >= FEWEST_GROUPS and structure.window > 1 and sizes.max() <= SHORT_SERIES
-    return withhold == "groups" or (withhold is None and bool(count >= ENOUGH_GROUPS or are_short))
+    are_spare = bool(count >= ENOUGH_GROUPS or are_short) and not structure.is_group_a_feature
+    return withhold == "groups" or (withhold is None and are_spare)
 
 
 def draw(structure: Structure, before: Uses, rules: Rules) -> Uses:

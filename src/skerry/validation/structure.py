@@ -31,6 +31,7 @@ class Structure:
     groups: Indexes | None = None
     names: tuple[str, ...] = ()  # of the groups, if `read_rows` knows them. Others are series of windows
     times: NDArray[np.float64] | None = None
+    is_group_a_feature: bool = False  # so the model must meet each
 
 
 class _Overlap(NamedTuple):
@@ -78,6 +79,7 @@ def _of_files(reader: Reader, files: FileRows) -> Structure:
         numbers[columns["group"].astype(np.int64)] if summary.groups else None,
         tuple(names.tolist()) if summary.groups else (),
         columns["time"] if summary.has_time else None,
+        summary.is_group_a_feature,
     )
 
 
