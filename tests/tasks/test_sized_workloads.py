@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 import torch
 
+from skerry.data.batches import in_order
 from skerry.tasks import echoes, flags, gearbox, loads, logbooks, modes, narrow_gearbox, pumps, signals, temperatures
-from skerry.tasks.loading import FleetInfo, SiteInfo
+from skerry.tasks.loading import FleetInfo, SiteInfo, load_task
 
 
 def sites(workload, count, seed=0):
@@ -39,6 +40,16 @@ def test_a_workload_is_seeded_and_fits_its_model(name, output):
     for rows in (first, workload.heldout(FleetInfo(4, 0))[0], workload.site_heldout(SiteInfo(3, 4, "", "", 0))[0]):
         assert np.isfinite(rows).all()
         assert workload.build_model()(torch.from_numpy(rows[:4])).shape == (4, *output)
+
+
+@pytest.mark.parametrize("name", ["tiny", "loads", "logbooks", "tones", "pumps", "modes"])
+def test_no_row_that_judges_the_seal_is_a_test_row(name):
+    task = load_task(f"skerry.tasks.{name}")
+    judging, testing = (
+        {row.numpy().tobytes() for batch in in_order(data, 512) for row in batch[0]}
+        for data in (task.site_heldout(SiteInfo(1, 8, "a", "", 0)), task.heldout(FleetInfo(8, 0)))
+    )
+    assert judging and judging.isdisjoint(testing)
 
 
 def test_echoes_has_small_sites_and_rare_classes():

@@ -51,6 +51,8 @@ def _design(seed: int, number: int) -> _Design:
 
 
 class Farm(Source):
+    site_stream = 4
+
     def draw_site(self, rng: np.random.Generator) -> None:
         self.size = FEWEST_ROWS + int(rng.lognormal(math.log(MEDIAN_MORE_ROWS), ROWS_SIGMA))
         self._designs = rng.choice(DESIGNS, DESIGNS_A_SITE, replace=False, p=long_tail(DESIGNS))

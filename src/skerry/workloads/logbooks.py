@@ -47,6 +47,8 @@ def _meanings(seed: int) -> tuple[Labels, Labels]:
 
 
 class Plant(Source):
+    site_stream = 4
+
     def draw_site(self, rng: np.random.Generator) -> None:
         self.size = max(FEWEST_ROWS, int(rng.lognormal(math.log(MEDIAN_ROWS), ROWS_SIGMA)))
         devices = rng.choice(DEVICES, DEVICES_A_SITE, replace=False, p=long_tail(DEVICES))

@@ -38,7 +38,7 @@ def site_data(site: SiteInfo) -> Table:
 
 
 def site_heldout(site: SiteInfo) -> Table:
-    return Rows(*Records(site.index, site.seed).heldout_rows(SITE_HELDOUT_ROWS))
+    return Rows(*Records(site.index, site.seed).heldout_rows(SITE_HELDOUT_ROWS, after=HELDOUT_ROWS))
 
 
 def heldout(fleet: FleetInfo) -> Table:
@@ -74,8 +74,8 @@ class Records(Table):
         counts = [torch.bucketize(each, self._fault_bounds).bincount(minlength=CLASSES) for each in draws]
         return torch.stack(counts).sum(0)
 
-    def heldout_rows(self, count: int) -> tuple[Tensor, Tensor]:
-        return self.take(torch.arange(len(self), len(self) + count))
+    def heldout_rows(self, count: int, after: int = 0) -> tuple[Tensor, Tensor]:
+        return self.take(len(self) + after + torch.arange(count))
 
     def _draws(self, indexes: Tensor, count: int) -> Tensor:
         """The first uniform numbers of each row, by the SplitMix64 hash of their places."""

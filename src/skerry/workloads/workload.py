@@ -24,6 +24,7 @@ class Source(ABC):
     """One site's generator of rows. Published figures depend on the order of the draws."""
 
     size: int  # its number of training rows
+    site_stream = 3  # of `site_heldout`. It must be another if fewer rows of one stream are the first of more
 
     def __init__(self, index: int, fleet: FleetInfo) -> None:
         self.index, self.fleet = index, fleet
@@ -39,8 +40,8 @@ class Source(ABC):
     def training_rows(self) -> Arrays:
         return self.draw_rows(self.size, np.random.default_rng([2, self.fleet.seed, self.index]), False)
 
-    def heldout_rows(self, count: int) -> Arrays:
-        return self.draw_rows(count, np.random.default_rng([3, self.fleet.seed, self.index]), True)
+    def heldout_rows(self, count: int, stream: int = 3) -> Arrays:
+        return self.draw_rows(count, np.random.default_rng([stream, self.fleet.seed, self.index]), True)
 
 
 class Residual(nn.Sequential):
@@ -74,7 +75,8 @@ def data_hooks(source: Callable[[int, FleetInfo], Source], site_heldout_rows: in
         return source(site.index, FleetInfo(site.count, site.seed)).training_rows()
 
     def site_heldout(site: SiteInfo) -> Arrays:
-        return source(site.index, FleetInfo(site.count, site.seed)).heldout_rows(site_heldout_rows)
+        own = source(site.index, FleetInfo(site.count, site.seed))
+        return own.heldout_rows(site_heldout_rows, own.site_stream)
 
     def heldout(fleet: FleetInfo) -> Arrays:
         sources = [source(index, fleet) for index in range(fleet.count)]
