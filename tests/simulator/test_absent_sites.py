@@ -1,7 +1,9 @@
 """What the seal makes of sites that are in the average, and then stay away."""
 
+import asyncio
 import copy
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner, weight_of
+from skerry.daemon.learner import FolderLearner
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting
@@ -83,8 +86,7 @@ def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, 
     assert bool(fleet.finals[0].manifest.corrections) == ships
 
 
-@pytest.mark.parametrize(("owner", "age", "ships"), [(7, 1, False), (8, 1, True), (7, 0.1, False), (8, 0.1, True)])
-def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships):
+def sealed_without_site_7(monkeypatch, owner, age):
     async def gossiped(self, share):
         absent = copy.copy(self)
         absent._site = 7
@@ -96,9 +98,19 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
         run_to(fleet, "cutoff")
         trouble.crash(7)
         contributors(fleet)
-    manifest = fleet.finals[0].manifest
+    return fleet.finals[0].manifest
+
+
+@pytest.mark.parametrize(("owner", "age", "ships"), [(7, 1, False), (8, 1, True), (7, 0.1, False), (8, 0.1, True)])
+def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships):
+    manifest = sealed_without_site_7(monkeypatch, owner, age)
     assert bool(manifest.corrections) == ships
     assert manifest.absent == {"site-7": round(weight_of(7) * age**2)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the share of its readings is handed on")
+def test_the_next_run_is_told_of_all_rows_of_an_early_leavers_own_class(monkeypatch):
+    assert sealed_without_site_7(monkeypatch, 7, 0.1).absent == {"site-7": weight_of(7)}
 
 
 def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
@@ -142,7 +154,7 @@ def test_a_few_rows_of_an_early_leavers_own_class_do_not_put_its_other_classes_a
     assert manifest.corrections, manifest.cut_short
 
 
-def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_listed_as_unjudged_with_that_site(monkeypatch):
+def sealed_with_the_owner_down(monkeypatch):
     async def inherited(self):
         return {site: weight_of(site) for site in range(SITES)}
 
@@ -151,8 +163,38 @@ def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_listed_as_unjudged_
     with aligning(SITES, cell_size=SITES, linger_s=600) as (fleet, trouble):
         trouble.crash(7)
         contributors(fleet)
-    unjudged = fleet.finals[0].manifest.scorecard.unjudged
+    return fleet.finals[0].manifest
+
+
+def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_listed_as_unjudged_with_that_site(monkeypatch):
+    unjudged = sealed_with_the_owner_down(monkeypatch).scorecard.unjudged
     assert (unjudged.classes, unjudged.sites) == (("2",), ("site-7",))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not tell a site's classes")
+def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):
+    assert not sealed_with_the_owner_down(monkeypatch).corrections
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal counts no site that is off the roster")
+def test_the_next_run_guards_the_class_that_a_retired_site_has_put_into_its_parent(monkeypatch):
+    """The parent had a sixth site, of equal weight, and no other has its class."""
+    average = SimpleNamespace(corrections=(), absent={}, cut_short=None)
+    average.contributors = [SimpleNamespace(site=f"site-{site}", weight=100) for site in range(6)]
+
+    async def inherited(self):
+        sites = [SimpleNamespace(name=f"site-{site}") for site in range(5)]
+        bundle = SimpleNamespace(plan=SimpleNamespace(sites=sites), find_parent=lambda: "parent")
+        return await FolderLearner.inherited(SimpleNamespace(_bundle=bundle, _left_out=list))
+
+    give_a_class_to(monkeypatch, None)
+    monkeypatch.setattr("skerry.daemon.learner.read_manifest", lambda _: average)
+    monkeypatch.setattr("asyncio.to_thread", lambda function, *given: asyncio.sleep(0, function(*given)))
+    monkeypatch.setattr(StandInLearner, "inherited", inherited)
+    with aligning(5) as (fleet, trouble):
+        trouble.crash(4)()  # the simulator accepts no reason for keeping the average in a run without any fault
+        contributors(fleet)
+    assert not fleet.finals[0].manifest.corrections
 
 
 @pytest.mark.parametrize("owner", [None, 3])

@@ -153,6 +153,12 @@ def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, los
     assert weights["north"] == 500 and not weights.keys() & {"never ran", "site-0"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a seal, sites agree on no such weights")
+def test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align(monkeypatch):
+    manifest = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
+    assert "site-0" in weights_in(manifest)
+
+
 def test_a_site_that_only_gossiped_in_a_run_that_did_not_align_is_named_as_unjudged_in_the_next(monkeypatch):
     """Without a seal, sites agree on nothing that tells it from one that never ran."""
     last = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
