@@ -67,7 +67,7 @@ The gradient is added after the task's or the loop's, from a private copy of the
 
 ## Quantities that passed for flags
 
-A sigmoid output with targets between 0 and 0.45 read as a flag that is never up, so it was held to the parent. On four real nodes whose curve had changed, month two ended at an R² of 53, and `verify` passed it.
+A sigmoid output with targets between 0 and 0.45 read as a flag that is never up, so it was held to the parent. Where the curve had changed, month two ended at an R² of 59 on one site, against 100 without keeping. On four real nodes `verify` passed such a model.
 Flags may be smoothed or mixed, so 0 and 1 cannot be asked of them. But one batch of them has at most five values, and keeping now ends at the first that has more. Batches of five targets or fewer cannot show that.
 
 ## What it costs, and what remains

@@ -102,7 +102,7 @@ def test_the_parent_is_not_scored_once_rows_have_moved_until_there_are_new_ones(
 def test_a_month_of_new_rows_scores_the_parent(site):
     site.start(range(3000))
     site.next_run()
-    assert len(site.start(range(3000, 5500))[1]) == 100 and not site.parent_has_seen
+    assert len(site.start(range(3000, 6000))[1]) == 100 and not site.parent_has_seen
 
 
 def test_rows_that_are_noised_as_they_are_read_keep_their_cut(tmp_path):
@@ -171,3 +171,35 @@ def test_a_site_whose_rows_have_grown_restarts_in_a_later_run(tmp_path):
     _, judging, trained = site.start(range(3000))
     _, later, _ = site.start(range(4000))
     assert judging <= later and not later & trained and site.parent_has_seen is False
+
+
+def test_rows_that_replaced_all_others_in_mid_run_are_known_in_the_next(tmp_path):
+    site = Site(tmp_path)
+    site.start(range(2000))
+    site.start(range(3000))
+    _, _, trained = site.start(range(3000, 6000))
+    site.next_run()
+    _, judging, _ = site.start(range(3000, 6000))
+    assert judging and not judging & trained and not site.parent_has_seen
+
+
+class Ragged(Dataset):
+    def __init__(self, rows):
+        self.rows = rows
+
+    def __len__(self):
+        return len(self.rows)
+
+    def __getitem__(self, index):
+        readings, label = self.rows[index]
+        return readings[: 2 + int(1000 * readings[0].abs()) % 7], label
+
+
+def test_rows_of_many_lengths_are_known_again_whichever_comes_first(tmp_path):
+    site = Site(tmp_path, Ragged)
+    _, _, trained = site.start(range(3000))
+    for first in range(500, 504):
+        site.next_run()
+        _, judging, training = site.start(range(first, 3000))
+        assert judging and not judging & trained and not site.parent_has_seen
+        trained |= training

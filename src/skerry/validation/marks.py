@@ -4,6 +4,7 @@ Every so many rows one is marked. So that many rows in a row hold a mark if they
 have moved. Both take about the square root of the rows to read.
 """
 
+import copy
 import math
 from collections import Counter
 
@@ -22,18 +23,19 @@ class Marks(Struct):
     stride: int
     values: list[int]  # a key of each marked row
     trends: list[int] = []  # and one of how the next few rows rise and fall, which new units do not change
+    width: int = 0  # to which rows were cut or padded. That goes by the first row, which may be another later
 
     @classmethod
     def of(cls, reader: Reader) -> "Marks":
         stride = stride_of(reader.rows)
         values, trends = _keys(reader, np.arange(0, reader.rows, stride))
-        return cls(stride, values.tolist(), trends.tolist())
+        return cls(stride, values.tolist(), trends.tolist(), reader.width)
 
     def hold(self, reader: Reader, shift: int) -> bool:
         """Whether the old rows that are left all lie this many places earlier."""
         places = self.stride * np.arange(len(self.values)) - shift
         numbers = np.flatnonzero((places >= 0) & (places < reader.rows))
-        values, trends = _keys(reader, places[numbers])
+        values, trends = _keys(self._as_then(reader), places[numbers])
         is_same = values == np.array(self.values, np.uint64)[numbers]
         if _tell(self.trends):
             is_same |= trends == np.array(self.trends, np.uint64)[numbers]
@@ -44,13 +46,19 @@ class Marks(Struct):
         firsts = np.linspace(0, max(0, len(among) - self.stride), PROBES, dtype=int)
         probed = among[np.unique((firsts[:, None] + np.arange(self.stride)).clip(0, len(among) - 1))]
         met = set()
-        for marked, keys in zip((self.values, self.trends), _keys(reader, probed), strict=True):
+        for marked, keys in zip((self.values, self.trends), _keys(self._as_then(reader), probed), strict=True):
             counts = Counter(marked if _tell(marked) else ())
             places = {key: self.stride * number for number, key in enumerate(marked) if counts[key] == 1}
             met |= {
                 (places[key], row) for key, row in zip(keys.tolist(), probed.tolist(), strict=True) if key in places
             }
         return sorted(met)
+
+    def _as_then(self, reader: Reader) -> Reader:
+        if self.width and not reader.is_array:
+            reader = copy.copy(reader)
+            reader.width = self.width
+        return reader
 
 
 def stride_of(rows: int) -> int:

@@ -27,7 +27,7 @@ from skerry.validation.copies import DOUBTS, MISLEADING, doubt_of
 from skerry.validation.draw import JUDGES, NEW, STEERS, TRAINS, Rules, Uses, by_groups, draw
 from skerry.validation.marks import Marks
 from skerry.validation.reading import Indexes, Reader
-from skerry.validation.stored import StoredCut, packed, past_of, series_of
+from skerry.validation.stored import Past, StoredCut, packed, past_of, series_of
 from skerry.validation.structure import Structure, structure_of
 
 FLEET_SCORED, FEWEST_SCORED, MOST_SCORED = 65_536, 2048, 8192  # rows: in all, and the bounds of a site's limit
@@ -113,7 +113,9 @@ class Withholding:
 
     def _renewed(self, old: StoredCut | None, is_ours: bool, reader: Reader, together: int, usable: float) -> StoredCut:
         structure, seed = structure_of(reader), (old and old.seed) or [self.site.seed, self.site.index]
-        before, parent_has_seen, doubt = self._before(old, is_ours, reader, structure)
+        past = past_of(old, reader, structure) if old and old.marks else None
+        has_new = past is None or bool((past.uses == NEW).any())
+        before, parent_has_seen, doubt = self._before(old, past, is_ours, reader.rows)
         new = int((before == NEW).sum())
         if new < min(FEWEST_NEW, LEAST_NEW * reader.rows):
             before[before == NEW] = TRAINS
@@ -125,7 +127,7 @@ class Withholding:
         scored, weights = _scored(structure, uses, rules)
         cut = StoredCut(seed, packed(uses), scored=scored.tolist(), weights=weights.tolist(), withhold=self.withhold)
         cut.parent_has_seen, cut.doubt, cut.copies = parent_has_seen, doubt, copies
-        if self.record and (new or not is_ours or (old and old.scored is None)):  # rows that are gone may come back
+        if self.record and (has_new or not is_ours or (old and old.scored is None)):  # rows that are gone may come back
             cut.marks, cut.has_times = Marks.of(reader), structure.times is not None
             cut.is_by_groups = bool(structure.names) and by_groups(structure, self.withhold)
             cut.by_name = series_of(structure, uses) if cut.has_times or cut.is_by_groups else {}
@@ -133,18 +135,16 @@ class Withholding:
                 self.record.write(msgspec.to_builtins(cut))
         return cut
 
-    def _before(
-        self, old: StoredCut | None, is_ours: bool, reader: Reader, structure: Structure
-    ) -> tuple[Uses, bool, str]:
+    def _before(self, old: StoredCut | None, past: Past | None, is_ours: bool, rows: int) -> tuple[Uses, bool, str]:
         """The uses that the rows have had, whether the parent may have seen others, and any doubt in this run."""
-        fresh = np.full(reader.rows, NEW, np.uint8)
-        if old is None or old.marks is None:
+        fresh = np.full(rows, NEW, np.uint8)
+        if old is None or past is None:
             return fresh, self.has_trained_parent, UNKNOWN * self.has_trained
-        uses, is_sure = past_of(old, reader, structure)
+        uses, is_sure = past
         is_new = uses == NEW
         if is_ours or self.has_trained:
             if is_sure and is_new.all():  # no row is known again: noise may be added to each as it is read
-                uses[: len(old.uses)], is_sure = old.uses[: reader.rows], reader.rows >= len(old.uses)
+                uses[: len(old.uses)], is_sure = old.uses[:rows], rows >= len(old.uses)
             is_sure |= not self.has_trained
             has_seen = old.parent_has_seen or (self.has_trained_parent and (not is_sure or bool(is_new.all())))
             return uses, has_seen, old.doubt or MOVED * (not is_sure)
