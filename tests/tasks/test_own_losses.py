@@ -240,6 +240,8 @@ def test_withheld_rows_do_not_clear_a_model_that_is_ruined_on_held_out_ones(tmp_
         ("F.mse_loss(outputs / RATED, targets / RATED)", True),
         ("F.mse_loss(outputs * (targets > 0), targets * (targets > 0))", True),
         ("F.mse_loss(outputs * torch.tensor([1, 0.5]), targets * torch.tensor([1, 0.5]))", False),
+        ("F.mse_loss(outputs[:, 0], targets[:, 0]) + F.mse_loss(outputs[:, 1] / 3600, targets[:, 1] / 3600)", True),
+        ("F.mse_loss(outputs[:, 1], targets[:, 1]) + 1e-3 * F.mse_loss(outputs[:, 0], targets[:, 0])", False),
         ("F.huber_loss(outputs[:, 0], targets[:, 0])", False),
         ("torch.maximum(0.95 * (targets - outputs), 0.05 * (outputs - targets)).mean()", False),
     ],

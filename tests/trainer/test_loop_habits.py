@@ -138,7 +138,10 @@ def test_a_loop_that_is_run_again_after_the_cutoff_knows_its_loss_and_judges_by_
     torch.testing.assert_close(*seen)
 
 
-def test_a_loop_that_never_leaves_eval_mode_has_its_readings_and_targets_standardised(tmp_path, monkeypatch):
+@pytest.mark.parametrize("enters_it_again", [False, True])
+def test_a_loop_that_never_leaves_eval_mode_has_its_readings_and_targets_standardised(
+    tmp_path, monkeypatch, enters_it_again
+):
     text = "def build_model(): return nn.Sequential(nn.Linear(4, 8), nn.Dropout(0), nn.Linear(8, 1))"
     text += "\nX, Y = 690 + X, 1500 + 300 * X[:, :1]"
     model, site = (
@@ -149,5 +152,5 @@ def test_a_loop_that_never_leaves_eval_mode_has_its_readings_and_targets_standar
     optimizer = torch.optim.Adam(model.parameters(), 0.03)
     with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=400) as run:
         for batch in run.batches([rows]):
-            plain(model, optimizer, batch, 0)
+            plain(model.eval() if enters_it_again else model, optimizer, batch, 0)
     assert loss_of(model, rows) < 0.01 * rows[1].var() and not model[1].training

@@ -121,6 +121,7 @@ NO_BOUNDS = {
     "a moving average": lambda weight, kept: kept.lerp_(weight, 0.01),
     "a return to it": lambda weight, kept: weight.copy_(kept.lerp_(weight, 0.001)),
     "shrinking": lambda weight, _: weight.copy_(weight.sign() * (weight.abs() - 0.01).relu()),
+    "decay by a mask": lambda weight, kept: weight.__setitem__(kept > 0, 0.999 * weight[kept > 0]),
     "noise": lambda weight, _: weight.add_(torch.randn_like(weight)),
     "a guard": lambda weight, _: weight.nan_to_num_().clamp_(-1e6, 1e6),
     "fewer digits": lambda weight, _: weight.copy_(weight.half()),

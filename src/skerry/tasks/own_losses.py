@@ -14,6 +14,7 @@ from skerry.tasks.undo import modes_kept, random_state_kept
 
 MADE_UP_TARGET = 4.0  # where a batch has none but 0
 FAINT = 0.01  # of the slope that a plain absolute error has
+WIDER = 3.0  # times the spread of any target that counts in full
 
 
 def aims_at_targets(objective: Objective, model: nn.Module, batch: Any) -> bool:
@@ -56,6 +57,7 @@ def has_units(objective: Objective, model: nn.Module, batch: Any) -> bool:
         before, after = slopes(raw, spreads), slopes((raw - centres) / spreads, 1.0)
         steepest = after.amax(others, keepdim=True)
         is_faint = (steepest > 0) & (steepest < FAINT) & (centres.hypot(spreads) > FAINT**-0.5)
+        is_faint &= spreads > WIDER * torch.where(steepest >= FAINT, spreads, 0).max()  # or its weight may be meant
         return bool(is_faint.any()) or not (before == 0).equal(after == 0)
     return False
 

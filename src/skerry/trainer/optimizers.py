@@ -42,8 +42,7 @@ class OptimizerWatch:
         self.unstepped = 0  # batches since an optimizer last stepped
         self.before_step: Callable[[list[Tensor]], None] = lambda _: None  # gets parameters that have their gradients
         self._named, self._weights = set(named), set(model.parameters())
-        scaled = (model.get_submodule(scaler.scaling.modules[0]) for scaler in scalers_of(model))
-        self._scaled = [each for each in scaled if _is_modeless(each)]
+        self._scalers = scalers_of(model)
         self._watched: dict[Optimizer, _Watched] = {}
         self._stepping: list[Optimizer] = []  # more than one while a `step` calls its superclass's
         self._updates_before: int | None = None  # None in the passes
@@ -70,11 +69,13 @@ class OptimizerWatch:
         self.skipped, self.unstepped, self._stepping = False, self.unstepped + 1, []
         self._has_moved = False
         self.constraints.measure()
-        for layer in self._scaled if updates_before is not None else ():
-            layer.training = True  # or a loop that stays in eval mode would never have its scales measured
+        for scaler in self._scalers if updates_before is not None else ():
+            scaler.begin_batch()
 
     def end_batch(self) -> None:
         self._in_batch = False
+        for scaler in self._scalers:
+            scaler.end_batch()
         self.constraints.bounds.end_batch()
         self.constraints.compare()
 
@@ -144,11 +145,6 @@ class OptimizerWatch:
 def wrapped_by(optimizer: Optimizer) -> list[Optimizer]:
     held = leaves([value for name, value in vars(optimizer).items() if name not in ("state", "param_groups")])
     return [each for each in held if isinstance(each, Optimizer) and each is not optimizer]
-
-
-def _is_modeless(layer: nn.Module) -> bool:
-    """Whether it computes the same in training as in eval mode."""
-    return type(layer).__module__.startswith("torch.nn.modules.") and not getattr(layer, "dropout", 0)
 
 
 def _evaluates_once(optimizer: Optimizer) -> bool:

@@ -18,7 +18,7 @@ from skerry.tasks.tracing.rewrites import written_by
 
 HUGE = 1e9
 FOLLOWED = {"copy", "clone", "to_copy", "fill", "zero", "masked_fill", "index_put", "where", "renorm", "softmax"}
-FOLLOWED |= {"linalg_vector_norm", "norm", "sum", "mean", "max", "min", "amax", "amin", "hardtanh"}
+FOLLOWED |= {"linalg_vector_norm", "norm", "sum", "mean", "max", "min", "amax", "amin", "hardtanh", "index"}
 FOLLOWED |= {"foreach_clamp_min", "foreach_clamp_max", "foreach_maximum", "foreach_minimum"}
 
 

@@ -39,6 +39,7 @@ class Scaler:
         self.scaling, self.meter, self._readings = scaling, Meter(scaling.size), readings
         self.stuck = np.zeros(scaling.size, bool)  # constant, and far from what the parent knew
         self.measuring = self.follows_own = False
+        self._trains_in_eval = self._has_trained = self._had_trained = False  # in this batch, and in the last
         self._autocast: torch.dtype | None = None  # the type that its layer has computed in
         self.values = torch.stack([torch.zeros(scaling.size), torch.ones(scaling.size)]).float()
         self._cached_version, self._is_identity = self.values._version, True
@@ -47,6 +48,22 @@ class Scaler:
     def fitting(self) -> Moments:
         """The moments to scale by."""
         return self.meter.measures.roomy
+
+    def begin_batch(self) -> None:
+        """A loop whose last batch had no pass in training mode trains in eval mode, and must be measured there."""
+        self._trains_in_eval, self._has_trained = not self._had_trained, False
+
+    def end_batch(self) -> None:
+        self._trains_in_eval, self._had_trained = False, self._has_trained
+
+    def _is_training(self, module: nn.Module) -> bool:
+        """Aligning keeps each module with buffers in eval mode."""
+        return module.training or self._trains_in_eval or isinstance(module, Units)
+
+    def _note_mode(self, module: nn.Module, device: str) -> None:
+        self._has_trained |= module.training
+        if torch.is_autocast_enabled(device) and not isinstance(module, Units):
+            self._autocast = torch.get_autocast_dtype(device)
 
     def forget(self) -> None:
         self.meter = Meter(self.scaling.size)
@@ -60,10 +77,6 @@ class Scaler:
         limits, size, spread = torch.finfo(self._autocast), np.abs(usual.mean), usual.spread
         is_blurred = (spread > 0) & (size * limits.eps > COARSEST_STEP * spread)
         return bool(is_blurred.any() or (size + 4 * spread).max() > limits.max)
-
-    def _note_autocast(self, module: nn.Module, device: str) -> None:
-        if torch.is_autocast_enabled(device) and not isinstance(module, Units):
-            self._autocast = torch.get_autocast_dtype(device)
 
     def adopt(self, moments: Moments) -> None:
         scales = moments.scales()
@@ -116,8 +129,8 @@ class InputScaler(Scaler):
     def _standardised(self, module: nn.Module, raw: Tensor) -> Tensor:
         axis = channel_axis(module)
         if not torch.compiler.is_compiling():
-            self._note_autocast(module, raw.device.type)
-            if self.measuring and _is_training(module) and torch.is_grad_enabled():
+            self._note_mode(module, raw.device.type)
+            if self.measuring and self._is_training(module) and torch.is_grad_enabled():
                 self._measure_readings(raw.detach().movedim(axis, -1).reshape(-1, self.scaling.size))
             self.refresh(raw.device)
         if self._is_identity:
@@ -201,9 +214,9 @@ class OutputScaler(Scaler):
         shape = (-1, *[1] * (-1 - channel_axis(module)))
         if not (is_compiling := torch.compiler.is_compiling()):
             self.refresh(scaled.device)
-            self._note_autocast(module, scaled.device.type)
+            self._note_mode(module, scaled.device.type)
         raw = scaled if self._is_identity else scaled * self._spreads.view(shape) + self._means.view(shape)
-        if not (raw.requires_grad and _is_training(module)):
+        if not (raw.requires_grad and self._is_training(module)):
             if raw.requires_grad and not (is_compiling or self._is_identity):  # a loop may train in eval mode
                 raw.register_hook(lambda slopes: self._balanced(shape, slopes) if _learns(module) else slopes)  # type: ignore[no-untyped-call]
             return raw
@@ -227,11 +240,6 @@ class OutputScaler(Scaler):
         if self._is_identity or not self.slopes or (torch.is_grad_enabled() and not torch.compiler.is_compiling()):
             return gradient
         return (gradient / (self._spreads * self._spreads.clamp(*self.slopes)).view(shape)).to(gradient.dtype)
-
-
-def _is_training(module: nn.Module) -> bool:
-    """Aligning keeps each module with buffers in eval mode."""
-    return module.training or isinstance(module, Units)
 
 
 def _learns(module: nn.Module) -> bool:
