@@ -69,6 +69,20 @@ def test_a_loss_that_was_out_of_scale_from_the_start_explains_nothing(factor, ha
     assert sites[0].step() == pytest.approx([1, 1], rel=0.02)
 
 
+@pytest.mark.parametrize(("size", "loss"), [(1 / 9, 0.8), (1 / 500, 0.1)])
+def test_a_site_whose_easy_rows_have_reached_the_floor_of_its_loss_is_left_alone(size, loss):
+    """Label smoothing and a penalty on the weights leave a loss that has next to no gradient."""
+    sites = [Site((size, size), loss), Site(), Site(), Site()]
+    assert not gossip(sites)
+    assert sites[0].step() == pytest.approx([size, size])
+
+
+def test_a_small_gradient_stays_corrected_once_the_model_has_learned_that_sites_rows():
+    gossip(sites := [Site((1 / 256, 1), loss=2), Site(), Site(), Site()])
+    sites[0].loss = 0.9
+    assert gossip(sites) == [0] and sites[0].step()[0] > 0.9
+
+
 def test_a_site_with_something_new_for_a_trained_model_is_left_alone():
     assert not gossip([Site((50, 50), 5, 5), *(Site(loss=0.05, first_loss=0.05) for _ in range(3))])
 

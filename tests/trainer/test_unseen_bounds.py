@@ -13,6 +13,7 @@ from skerry.trainer import jobs
 from skerry.trainer.bounds import Bounds
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import site_task
+from skerry.trainer.optimizers import OptimizerWatch
 from tests.trainer.lone_site import LoneSite
 
 BOUND = 0.05
@@ -153,3 +154,48 @@ def test_a_frozen_copy_that_follows_halfway_is_no_bound():
         bounds.end_batch()
     assert "teacher" in scaler.scaling.modules
     bounds.check()
+
+
+def bound_found(model, step, batches):
+    watch = OptimizerWatch(model)
+    with watch.watching():
+        for number in range(batches):
+            watch.begin_batch(number, True)
+            model.weight.grad = torch.ones_like(model.weight)
+            step(number)
+            watch.end_batch()
+    return watch.constraints.bounds.found
+
+
+class ClampingNowAndThen(torch.optim.SGD):
+    def __init__(self, weight, period):
+        super().__init__([weight], 0.01)
+        self.weight, self.period, self.count = weight, period, 0
+
+    def step(self):
+        super().step()
+        self.count += 1
+        if self.count % self.period == 0:
+            self.weight.data.clamp_(min=0)
+
+
+RARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step is looked into only in the first batches")
+
+
+@pytest.mark.parametrize("period", [10, pytest.param(50, marks=RARE)])
+def test_a_rare_clamp_inside_an_optimizers_step_is_found(period):
+    optimizer = ClampingNowAndThen((model := torch.nn.Linear(30, 1)).weight, period)
+    assert bound_found(model, lambda _: optimizer.step(), 400)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy from before the step has no huge stand-in")
+def test_a_step_that_is_taken_back_is_no_bound():
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(30, 1)).parameters(), 0.01)
+
+    def step(number):
+        before = model.weight.detach().clone()
+        optimizer.step()
+        if number % 4 == 3:
+            model.weight.data.copy_(before)
+
+    assert not bound_found(model, step, 12)

@@ -1,8 +1,9 @@
 """Finds the layers whose gradients are out of all proportion to other sites', and brings them back to that size.
 
 A sound site's gradient can be a hundred times its peers', as when it alone has some class. But then so is its loss. So
-a larger loss excuses a gradient that is as many times larger, and likewise a smaller one. A loss that was just as much
-too large for the run's initial weights excuses nothing: it is in other units.
+a larger loss excuses a gradient that is as many times larger. A loss that was just as much too large for the run's
+initial weights excuses nothing: it is in other units. A smaller loss excuses any small gradient: it may be at its
+floor, as with label smoothing, and the model is not neglecting those rows.
 
 All sizes are natural logarithms, and NaN where they are unknown.
 """
@@ -117,8 +118,8 @@ class Gauge:
         expected = (more + less) / 2  # a gradient grows about as the root of the loss
         gaps, spread = gaps[:LOSS], spread[:LOSS]
         slack = np.where(self.errors, 0.5, 1)  # so that a fault near the bound is not let go every other step
-        is_off = (gaps > more + slack * (ABOVE + spread)) | (gaps < less - slack * (BELOW + spread))
-        errors = np.where(is_off, gaps - expected, 0)
+        is_small = (gaps < less - slack * (BELOW + spread)) & ((self.errors < 0) | (not loss < 0))
+        errors = np.where(is_small | (gaps > more + slack * (ABOVE + spread)), gaps - expected, 0)
         self.errors = np.where(np.isnan(gaps), self.errors, errors)
 
     def _describe(self) -> str:
