@@ -9,4 +9,5 @@ It is undone: the slip is reported as exploding weights, and that was silent.
 
 **Tests.** `test_a_loop_that_stays_in_eval_mode_gets_the_same_gradient` now passes: the spread is taken out in eval mode too, if the backward pass is for the weights. `test_a_derivative_that_a_loss_takes_in_eval_mode_is_in_raw_units` guards against the try.
 
-**A loop that is in eval mode from its first batch** never had its scales measured, so it trained on raw readings with no check: R² 0 in a small test. Each batch now begins with the standardised layers in training mode, where that changes nothing else. A loop that calls `eval()` before every step is still not measured.
+**A loop that is in eval mode from its first batch** never had its scales measured, so it trained on raw readings with no check: R² 0 in a small test. Putting the standardised layers in training mode before each batch (5922115) missed a loop that calls `eval()` before every step.
+Now a layer is measured in either mode, unless the last batch ran it in training mode. Passes from before the first batch must not count, or that batch trains on raw readings, and the test fails.

@@ -53,6 +53,8 @@ The gauge's bounds are 4 and 6. The nearest that a sound site came was 2.6 and 3
 - **A first loss over 6 times the peers' as proof of other units** scaled down and named a sound site whose readings lay 6 spreads away: its loss and its gradient were both about 30 times the others'.
   It also caught a flipped sign after a parent, by luck. That bound now holds only for untrained classifiers. Asking that the gradient match the *first* loss missed a fault from mid-run (52.9), so it must match the present one.
 - **Holding a site until it kept within 1.5 times its peers** never let go of a sound site that was merely the fastest. Holding it only to 3 times cost 6 points at a factor of 16. So it is held to 1.5, and let go below 3.
+- **Excusing a small gradient only as far as the loss is smaller** named a sound site with one easy class, on four real nodes. Its gradients were 9 times too small under label smoothing, and 48 times beside an L2 penalty, which was then scaled up too.
+  Such a loss has a floor. Now a correction upwards begins only while the site's loss is no less than its peers'. The four cases of ÷ 16 and ÷ 65,536 above then scored 73.8, 74.2, 72.9 and 73.3, and were all named.
 - **Measuring at every step** added a third to a step of `tiny`. It is now every fourth.
 
 ## Left open

@@ -83,6 +83,12 @@ def test_a_small_gradient_stays_corrected_once_the_model_has_learned_that_sites_
     assert gossip(sites) == [0] and sites[0].step()[0] > 0.9
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a larger loss excuses a larger gradient")
+def test_an_idle_site_under_an_absolute_error_is_no_suspect():
+    """All 32 rows of its batch pull the same way, however small their error, while its peers' rows cancel."""
+    assert not gossip([Site((32**0.5, 32**0.5), loss=0.1), Site(), Site(), Site()])
+
+
 def test_a_site_with_something_new_for_a_trained_model_is_left_alone():
     assert not gossip([Site((50, 50), 5, 5), *(Site(loss=0.05, first_loss=0.05) for _ in range(3))])
 
