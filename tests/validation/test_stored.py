@@ -102,7 +102,7 @@ def test_the_parent_is_not_scored_once_rows_have_moved_until_there_are_new_ones(
 def test_a_month_of_new_rows_scores_the_parent(site):
     site.start(range(3000))
     site.next_run()
-    assert len(site.start(range(3000, 6000))[1]) == 100 and not site.parent_has_seen
+    assert len(site.start(range(3000, 5500))[1]) == 100 and not site.parent_has_seen
 
 
 def test_rows_that_are_noised_as_they_are_read_keep_their_cut(tmp_path):
