@@ -33,6 +33,7 @@ Through `read_rows`, the logs of 40 and 200 turbines are cut by groups, and noth
 it refused two, both of 230 windows. It flags none of the built-in workloads.
 
 Exact copies are refused only if one class has them and another hardly, or if all rows have equally many. Refusing all copies would refuse every table of alarm codes.
+That still refused a class such as "stopped", in which two rounded readings vary and the rest are 0: at 2,000 rows in whole numbers, and at 200,000 in tenths. So copies do not count where columns that agree independently would give a row half a copy.
 
 On four real nodes and a shuffled log, the seal kept its average of 59.9 with a `site_heldout()`. Without one it shipped 55.5, and called the gain unsure. With six turbines in order it kept its average of 58.8.
 

@@ -320,3 +320,10 @@ def test_no_gain_is_claimed_on_rows_that_were_repeated_on_purpose(kind):
     cut, declared = cut_of(data, checks_copies=True), cut_of(data, checks_copies=True, withhold="blocks")
     assert cut.doubt == REPEATED and not declared.doubt
     assert np.array_equal(cut.untrained, declared.untrained)
+
+
+@pytest.mark.parametrize(("rows", "decimals"), [(2000, 0), (200_000, 1)])
+def test_rounded_readings_of_a_turbine_that_stands_still_are_no_copies(rows, decimals):
+    features, is_stopped = torch.randn(rows, 4) * torch.tensor([1, 5, 300, 2]), torch.rand(rows) < 0.15
+    features[is_stopped, 2:] = 0
+    assert not cut_of(Rows(features.round(decimals=decimals), is_stopped.long()), checks_copies=True).doubt

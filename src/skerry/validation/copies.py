@@ -19,6 +19,7 @@ MOST_COPIES = 64  # a row that comes more often is a state, as idling is
 COPIED, DISTINCT = 0.75, 0.25  # of a class's rows that judge, which have a copy that trains
 ALIKE = 0.9  # of those, which have the same number of copies
 FEWEST_PROBES = 8
+CHANCE_ROWS, BY_CHANCE = 256, 0.5  # that show how often readings agree; and the copies of a row that this may explain
 
 PROBED_BLOCKS, PROBES, SIDE_ROWS, MOST_COLUMNS = 2, 32, 2048, 256
 CLOSE, APART = 0.12, 0.3  # of the median squared distance: a near copy lies within the first, and no row in between
@@ -103,8 +104,19 @@ def _are_repeated(reader: Reader, classes: Indexes, uses: Uses) -> bool:
         is_copied = np.isin(judged, which[uses[rows] == TRAINS])
         numbers.append(counts[judged[is_copied & (counts[judged] <= MOST_COPIES)]])
         is_varied = len(np.unique(judged)) >= FEWEST_PROBES
+        is_varied = is_varied and (is_copied.mean() < COPIED or _copies_by_chance(reader, rows) < BY_CHANCE)
         shares.append((len(numbers[-1]) / len(judged) * is_varied, is_copied.mean()))
     if not any(copied >= COPIED for copied, _ in shares):
         return False
     counts = np.bincount(np.concatenate(numbers))
     return any(each <= DISTINCT for _, each in shares) or bool(counts.max() >= ALIKE * counts.sum())
+
+
+def _copies_by_chance(reader: Reader, rows: Indexes) -> float:
+    """How many a row has among these if its columns agree independently, as few rounded readings often do."""
+    some, chance = np.random.default_rng(0).choice(rows, min(len(rows), CHANCE_ROWS), replace=False), 1.0
+    for column in np.concatenate([*reader.chunks(some, READING_S)]).T:
+        counts = np.unique(column, return_counts=True)[1]
+        if not (chance := chance * int(counts @ (counts - 1)) / (len(some) * (len(some) - 1))):
+            break
+    return len(rows) * chance
