@@ -113,9 +113,19 @@ def heldout():
 """
 
 
-def test_a_site_whose_dead_sensor_would_drown_its_other_readings_is_named_and_harms_no_other(tmp_path):
-    (task := tmp_path / "task.py").write_text(TASK + DEAD_SENSOR)
-    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
+@pytest.fixture(scope="module")
+def dead_sensor(tmp_path_factory):
+    (task := tmp_path_factory.mktemp("dead") / "task.py").write_text(TASK + DEAD_SENSOR)
+    return Rehearsal(task.parent, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no scale suits both its code and the others' readings")
+def test_a_site_with_a_dead_sensor_contributes_its_other_readings(dead_sensor):
+    assert not read_manifest(dead_sensor.out / "sites/site-0/final.safetensors").excluded
+
+
+def test_a_site_whose_dead_sensor_would_drown_its_other_readings_is_named_and_harms_no_other(dead_sensor):
+    run = dead_sensor
     [excluded] = read_manifest(run.out / "sites/site-0/final.safetensors").excluded
     assert excluded.site == "site-0" and "feature 2 is far from its usual values in many rows" in excluded.reason
     assert not failed(run.out) and run.summary["score"]["r2"] > 95 and run.summary["withheld"]["final"] > 95
