@@ -10,6 +10,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import zip_longest
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -138,9 +139,10 @@ class _Run:
         self._counts.update(bounded=sum(len(each.bounded) for part in parts for each in part.values()))
 
     def _list_owners(self, by_size: Sequence[int]) -> list[dict[int, int]]:
-        """For each tenure. A block goes to the site that has the least to own so far."""
+        """For each tenure. A block goes to the site that has the least to own so far, from each cohort in turn."""
         tenures = math.ceil(self._owning_bytes(by_size[0]) / self._ledger.allowance_bytes / TENURE_SHARE)
-        lists, owned = [dict[int, int]() for _ in range(tenures)], dict.fromkeys(self._sites, 0)
+        in_turn = (site for sites in zip_longest(*self._cohorts) for site in sites if site is not None)
+        lists, owned = [dict[int, int]() for _ in range(tenures)], dict.fromkeys(in_turn, 0)
         for block in by_size:
             for owners in lists:
                 owners[block] = site = min(owned, key=owned.__getitem__)
