@@ -160,3 +160,10 @@ def test_sound_sites_with_unusual_rows_are_neither_harmed_nor_named(settings):
     fleet = {"task": unusual.__file__, "sites": "8", "gossip": "20", "align.models": "20", "align.most_passes": "64"}
     figures, named = run_with(FLEET | fleet | settings)
     assert figures["r2"] > 96.5 and not named
+
+
+def test_a_site_whose_loss_has_been_rounded_to_nothing_is_left_alone():
+    sites = [Site() for _ in range(4)]
+    assert not gossip(sites)
+    sites[0].sizes, sites[0].loss = (1e-6, 1e-6), 0.0
+    assert not gossip(sites)

@@ -71,7 +71,7 @@ class Gauge:
         squares = [0.0] * len(self._groups)
         for name, norm in zip(gradients, _norms(gradients.values()), strict=True):
             squares[self._group_of[name]] += norm * norm
-        if not math.isfinite(sum(squares)):
+        if loss == 0 or not math.isfinite(sum(squares)):  # a loss that was rounded away cannot be compared
             return
         now = np.array([*(logarithm(weight * math.sqrt(each)) for each in squares), logarithm(loss), math.nan])
         blend = self._memory * self.reading + (1 - self._memory) * now
