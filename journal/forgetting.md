@@ -70,6 +70,9 @@ The gradient is added after the task's or the loop's, from a private copy of the
 A sigmoid output with targets between 0 and 0.45 read as a flag that is never up, so it was held to the parent. Where the curve had changed, month two ended at an R² of 59 on one site, against 100 without keeping. On four real nodes `verify` passed such a model.
 Flags may be smoothed or mixed, so 0 and 1 cannot be asked of them. But one batch of them has at most five values, and keeping now ends at the first that has more. Batches of five targets or fewer cannot show that.
 
+Whole-number weights, a mask or a turbine's number after the labels passed for the labels too. Nearly all classes then seemed absent, and a month whose classes had moved lost 2 to 3 points of 99.
+So keeping ends, and says so, if another tensor that the model does not get fits its outputs nearly as well as the last. Taking the better fit instead was not tried: a mask of zeros fits rare faults as well as their labels.
+
 ## What it costs, and what remains
 
 - A step takes 3 to 8 times as long in these small models while a class is scarce. `plan` does not count that.

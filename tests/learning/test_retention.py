@@ -179,6 +179,37 @@ def test_quantities_between_0_and_1_train_exactly_as_without_it(last):
     assert all(map(torch.equal, trained(True), trained(False)))
 
 
+# A batch, where its loss finds the labels, and what becomes of keeping.
+BATCHES = {
+    "weights last": (lambda x, y: (x, y, 1.0 + (y == 2)), 1, "says so"),
+    "a mask last": (lambda x, y: {"x": x, "fault": y, "is_bad": torch.rand(len(y)) < 0.01}, "fault", "says so"),
+    "a turbine last": (lambda x, y: (x, y, torch.randint(3, y.shape)), 1, "says so"),
+    "quantities and a mask": (lambda x, y: (x, x[:, :5], torch.rand(len(y), 5) < 0.01), 1, "is off"),
+    "labels last": (lambda x, y: (x, torch.randint(5, y.shape), torch.rand(y.shape), y), 3, "keeps"),
+    "labels by name": (lambda x, y: {"x": x, "labels": y, "is_bad": y < 0}, "labels", "keeps"),
+}
+
+
+@pytest.mark.parametrize("kind", BATCHES)
+def test_what_follows_the_labels_in_a_batch_is_not_taken_for_them(kind):
+    def loss(model, batch):
+        outputs = model(batch["x" if isinstance(batch, dict) else 0])
+        return (functional.mse_loss if outcome == "is off" else functional.cross_entropy)(outputs, batch[place])
+
+    def trained(keeps):
+        model = child_of(parent, keeps=False)
+        if keeps:
+            keeper.keep(model, lambda: copy.deepcopy(parent), ROWS, 1).on_error = errors.append
+        recipe = Recipe(model, None, loss=loss)
+        for step in range(20):
+            recipe.step(batch_of(*draw(32, THIS_MONTH)), step / 20)
+        return list(model.parameters())
+
+    (batch_of, place, outcome), parent, errors = BATCHES[kind], parent_of("classes"), []
+    assert all(map(torch.equal, trained(True), trained(False))) == (outcome != "keeps")
+    assert ["labels" in str(each) for each in errors] == [True] * (outcome == "says so")
+
+
 def test_the_model_itself_meets_no_made_row_and_its_copies_keep_nothing():
     model, seen = child_of(parent_of("batch norm")), []
     with model[0].register_forward_hook(lambda *call: seen.append(len(call[1][0]))):

@@ -18,7 +18,7 @@ from skerry.data.devices import is_device_error
 from skerry.data.nested import leaves, with_leaves
 from skerry.learning.retention.census import Census
 from skerry.learning.retention.matching import Losses, Matching
-from skerry.learning.retention.odds import Reading, labels_in
+from skerry.learning.retention.odds import labels_in, reading_of
 from skerry.learning.retention.twin import Call, Inputs, Twin
 from skerry.tasks.undo import random_state_kept
 
@@ -139,7 +139,7 @@ class Keeper:
         if self._matching is None and len(labels) > 1:
             with random_state_kept():
                 twin = Twin(self.parent(), self.model)
-            reading = Reading.of(twin.child(rows, 0), labels)
+            reading = reading_of(twin.child(rows, 0), batch, rows.call)
             self._matching = Matching(twin, reading, self.census, self.seed) if reading else None
             self.is_off = reading is None
         if self._matching and (truths := self._matching.reading.truths(labels)) is not None:

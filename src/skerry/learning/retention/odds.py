@@ -9,10 +9,12 @@ from torch import Tensor
 from torch.nn import functional
 
 from skerry.data.nested import leaves
+from skerry.errors import BadInput
 from skerry.tasks.outputs import are_chances, line_up
 
 LEAST_CHANCE = 1e-7
 LEAST_SPAN = 2.5  # between a typical row's highest and lowest logits
+LEAST_LEAD = 0.25  # in the share of rows that the model gets right, of the labels over any other tensor
 MOST_LEVELS = 5  # in one batch's flags, if they are smoothed, mixed and missing. Quantities between 0 and 1 have more
 
 
@@ -96,12 +98,40 @@ class Reading:
 
 def labels_in(batch: Any) -> Tensor | None:
     """The last tensor of several, unless the batch names its labels."""
-    named = (
-        [batch[key] for key in ("labels", "label", "target", "y") if key in batch] if isinstance(batch, Mapping) else []
-    )
-    tensors = [each for each in leaves(batch) if isinstance(each, Tensor)]
+    named, tensors = _named(batch), _tensors(batch)
     labels = named[0] if named else tensors[-1] if len(tensors) > 1 else None
     return labels if isinstance(labels, Tensor) and labels.ndim and labels.layout == torch.strided else None
+
+
+def reading_of(outputs: Any, batch: Any, call: Any) -> Reading | None:
+    """None for quantities. Weights or a mask may follow the labels, so no other tensor must fit the outputs as well."""
+    if (labels := labels_in(batch)) is None or not (reading := Reading.of(outputs, labels)):
+        return None
+    for other in () if _named(batch) else _tensors(batch)[1:-1]:
+        is_given = any(each.shape == other.shape and each.cpu().equal(other.cpu()) for each in _tensors(call))
+        if is_given or not (other.ndim and (rival := Reading.of(outputs, other))):
+            continue
+        if (share := _share_right(rival, outputs, other)) is None:
+            if rival.has_flags or rival.is_one_hot:
+                return None
+        elif share > (_share_right(reading, outputs, labels) or 0) - LEAST_LEAD:
+            raise BadInput('more than one tensor of a batch could be its labels. Make it a dict with the key "labels"')
+    return reading
+
+
+def _share_right(reading: Reading, outputs: Any, labels: Tensor) -> float | None:
+    if (truths := reading.truths(labels)) is None:
+        return None
+    return float(reading.is_right(reading.odds(reading.logits(outputs)), truths).float().mean())
+
+
+def _named(batch: Any) -> list[Any]:
+    keys = ("labels", "label", "target", "y") if isinstance(batch, Mapping) else ()
+    return [batch[key] for key in keys if key in batch]
+
+
+def _tensors(batch: Any) -> list[Tensor]:
+    return [each for each in leaves(batch) if isinstance(each, Tensor)]
 
 
 def _scores(outputs: Any) -> Tensor | None:
