@@ -20,3 +20,13 @@ def test_rounds_are_read_back_with_their_links():
     for left in range(8, 0, -1):  # until the first is no longer in memory
         log.append([Total(b"x", log.end.lineage, left)])
     assert asyncio.run(log.totals(0)) == first
+
+
+def test_a_turn_that_release_0_7_0_logged_under_churn_keeps_its_roll_calls():
+    """That release called the roll whenever many had left, which a churning turn no longer does."""
+    log = Log(None, 0, frozenset(range(12)), frozenset())
+    log.append([Total(b"", b"", 9, toggled=tuple(range(12)))])
+    for site in range(4):
+        log.append([Total(b"x", log.end.lineage, 9 - site, missing=(site,))] * 2)
+    assert log.end.is_roll_call
+    assert log.end.lineage.hex() == "dc1171fdd8b8a500"

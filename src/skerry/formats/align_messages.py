@@ -121,14 +121,14 @@ class Total(Message, frozen=True):
     lineage: bytes  # under which it was added up
     left: Count  # the passes that the turn has left, with this one
     toggled: Sites = ()  # the difference between its adders and those of the round before
-    missing: Sites = ()
+    missing: Sites = ()  # or the void slices, in the count of a brisk pass, which is never logged
     back: Sites = ()
     slow: Sites = ()
     leaving: Sites = ()
     must_wait: bool = False  # a roll call found too few ready
     baton: Baton | None = None  # the next one, which ends the turn
     links: tuple[Link, ...] = ()
-    void: Sites = ()  # slices, in the count of a brisk pass, which is never logged
+    unsettles: bool = False  # its missing sites count towards churn, unlike those that 0.7.0 or earlier logged
 
 
 class AlignReply(Message, frozen=True):

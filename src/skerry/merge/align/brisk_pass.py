@@ -119,7 +119,7 @@ def lacks_in(addends: Iterable[Addend]) -> dict[int, int]:
 
 def counted(lineage: bytes, whole: Addend) -> Total:
     most = (1 - HELD_SHARE) * len(whole.idle)
-    return Total(b"", lineage, 0, void=tuple(sorted(slice for slice, sites in whole.lacks.items() if sites > most)))
+    return Total(b"", lineage, 0, missing=tuple(sorted(slice for slice, sites in whole.lacks.items() if sites > most)))
 
 
 class BriskPass:
@@ -141,7 +141,7 @@ class BriskPass:
         watching = tasks.spawn(self._report(summing, longest_s))
         self._count.begin()
         try:
-            void = set((await self._count.run(2 * self._round.due_s + self._round.context.patience_s)).void)
+            void = set((await self._count.run(2 * self._round.due_s + self._round.context.patience_s)).missing)
             sources = list(sources)
             kept = [slice for slice, each in enumerate(self._slices) if slice not in void and not each.total]
             await asyncio.gather(

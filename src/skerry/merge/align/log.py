@@ -175,7 +175,7 @@ class Log:
             lineage=lineage,
             roll_calls=end.roll_calls + 1 if end.is_roll_call else 0,
             leavers=leavers or end.leavers,
-            unrest=UNREST_KEPT * end.unrest + (not leavers <= end.leavers),
+            unrest=UNREST_KEPT * end.unrest + (any(each.unsettles for each in totals) and not leavers <= end.leavers),
             absent=absent if len(lit - absent) >= majority(len(lit)) else absent - lit,  # or none could finish
             slow=slow - lit if are_many_slow else slow,
             had_many_slow=end.had_many_slow or are_many_slow,
@@ -229,8 +229,10 @@ def _changed(sites: frozenset[int], out: list[Sites], into: Sequence[Collection[
 
 
 def _encode(totals: list[Total]) -> bytes:
-    """Without empty links, so that a copy of a round that an earlier release logged has the same lineage."""
-    return msgspec.msgpack.encode([msgspec.structs.astuple(each)[: -1 if each.links else -2] for each in totals])
+    """Without unused later fields, so that a copy of a round that an earlier release logged has the same lineage."""
+    return msgspec.msgpack.encode(
+        [msgspec.structs.astuple(each)[: None if each.unsettles else -1 if each.links else -2] for each in totals]
+    )
 
 
 def _lineage_after(entry: bytes) -> bytes:

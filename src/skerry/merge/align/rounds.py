@@ -174,8 +174,8 @@ class Rounds:
     def _count_of(self, name: SliceName, totals: list[Total]) -> Total | None:
         if not (totals and name.round < len(self.log) and (before := self.log.positions[name.round]).is_brisk):
             return None
-        void = before.void(self.turn.passes)
-        return Total(b"", totals[0].lineage, 0, void=tuple(slice for slice, each in enumerate(totals) if each == void))
+        void = tuple(slice for slice, each in enumerate(totals) if each == before.void(self.turn.passes))
+        return Total(b"", totals[0].lineage, 0, missing=void)
 
     def _sum_of(self, name: SliceName) -> SliceSum | None:
         is_current = (name.round, name.lineage) == (len(self.log), self.log.end.lineage)
@@ -313,18 +313,20 @@ class Rounds:
     def _finish(self, end: Position, guests: frozenset[int], whole: Addend) -> Total:
         left, must_wait = verdict(self.turn, end, whole)
         heard = {*whole.adders, *whole.idle}  # a link to any other site may be silent because that site is
+        missing = tuple(sorted(whole.gone if end.is_brisk else self._sites.difference(guests, heard)))
         return Total(
             whole.payload,
             end.lineage,
             left,
             toggled=tuple(sorted(end.adders.symmetric_difference(whole.adders))),
-            missing=tuple(sorted(whole.gone if end.is_brisk else self._sites.difference(guests, heard))),
+            missing=missing,
             leaving=whole.leaving,
             back=whole.back,
             slow=whole.slow,
             must_wait=must_wait,
             baton=self._setting.next_baton(end, whole) if end.progress >= 1 and not must_wait else None,
             links=tuple(filter(heard.issuperset, whole.links)),
+            unsettles=bool(missing),
         )
 
     async def _ask(self, peer: int, request: Addend | PollTotal) -> AlignReply | None:
