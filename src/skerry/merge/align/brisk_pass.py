@@ -21,7 +21,7 @@ from itertools import chain, zip_longest
 from msgspec.structs import replace
 
 from skerry.fleet.cells import majority
-from skerry.formats.align_messages import Addend, PollTotal, SliceName, Total
+from skerry.formats.align_messages import Addend, PollTotal, Sites, SliceName, Total
 from skerry.merge.align.lookout import Lookout
 from skerry.merge.align.slice_sum import Round, SliceSum
 from skerry.merge.align.tree import Tree
@@ -111,6 +111,10 @@ class Count(SliceSum):
             return []
         is_enough = len(children) <= (1 - ENOUGH_SHARE) * (len(self._addends) + len(children))
         return [] if is_enough and self._parent() is not None else children
+
+    def _standing_for(self, left_out: Sites, distinct: list[Addend]) -> Addend:
+        """They are taken to lack what any other lacks, or a total that nobody holds could be kept."""
+        return Addend(self._name, b"", (), left_out, lacks=dict.fromkeys(lacks_in(distinct), len(left_out)))
 
 
 def lacks_in(addends: Iterable[Addend]) -> dict[int, int]:

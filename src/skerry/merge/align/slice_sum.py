@@ -26,7 +26,7 @@ from itertools import islice, takewhile
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.fleet.cells import majority
-from skerry.formats.align_messages import Addend, AlignReply, PollTotal, SliceName, Total
+from skerry.formats.align_messages import Addend, AlignReply, PollTotal, Sites, SliceName, Total
 from skerry.merge.align.lookout import Lookout
 from skerry.merge.align.tree import Tree
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
@@ -214,7 +214,10 @@ class SliceSum:
                 heard.update(sites)
                 distinct.append(addend)
         left_out = tuple(sorted(self.included - heard))
-        return [*distinct, Addend(self._name, b"", (), left_out)] if left_out else distinct
+        return [*distinct, self._standing_for(left_out, distinct)] if left_out else distinct
+
+    def _standing_for(self, left_out: Sites, distinct: list[Addend]) -> Addend:
+        return Addend(self._name, b"", (), left_out)
 
     def _awaited_children(self) -> list[int]:
         below = self._tree.below(self._me, self._is_heard)
