@@ -2,10 +2,13 @@ BIN := .venv/bin
 # Many tests run a fleet of processes against the clock, so each worker gets about four cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: demo test lint install
+.PHONY: demo quick test lint install
 
 demo: install
 	$(BIN)/skerry demo
+
+quick: install
+	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(shell nproc) -m "not slow"
 
 test: lint
 	OMP_NUM_THREADS=1 $(BIN)/pytest -n $(JOBS)

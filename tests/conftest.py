@@ -1,8 +1,19 @@
 import sys
+from pathlib import Path
 
 import pytest
 
 from skerry.data import agreement
+
+TESTS = Path(__file__).parent
+
+
+def pytest_collection_modifyitems(items):
+    lines = (TESTS / "slow.txt").read_text().splitlines()
+    slow = {TESTS / line for line in lines if line and not line.startswith("#")}
+    for item in items:
+        if item.path in slow:
+            item.add_marker(pytest.mark.slow)
 
 
 @pytest.fixture(autouse=True)
