@@ -100,6 +100,13 @@ def test_a_site_whose_errors_are_large_from_the_start_is_left_alone(size, loss, 
     assert not gossip([Site((size, size), loss, loss, pretrained=pretrained), Site(), Site(), Site()])
 
 
+@pytest.mark.parametrize(("size", "loss", "first_loss", "named"), [(150, 50, 3000, []), (1e6, 1e6, 1e6, [0])])
+def test_after_a_parent_only_a_vast_first_loss_is_in_other_units(size, loss, first_loss, named):
+    """The first site is new, and the parent knows all the others well. The second counts watts for kilowatts."""
+    sites = [Site((size, size), loss, first_loss, pretrained=True), *(Site(pretrained=True) for _ in range(3))]
+    assert gossip(sites) == named
+
+
 def test_of_two_sites_neither_is_blamed():
     assert not gossip([Site((256, 256)), Site()], rounds=20)
 

@@ -26,6 +26,7 @@ ABOVE, BELOW = math.log(4), math.log(6)  # how far a site may be beyond the spre
 UNKNOWN_LOSS = math.log(8)  # is excused where the losses cannot be compared
 OTHER_UNITS = math.log(200)  # of a first loss: a site whose readings lie 12 spreads from the rest has nearly that
 OTHER_UNITS_OF_CLASSES = math.log(6)  # an untrained classifier has about the same loss on any rows
+OTHER_UNITS_OF_PARENT = math.log(1e5)  # which may know the other sites' rows ever so well, and a new site's not at all
 IN_PROPORTION = 0.85  # other units make a gradient as large as the loss, and large errors only as its root
 UNTRAINED_LOSS = math.log(0.25)  # a model that begins below this may know all but one site's rows
 
@@ -107,7 +108,8 @@ class Gauge:
             return
         mean, spread = self._peers
         gaps = self.reading - mean
-        least = OTHER_UNITS_OF_CLASSES if self.has_classes and not self._is_pretrained else OTHER_UNITS
+        untrained = OTHER_UNITS_OF_CLASSES if self.has_classes else OTHER_UNITS
+        least = OTHER_UNITS_OF_PARENT if self._is_pretrained else untrained
         self.has_other_units = bool(
             gaps[FIRST_LOSS] > least + spread[FIRST_LOSS]
             and mean[FIRST_LOSS] > UNTRAINED_LOSS
