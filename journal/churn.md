@@ -94,7 +94,7 @@ At 600 sites in spells of 5 minutes, the closing alone took 23 to 30 s a pass on
 | Bug | How it showed | Fix |
 | --- | --- | --- |
 | A log of 0.7.0 replayed differently. Its missing sites counted as churn, which drops the roll call after many have left, so a stored roll call was read as a pass | Two of four logs that 0d75ece wrote under churn. In a simulated upgrade, the four sites of 12 that were behind never caught up | A total says whether its missing sites count. Always calling the roll would not do, since churn also changes who counts as absent |
-| A count kept three slices that nobody had, and the turn ended as stuck after 25 of 32 passes. Of its eight sites, three stood for reports that were left out, and seemed to lack nothing | `--churn --seed 940025` at abb89da, one seed in 40 | They are taken to lack what any other lacks |
+| A count kept three slices that nobody had, and the turn ended as stuck after 25 of 32 passes. Of its eight sites, three stood for reports that were left out, and seemed to lack nothing | `--churn --seed 940025` at abb89da, one seed of 60 | They are taken to lack what any other lacks |
 
 On the code before 5941457, six of the new tests fail, one of them only for a missing name. The four seeds of `test_small_fleets_seal_in_time_whatever_keeps_striking_them` pass there too, so they guard against new stalls only.
 
