@@ -104,7 +104,7 @@ def score_model(
 def _survey(fleet: Fleet, cores: float, own_loop: bool) -> Survey:
     require_same_columns(fleet)
     layout, initial_digest, parent = describe_run(fleet)
-    check_fleets_cuts(fleet)
+    check_fleets_cuts(fleet, only_first=True)  # the launch limits how long the others may take to read their rows
     began_s = time.process_time()
     model = fleets_model(fleet, task := fleets_task(fleet))
     initial, info = state_of(model), fleets_site(fleet, 0)

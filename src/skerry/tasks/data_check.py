@@ -41,6 +41,8 @@ def check_fleets_rows(fleet: Fleet, task: Task, model: nn.Module) -> None:
             if not isinstance(data := task.site_data(site), GuardedStream):  # which reading may use up
                 far = far_targets(task, data, until_s)
                 codes += [code_problem(task, model, data, site.name)] if index in tried else []
+        if far is not None and not far.rows and not all(codes):
+            return  # neither refusal can follow, and other sites' rows may be slow to read
         if far is None or not far.rows:
             until_s = 0  # other sites will have nothing to show either
         elif far.far_rows:

@@ -22,10 +22,11 @@ def check_cut(task: Task, data: Data, site: SiteInfo, withhold: Withhold | None,
     return [doubt] if doubt else []
 
 
-def check_fleets_cuts(fleet: Fleet) -> None:
+def check_fleets_cuts(fleet: Fleet, *, only_first: bool = False) -> None:
     """On a few sites' rows, if they can be read here."""
     task, count, withhold = fleets_task(fleet), len(fleet.sites), fleet.training.withhold
-    for index in sorted({0, count // 2, count - 1}) if withhold == "groups" or not task.has_site_heldout else ():
+    indices = {0} if only_first else {0, count // 2, count - 1}
+    for index in sorted(indices) if withhold == "groups" or not task.has_site_heldout else ():
         site, data = fleets_site(fleet, index), None
         with suppress(BadInput, RunFailed), random_state_kept():
             data = task.site_data(site)
