@@ -28,6 +28,20 @@ A class of few judging rows is doubted by one lost row, as far as the absent hol
 **Dropped:** the guard for classes of retired sites, with `untaught`. It held for one run and 64 classes, and cost a gain whenever an output was spare. Training now keeps a parent's absent classes, and the seal lists them as unjudged.
 On real nodes, one site of five alone had a class and was retired. Its recall was 92.6 before and 94.0 after the next run, which sealed a correction and listed the class.
 
+### A site that only gossiped
+
+Three `tiny` sites of seven, cut off just before the cutoff, count for a third of the weight. So the bound asks about 50 points. 0.7.0 sealed there, 68.0 for an average of 39.8, but only because
+its withheld rows showed a gain of 54. Held-out rows show the true 28, and the average was kept in all four runs.
+
+| Option | Margin, in points |
+| --- | --- |
+| As it was | -14.5 and -13.1 |
+| The gain on withheld rows, which flatter | -4.4 and -3.9 |
+| A fall from the average's recalls on the site's own classes | About -1. It also mixes two scores, since the gain is on the held-out mix |
+| **A fall from the best judge's held-out accuracy, scaled by weight** | About +4 |
+
+A contributor still falls from 100, since an average can lean to it. The rule is reasoned from this one case, so it holds only for accuracy, and where held-out rows have replaced withheld ones.
+
 ## The headline
 
 Sites send, for each class, the squared weights of the rows that only one of two models gets right. That gives a paired standard error for balanced accuracy, F1 and each recall. A task's own metric is computed on the whole and on four parts.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
-from skerry.formats.withheld import Paired, Scored, Withheld
+from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
 from skerry.merge.seal.verdict import UNCOVERED, UNSCORED, Standing, verdict
 from tests.merge.verdicts import improves, judged
 
@@ -134,6 +134,24 @@ def test_a_gain_on_rare_faults_can_make_up_for_one_dead_site_of_twenty(faults_fo
 def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen_site(unseen, before, after, wanted):
     sums, weight = recalls([100] * 3 + [0], before, after, 3, 0.05, wanted=wanted), 3 * ROWS * unseen / (1 - unseen)
     assert verdict(sums, None, fleet(3, 1, weight=round(weight))).trouble == UNCOVERED
+
+
+@pytest.mark.parametrize(
+    ("away", "weight", "traced", "scores", "ships"),
+    [
+        pytest.param(2, 0, ROWS, [0.4] * 4, True, id="they only gossiped"),
+        pytest.param(2, ROWS, 0, [0.4] * 4, False, id="they are in the average"),
+        pytest.param(1, 0, 2 * ROWS, [0.4] * 4, False, id="it outweighs every judge"),
+        pytest.param(2, 0, ROWS, [0.85] + [0.25] * 3, False, id="the average serves one judge well"),
+        pytest.param(2, 0, ROWS, [0.4] * 3, False, id="one judge has no score of its own"),
+    ],
+)
+def test_a_site_that_only_gossiped_can_lose_no_more_than_the_average_gives_a_judge(away, weight, traced, scores, ships):
+    by_site = tuple(SiteError(site, 600, 0.32, 1 - score) for site, score in enumerate(scores))
+    heldout = replace(recalls([600] * 4, 0.4, 0.68, 4), by_site=by_site)
+    sums = recalls([60] * 4, 0.5, 0.95, 4, wanted=Tally("classes", [[1] * 4] * 2), heldout=heldout)
+    found = verdict(sums, None, fleet(4, away, weight=weight, rows=traced, traced=traced))
+    assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
 
 
 @pytest.mark.parametrize(

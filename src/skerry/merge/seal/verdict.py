@@ -11,7 +11,8 @@ the others can show it. So the gain has to cover a bound, both for the absent si
 
 - Readings. Such a site may fall from a perfect score to nothing, but only if no judge is like it. If a few sites go
   missing at random, the chance of that is about LONE_SITES / judges. The more are away, the less random that is, so it
-  is at least their share of the weight. For a whole region it is 1.
+  is at least their share of the weight. For a whole region it is 1. A site that only gossiped may fall from less: see
+  `_heights`.
 - Classes. Its rows of a class lose what the judges' rows of that class lose. One more row is counted as lost as far as
   the absent hold more of that class than the judges, so a class that they alone have is lost in full.
 
@@ -83,9 +84,9 @@ def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) ->
     witness = heldout if heldout and _is_suspect(sums) else sums
     unheard = [not each.has_scored for each in sites]
     unseen = [not (each.has_scored or each.has_finished) for each in sites]
-    is_covered = (
-        min(_readings_margin(witness, chosen, sites, unseen), _classes_margin(witness, chosen, sites, unseen)) >= 0
-    )
+    heights = _heights(witness, chosen, sites) if witness is heldout else 1.0
+    margins = _readings_margin(witness, chosen, sites, unseen, heights), _classes_margin(witness, chosen, sites, unseen)
+    is_covered = min(margins) >= 0
     is_open = _readings_margin(witness, chosen, sites, unheard, either_way=True) < 0 or (gains and not is_covered)
     ships = gains and is_covered
     return Verdict(ships, UNCOVERED if gains and not ships else None, ships and is_clear, is_open and any(unheard))
@@ -174,8 +175,29 @@ def _is_suspect(sums: Withheld) -> bool:
     return bool(sums.wanted or not sums.final or (sums.sampled_rows and not sums.vote.rows))
 
 
+def _heights(heldout: Withheld, chosen: Metric | None, sites: Sequence[Standing]) -> Floats | float:
+    """The accuracy that the average may have at each site, as a share. No site can lose more.
+
+    An average may lean to one of its own models. But a site that only gossiped has none in it, so it is taken to be
+    served no better than the best-served judge, or by as much more as it outweighs the heaviest.
+    """
+    judges, tally = [each.weight for each in sites if each.has_scored], heldout.average and heldout.average.tally
+    is_accuracy = tally and tally.kind == "classes" and heldout.headline(chosen).name == "accuracy"
+    if not is_accuracy or heldout.own_weight or len(heldout.by_site) < len(judges):
+        return 1.0
+    best = 1 - min(each.average_error for each in heldout.by_site)
+    leans = np.array([max(1, each.traced / max(judges)) for each in sites])
+    return np.where([each.rows and not each.weight for each in sites], np.minimum(1, best * leans), 1.0)
+
+
 def _readings_margin(
-    sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], away: Sequence[bool], *, either_way: bool = False
+    sums: Withheld,
+    chosen: Metric | None,
+    sites: Sequence[Standing],
+    away: Sequence[bool],
+    heights: Floats | float = 1.0,
+    *,
+    either_way: bool = False,
 ) -> float:
     """By how much the judges' gain, or `either_way` their loss, exceeds what the sites that are away may lose."""
     weights = np.array([each.weight or each.traced for each in sites], np.float64)
@@ -188,7 +210,7 @@ def _readings_margin(
     lone = max(shares.sum(), LONE_SITES / max(LONE_SITES, sum(each.has_scored for each in sites)))
     gain, stake, slight = _gain(sums, chosen, counts_rare=shares.sum() <= USUALLY_AWAY)
     gain = abs(gain) if either_way else max(0.0, gain)
-    return float((1 - shares.sum()) * gain + slight - stake * shares @ np.where(is_apart, 1, lone))
+    return float((1 - shares.sum()) * gain + slight - stake * (heights * shares) @ np.where(is_apart, 1, lone))
 
 
 def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], away: Sequence[bool]) -> float:
