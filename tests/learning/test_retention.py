@@ -164,19 +164,32 @@ def test_quantities_train_exactly_as_without_it():
     assert all(map(torch.equal, trained(True), trained(False)))
 
 
-@pytest.mark.parametrize("last", [nn.Sigmoid(), nn.Softmax(1)], ids=["shares of a rating", "shares of a whole"])
-def test_quantities_between_0_and_1_train_exactly_as_without_it(last):
+def shares_train_as_without_it(last, levels, rows):
     def trained(keeps):
         model = child_of(parent, keeps=keeps)
         recipe = Recipe(model, None, loss=lambda model, batch: functional.mse_loss(model(batch[0]), batch[1]))
         for step in range(40):
-            features = torch.randn(32, 16)
-            recipe.step((features, last(0.3 * features[:, :2] + levels)), step / 40)
+            features = torch.randn(rows, 16)
+            recipe.step((features, last(0.3 * features[:, : len(levels)] + levels)), step / 40)
         return list(model.parameters())
 
-    parent, levels = dense(2, last), torch.tensor([-2.0, -5.0])
+    torch.manual_seed(0)
+    parent = dense(len(levels), last)
     parent[-2].bias.data = levels.clone()
-    assert all(map(torch.equal, trained(True), trained(False)))
+    return all(map(torch.equal, trained(True), trained(False)))
+
+
+@pytest.mark.parametrize("last", [nn.Sigmoid(), nn.Softmax(1)], ids=["shares of a rating", "shares of a whole"])
+def test_quantities_between_0_and_1_train_exactly_as_without_it(last):
+    assert shares_train_as_without_it(last, torch.tensor([-2.0, -5.0]), 32)
+
+
+TOO_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a batch's sixth value rules out flags")
+
+
+@pytest.mark.parametrize("rows", [pytest.param(5, marks=TOO_FEW), 6])
+def test_quantities_in_small_batches_are_not_taken_for_flags(rows):
+    assert shares_train_as_without_it(nn.Sigmoid(), torch.tensor([-4.0]), rows)
 
 
 # A batch, where its loss finds the labels, and what becomes of keeping.

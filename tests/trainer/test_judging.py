@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import IterableDataset
+from torch.utils.data import DataLoader, IterableDataset, TensorDataset, WeightedRandomSampler
 
+from skerry.daemon.snapshot import suspects_of
 from skerry.data.batches import Rows, in_order
 from skerry.data.skipping import GuardedStream
 from skerry.formats.class_shares import decode_shares
@@ -21,10 +22,12 @@ from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.merge.seal.verdict import Standing, verdict
+from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import state_of
 from skerry.tasks.scoring import predictions
 from skerry.trainer.aligning import judging
+from skerry.trainer.aligning.loop_rows import split_loader
 from skerry.trainer.class_counter import ClassCounter
 from skerry.validation.split import NO_CUT, Withholding
 from skerry.verify.wording import seal_rows
@@ -409,3 +412,49 @@ def test_held_out_rows_do_not_judge_a_loop_that_scales_its_inputs(scale, noise, 
             Judging(site, 5000, training, model, {"average": state_of(model)}).by_loop(gradients, task, objective, loop)
         )
     assert end.value.value.final and bool(end.value.value.heldout) == judges
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "random_rows", [0, pytest.param(6000, marks=open_bug("errors name a suspect only among quantities"))]
+)
+def test_a_site_whose_newest_labels_are_random_is_a_suspect(judge, random_rows):
+    labels = torch.multinomial(torch.tensor([0.94, 0.02, 0.02, 0.02]).expand(4, 4), 18_000, replacement=True)
+    features, model = torch.eye(4)[labels] + 0.2 * torch.randn(4, 18_000, 4), linear(torch.eye(4).tolist())
+    labels[3, 18_000 - random_rows :] = torch.randint(4, (random_rows,))
+    pooled = pool(judge(list(map(Rows, features, labels)), model, model, parent=model))
+    card = scorecard(pooled, TrainingPlan(1, 32, 1.0), NAMES)
+    assert [each.site for each in suspects_of([], card)] == ["d"] * bool(random_rows), card.sites
+
+
+@pytest.mark.parametrize(
+    "is_balanced", [False, pytest.param(True, marks=open_bug("repeats count as under least_rows, so sites only vote"))]
+)
+def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sampler(is_balanced):
+    def judged(site):
+        labels = torch.multinomial(torch.tensor([0.94, 0.03, 0.03]), 4000, replacement=True)
+        data = TensorDataset(torch.eye(3)[labels] + 0.3 * torch.randn(4000, 3), labels)
+        sampler = WeightedRandomSampler(1 / labels.bincount()[labels], 4000) if is_balanced else None
+        _, withheld = split_loader(DataLoader(data, 32, not is_balanced, sampler), withholding(site))
+        objective, batches = task.objective(model, data), list(withheld.judging())
+
+        def loop():
+            yield from ()
+            return 1.0, [1.0] * len(batches), list(predictions(objective, model, batches))
+
+        gradients = Mock(judging=batches, repeats=withheld.repeats, doubt=withheld.doubt, is_sampled=False)
+        gradients.shift.adjust.return_value = None
+        judging = Judging(SiteInfo(site, 4, NAMES[site], "", 0), 4000, training, model, {"average": state_of(model)})
+        with pytest.raises(StopIteration) as end:
+            next(judging.by_loop(gradients, None, objective, loop))
+        return end.value.value
+
+    torch.manual_seed(0)
+    task, model = load_task("skerry.tasks.tiny"), linear(torch.eye(3).tolist())
+    training = TrainingPlan(1, 32, 1.0, least_rows=LEAST_ROWS)
+    pooled = pool(map(judged, range(4)))
+    assert (scores := report(pooled, least_rows=LEAST_ROWS)), pooled.vote
+    assert scores.final > 90
