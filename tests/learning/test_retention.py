@@ -13,6 +13,8 @@ from torch.nn import functional
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.retention.census import Census
+from skerry.tasks.loading import FleetInfo
+from skerry.workloads import vibration
 
 STEPS, ROWS = 300, 30_000
 LAST_MONTH, THIS_MONTH = (0.05, 0.05, 0.05, 0), (0, 0.05, 0, 0.05)  # the shares of four faults
@@ -142,6 +144,33 @@ def test_a_fault_that_looks_like_another_is_kept():
     child, (features, _) = trained(child_of(parent), (0, 0.2, 0, 0), STEPS), alike(4000, (1.0, 0, 0, 0))
     before, after = (100 * (model(features)[:, 0] > 0).float().mean() for model in (parent, child))
     assert after > before - 5 > 50
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keeping holds only a part of such a class")
+def test_a_deep_convolutional_net_with_batch_norm_keeps_absent_classes_within_five_points():
+    def loss(model, batch):
+        return functional.cross_entropy(model(batch[0]), batch[1])
+
+    def trained(model, rows, absent, steps, **settings):
+        recipe = Recipe(model, None, loss=loss, **settings)
+        rows = rows[~torch.isin(labels[rows], torch.tensor(absent))]
+        for step in range(steps):
+            some = rows[torch.randint(len(rows), (32,))]
+            recipe.step((features[some], labels[some]), step / steps)
+        return model
+
+    @torch.no_grad()
+    def recall(model, label):
+        return 100 * float((model.eval()(features[scored[labels[scored] == label]]).argmax(1) == label).float().mean())
+
+    sites = [vibration.Bearing(site, FleetInfo(32, 0)).heldout_rows(500) for site in range(32)]
+    features, labels = (torch.from_numpy(np.concatenate(each)) for each in zip(*sites, strict=True))
+    torch.manual_seed(0)
+    first, second, scored = torch.randperm(len(labels)).tensor_split([6000, 12_000])
+    parent = trained(vibration.build_model(), first, [9], 400)
+    child = trained(child_of(parent), second, [1, 3], 200, pretrained=True)
+    before, after = (np.array([recall(model, 1), recall(model, 3)]) for model in (parent, child))
+    assert all(after > before - 5), (before, after)
 
 
 def test_a_fault_that_has_become_very_rare_is_kept_for_two_months():
