@@ -10,7 +10,6 @@ withheld. Bits are entropies, so packets and coding losses come on top. A run ta
 import dataclasses
 import importlib
 import itertools
-import math
 import multiprocessing
 import os
 import sys
@@ -26,6 +25,7 @@ from experiments.visits.blocks import Blocks, rms
 
 SITES = 600
 VECTOR_BITS = 5
+WITHHELD, MOST_DECAY = 0.04, 4.0  # where the decay is steered: of a site's rows, and times the first decay
 
 
 @dataclasses.dataclass
@@ -53,6 +53,7 @@ class Run:
     follow: float = 0.0  # or against the present weights', to this power
     vlr: float = 0.01
     wd: float = 3.0  # the whole run's decay, as a logarithm
+    steer: float = 0.0  # the decay grows by this power of the withheld rows' loss over the trained rows'
     beta: float = 0.7
     fresh: float = 0.1
     slow: float = 0.98
@@ -86,7 +87,6 @@ class Run:
     lines: float = 0.0  # the same for rows and columns
     shape: float = 0.03  # the ridge of the curvature that shapes the rounding error; 0 is off
     side: int = 1
-    stop: float = 1.0  # at this share of the run, and save it
 
 
 def unrolled(gru, inputs):
@@ -169,8 +169,9 @@ class Trial:
                 weights = {name: torch.add(w, grads[name], alpha=-run.local) for name, w in weights.items()}
         return total
 
-    def batches(self, sites):
-        draws = torch.rand(len(sites), self.run.rows, device=self.device) * self.mass[sites, None]
+    def batches(self, sites, withheld=False):
+        low, high = (1 - WITHHELD, 1) if withheld else (0, 1 - WITHHELD * bool(self.run.steer))
+        draws = torch.empty(len(sites), self.run.rows, device=self.device).uniform_(low, high) * self.mass[sites, None]
         index = torch.searchsorted(self.ends, self.before[sites, None] + draws)
         return self.x[index], self.y[index], self.shift[sites]
 
@@ -241,8 +242,17 @@ class Trial:
                 self.up.saw((bits / width + self.vector_bits) / self.size)
         return [group.unwhitened(total) for total, (_, group) in zip(totals, self.groups, strict=True)]
 
+    def overfit(self, cohort):
+        """The loss on withheld rows over that on trained ones, as members of the last laps have seen them."""
+        weights = self.weights(cohort if self.run.down else None)
+        for withheld in (False, True):
+            batches = self.batches(self.cohorts[cohort], withheld)
+            losses = vmap(self.loss, (None, 0, 0, 0), chunk_size=5)(weights, *batches)
+            self.losses[withheld] = 0.8 * self.losses[withheld] + float(losses.mean())
+        return self.losses[True] / self.losses[False]
+
     def train(self):
-        run = self.run
+        run, decay, self.losses, self.ratios = self.run, self.run.wd, [0.0, 0.0], []
         self.passes = run.laps * run.stay * len(self.cohorts)
         done = torch.arange(self.passes) / self.passes
         paces = torch.minimum((done + 1 / self.passes) / run.warm, ((1 - done) / run.tail) ** run.power).clamp_max(1)
@@ -251,13 +261,14 @@ class Trial:
             cohort = visit % len(self.cohorts)
             if run.down and now > 1:
                 self.send_down(cohort, self.again if stayed else self.down, now)
+            if run.steer and now % 13 == 0:
+                self.ratios.append(self.overfit(cohort))
+                decay = run.wd * min(max(self.ratios[-1], 1) ** run.steer, MOST_DECAY)
             totals = self.totals(cohort, self.weights(cohort if run.down else None))
             for total, (_, group) in zip(totals, self.groups, strict=True):
-                group.step(total, pace, 1 - run.wd * pace / float(paces.sum()), now)
+                group.step(total, pace, 1 - decay * pace / float(paces.sum()), now)
             self.adam.param_groups[0]["lr"] = pace * run.vlr
             self.adam.step()
-            if now > run.stop * self.passes:
-                return torch.save((self.vectors, self.groups), f"/work/lab/{run.task}.state")
 
     def score(self):
         weights, y = self.weights(), self.held_y
@@ -271,11 +282,9 @@ class Trial:
     def cost(self):
         run = self.run
         bits = run.laps * (self.down.mean() + run.stay * self.up.mean() + (run.stay - 1) * self.again.mean())
-        lag = math.sqrt(sum(float((g.exact - g.views[-1]).square().sum()) for _, g in self.groups))
+        ratios = "".join(f", overfit {ratio:.2f}" for ratio in self.ratios[8 :: len(self.ratios) // 4 + 1])
         return (
-            f"{self.passes} passes, "
-            + (f"{bits / 32:.2f} M" if run.up and run.down else "partly unrounded")
-            + (" lost" if math.isnan(lag) else "")
+            f"{self.passes} passes, " + (f"{bits / 32:.2f} M" if run.up and run.down else "partly unrounded") + ratios
         )
 
 
