@@ -47,7 +47,11 @@ class Copy:
         # There are two fetchers, because a holder that is short of bytes serves the sum before a keeper.
         self.sum_fetcher = fetcher(purpose=Purpose.SUM, route=self._adding_route, batch=slice_batch(context))
         self.keep_fetcher = fetcher(
-            purpose=Purpose.STORE, route=self._keeping_route, rank=self._keeping_rank, batch=keeping_batch(context)
+            purpose=Purpose.STORE,
+            route=self._keeping_route,
+            rank=self._keeping_rank,
+            batch=keeping_batch(context),
+            beside=self.sum_fetcher,
         )
 
     def set_keepers(self, keepers: tuple[int, ...]) -> None:

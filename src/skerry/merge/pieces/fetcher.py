@@ -57,7 +57,9 @@ class PieceFetcher:
         rank: Rank = lambda *_: Urgency.ADDING,
         make: Make | None = None,
         batch: int | None = None,
+        beside: "PieceFetcher | None" = None,
     ) -> None:
+        """`beside` fetches the same series. A piece that is only being restored is left to it while it pulls that."""
         self._context, self._piece_store, self._route, self._rank, self._make = context, piece_store, route, rank, make
         self._piece_bytes, self._batch = piece_bytes, batch or context.plan.merge.batch_bytes / piece_bytes
         self._held = piece_store.held[series]
@@ -76,7 +78,7 @@ class PieceFetcher:
         )
         self._running = False
         self._moved_at = 0.0  # when a piece last arrived, or was first wanted
-        self._changed = Signal()
+        self._changed, self._beside = Signal(), beside
         self._tasks = Background(context.tasks)
         self.series, self.purpose = series, purpose
 
@@ -198,7 +200,8 @@ class PieceFetcher:
             self._dispatch()
             if not self._wanted:
                 break
-            await change(self._changed, peers.changed, self._piece_store.recovered, deadline=expiry)
+            beside = [self._beside._changed] if self._beside and self._beside._transfers else []
+            await change(self._changed, *beside, peers.changed, self._piece_store.recovered, deadline=expiry)
         self._running = False
 
     def _dispatch(self) -> None:
@@ -213,6 +216,9 @@ class PieceFetcher:
         if self.purpose is Purpose.STORE and context.account.ledger.bulk_room <= 0:  # acknowledgements cost bytes too
             return
         under_way = {piece for transfer in self._transfers for piece in transfer.pieces}
+        if self._beside:
+            shared = self._beside._flowing() & self._wanted.keys()
+            under_way.update(piece for piece in shared if self._rank(piece, self._wanted[piece]) is Urgency.RESTORING)
         queues: dict[tuple[int | None, Urgency], list[int]] = defaultdict(list)
         for piece in self._wanted:
             if piece not in under_way:
@@ -230,6 +236,11 @@ class PieceFetcher:
                 for _, batch in zip(range(free), self._batches(queue), strict=False):
                     hold_s = round(self._holds[source].delay_s(), 3)
                     self._launch(source, urgency, batch, self._pull(source, urgency, batch, hold_s), hold_s)
+
+    def _flowing(self) -> set[int]:
+        """The pieces being pulled, except from a source that has kept us waiting: another route may be quicker."""
+        sources = self.flowing_from()
+        return {piece for transfer in self._transfers if transfer.source in sources for piece in transfer.pieces}
 
     def _start_afresh(self) -> None:
         """Refusals and holds that grew long during an outage must not outlast it."""
