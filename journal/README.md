@@ -16,7 +16,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [one-verdict](one-verdict.md) | One pure function says whether a correction gains, and a scorecard lists what it could not judge | Current |
 | [rows-as-they-are](rows-as-they-are.md) | No guess changes a row. The user says which far targets are real | Current |
 | [simulator](simulator.md) | The shipped protocol runs through seeded faults on virtual time | Current |
-| [whole-passes](whole-passes.md) | Passes that send the whole gradient to the owners of its blocks, in the learning simulator | Current, not yet on real nodes |
+| [short-visits](short-visits.md) | Many visits of one pass, each fetching only what has changed, close most of the gap to centralized training | Current; not yet in the product |
 
 ## Training and gossip
 
@@ -75,6 +75,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [turns](turns.md) | What turns gain in accuracy, and how the fleet finds their shape | Current |
 | [step](step.md) | A pass sketches a whitened gradient with error feedback, at 2 bits a value | Current |
 | [gap](gap.md) | Tuning that step and its schedule did not close the gap to centralized training | Current |
+| [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current; in the learning simulator only |
 | [churn](churn.md) | Under churn a pass goes on with what has come | Current |
 | [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
 
@@ -380,6 +381,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [One restart stopped a cell that had as many members down as `plan` said it survives](bug-bare-quorum-restart.md)
 - [A flapping member renewed a dead one's grace period](bug-flapping-renews-grace.md)
 - [A member that keeps restarting puts off a dead one's exclusion](bug-restarts-put-off-an-exclusion.md)
+- [A substitute keeper pulled a piece to restore it while it was pulling it to add it](bug-restored-piece-pulled-twice.md)
 - [One slow downlink makes a fleet of four late](bug-slow-downlink-among-four.md)
 
 ### The byte cap, and running out of bytes
