@@ -4,6 +4,24 @@ Sketched passes leave `gearbox` 7 points short of centralized training, and `wak
 gradient to an owner for each block. `learning/whole/` is that arithmetic on real bytes, and `turns=whole` runs it in the learning simulator. No fleet uses it yet.
 Every figure is one run. Scores are accuracy, or 100 × R² for `wakes` and `loads`.
 
+## Where it stands
+
+600 sites, a budget of 5 models, and seed 701, on which nothing was tuned. 5% of sites die. There is no gossip and no closing, so the passes start from the initial weights and get 3.2 M, of which the mean site spends 3.0.
+The seal shipped every one. This is fbfdd4b, with its defaults: about 820 passes of 30 members, at 256 rows each.
+
+```sh
+python -m skerry.learning.simulate "task=loads sites=600 seed=701 budget=5 method=none train=false align.dead=0.05 align.bfloat16=true turns=whole workers=3"
+```
+
+| Workload | Centralized | Whole passes | Gap | Sketched passes, on the same bytes |
+| --- | --- | --- | --- | --- |
+| `narrow_gearbox` | Over 98.2 | 96.3 | Over 1.9 | 89.6 |
+| `loads` | Over 98.5 | 95.3 | **Over 3.2** | 91.0 |
+| `pumps`, balanced, with `metric=balanced_accuracy` | Over 99.1 | 96.1 | **Over 3.0** | |
+
+Sketched passes pooled each cell's gradient. A blank was not measured. A run takes about 21 minutes of one core, and shares them among its workers.
+**Not measured at 600 sites:** a start from the gossiped average, which would leave the passes about 2.5 M, a closing, and members that miss passes. Small fleets in the tests cover those paths. No GPU has run it.
+
 ## The first design lost
 
 It had turns of several passes. A turn's members fetched a snapshot of 5 bits a weight, and sent four directions plus the rest of each gradient at about a bit.
@@ -28,7 +46,7 @@ We had guessed that so stale an error was useless, and had deleted error feedbac
 The run with it also had one step of subspace iteration from the loudest rows, in place of two from a random start. That leaves an error of 0.375 where the exact directions leave 0.347.
 
 The defaults for the block size, rates, momentum and decay are the study's. Whitening is built, and off: there it gained 2.6 points on `wakes` and lost 20 on `logbooks`.
-No member was ever bounded on `narrow_gearbox` or `pumps` at 8 medians, so the bound costs rare faults nothing there.
+No member was ever bounded on `narrow_gearbox` or `pumps` at 8 medians, so the bound cost rare faults nothing there. On seed 701 it cut 5 of the 250,000 messages of `pumps`.
 
 ## Views are integers, because owners must change
 
@@ -42,6 +60,7 @@ A lost owner's stand-in fetches each cohort's view from one member, and goes on 
 Each change's checksum is seeded with that of the one before. So a member refuses a change after one that it missed, or from an owner whose lineage it does not share.
 
 With a fixed count of two owners, the owners of a small model ran out of bytes, and the passes ended at 84% with the rate still high: 74.2, where 80.7 was right. The count now follows from the block's share.
+Owners were also listed in the order of the cohorts, so the first few cohorts paid for all of them, and `wakes` ended at 93%, with 93.7. They now come from each cohort in turn. The runs on seed 1 above had that fault.
 
 ## The entropy coder
 

@@ -59,3 +59,23 @@ products of 56 inputs. Both were fixed at `00c2eb6`, before anything was tuned o
 
 Our wrong guess was the baseline. We had only the figure for 16,000 steps while we tuned. Six times as many gave `gearbox` four more points, so a
 gap that looked like 3 was nearly 7. The sizes were compared only at 16,000 steps, so a narrower model may come closer with more.
+
+## Four where each site knows something of its own
+
+`narrow_gearbox`, `loads`, `pumps` and `logbooks` have about 1M parameters. The last three were shaped against centralized Muon alone, at 600 sites and seed 1, until a narrower model lost even with more steps.
+
+| Workload | Full width | Half | A quarter, or a third for `logbooks` |
+| --- | --- | --- | --- |
+| Steps | 1,200 to 1,400 | 3,000 | 4,000 to 5,000 |
+| `loads` | 95.2 | 92.8 | 83.9 |
+| `pumps` at first: 48 sensors, two causes of a fault | 99.5 | 99.3 | 98.5 |
+| **`pumps`:** 32 sensors, four causes, half the signal and noise | 96.0 | 94.5 | 83.2 |
+| `logbooks` with 64 kinds of event | 100.0 | | 99.3 |
+| With 96 | 99.9 | 98.1 | 79.7 |
+| **With 112** | 99.1 | 89.8 | |
+| With 192 | 61.4 | 52.5 | 45.4 |
+
+These are short runs, and such runs misjudged `provinces`. The sizes have not been compared at convergence. `logbooks` turned out easy for whole passes, which reach 99.9.
+
+`skerry baseline` converged on `logbooks` in 25,666 steps. After 35 minutes it was still in its first heats on `loads`, whose 17 million rows make those long, and still gaining on `pumps` and `narrow_gearbox`.
+So those three have baselines from `benchmarks/converged.py`. Four times the steps still gained 1.6, 0.7 and 3.3 points, so they are not converged.
