@@ -202,3 +202,15 @@ def test_a_fleet_is_refused_or_ships_a_model_within_two_points_of_centralized_tr
 
 def test_a_dead_sensor_at_one_site_costs_the_rows_without_its_code_nothing(monkeypatch):
     assert r2(shipped(CASES[MISSED[1]], monkeypatch)[0], *pooled(CASES["sound"], 1)) > 98
+
+
+def huge_spikes(site):
+    x, y = sound()
+    x[:, WIND] = torch.where(some(0.01), 1e6 * torch.rand(ROWS), x[:, WIND])
+    return x, y
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the average learns next to nothing")
+def test_huge_spikes_in_one_row_of_a_hundred_cost_the_clean_rows_under_two_points(monkeypatch):
+    """Centralized training on clean rows scores over 99.9."""
+    assert r2(shipped(Case(huge_spikes), monkeypatch)[0], *pooled(CASES["sound"], 1)) > 98

@@ -1,0 +1,34 @@
+"""Where the seal's bound on absent sites is too loose, and where it is too tight, on made-up sums."""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.formats.tally import Tally
+from skerry.formats.withheld import SiteError
+from skerry.merge.seal.verdict import verdict
+from tests.merge.test_verdict import BALANCED, ROWS, fleet, recalls
+
+ONLY_GOSSIPED = {"weight": 0, "rows": ROWS, "traced": ROWS}
+EVEN = [1 / 8] * 8
+
+
+def on_heldout_rows(judges, average, final):
+    """The sums of judges with skewed classes, whose held-out rows take the place of their withheld ones."""
+    by_site = tuple(SiteError(site, 1000, 1 - final, 1 - average) for site in range(judges))
+    heldout = replace(recalls([125 * judges] * 8, average, final, judges), by_site=by_site)
+    return recalls([60] * 8, average, final, judges, wanted=Tally("classes", [EVEN] * 2), heldout=heldout)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to fall from the best judge's accuracy")
+def test_no_loss_ships_when_an_excluded_site_is_easier_than_every_judge():
+    """As on four real nodes, where it fell from 99 to 0, and all four sites together from 63 to 56."""
+    assert not verdict(on_heldout_rows(3, 0.51, 0.76), None, fleet(3, 1, EVEN, EVEN, **ONLY_GOSSIPED)).ships
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sum shows that the absent would not fall from 100")
+@pytest.mark.parametrize(
+    ("chosen", "standing"),
+    [pytest.param(BALANCED, ONLY_GOSSIPED, id="another headline"), pytest.param(None, {}, id="contributors")],
+)
+def test_a_clear_gain_ships_though_a_third_of_the_weight_is_cut_off(chosen, standing):
+    assert verdict(on_heldout_rows(4, 0.4, 0.68), chosen, fleet(4, 2, EVEN, EVEN, **standing)).ships
