@@ -18,7 +18,11 @@ python -m skerry.learning.simulate "task=loads sites=600 seed=701 budget=5 metho
 | `narrow_gearbox` | Over 98.2 | 96.3 | Over 1.9 | 89.6 |
 | `loads` | Over 98.5 | 95.3 | **Over 3.2** | 91.0 |
 | `pumps`, balanced, with `metric=balanced_accuracy` | Over 99.1 | 96.1 | **Over 3.0** | |
+| `logbooks`, at 128 rows | 100.0 | 99.9 | 0.1 | |
+| `gearbox` | 99.5 on other seeds | 94.5 | **5.0** | |
+| `wakes` | 99.0 on other seeds | 94.7 | **4.3** | |
 
+The study scored 96.3 on `gearbox` and 96.7 on `wakes`, on seed 1, with 3.55 M, no packets and no deaths, and for `wakes` with other rates. We have not separated those causes. Here `gearbox` also had its loss adjusted for each site's classes.
 Sketched passes pooled each cell's gradient. A blank was not measured. A run takes about 21 minutes of one core, and shares them among its workers.
 **Not measured at 600 sites:** a start from the gossiped average, which would leave the passes about 2.5 M, a closing, and members that miss passes. Small fleets in the tests cover those paths. No GPU has run it.
 
