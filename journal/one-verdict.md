@@ -42,6 +42,10 @@ its withheld rows showed a gain of 54. Held-out rows show the true 28, and the a
 
 A contributor still falls from 100, since an average can lean to it. The rule is reasoned from this one case, so it holds only for accuracy, and where held-out rows have replaced withheld ones.
 
+**It is a guess, and an independent test broke it.** Among four sites, an excluded one with easy and conflicting readings fell from 99 to 0, and the fleet from 63.3 to 56.4. 0.7.0 refused that correction.
+The judges' sums are alike in both cases, so no rule on them gets both right. Undoing it costs 28 points in a plain partition, and keeping it cost 7 in one of six tasks built against it.
+So it stays, and such a gain is never called clear. The real fix needs a fact: a site could gossip how well its own model does on its own rows.
+
 ## The headline
 
 Sites send, for each class, the squared weights of the rows that only one of two models gets right. That gives a paired standard error for balanced accuracy, F1 and each recall. A task's own metric is computed on the whole and on four parts.

@@ -32,3 +32,9 @@ def test_no_loss_ships_when_an_excluded_site_is_easier_than_every_judge():
 )
 def test_a_clear_gain_ships_though_a_third_of_the_weight_is_cut_off(chosen, standing):
     assert verdict(on_heldout_rows(4, 0.4, 0.68), chosen, fleet(4, 2, EVEN, EVEN, **standing)).ships
+
+
+@pytest.mark.parametrize(("final", "is_clear"), [(0.76, False), (0.95, True)])
+def test_a_gain_is_clear_only_if_it_covers_an_absent_sites_fall_from_a_perfect_score(final, is_clear):
+    found = verdict(on_heldout_rows(3, 0.51, final), None, fleet(3, 1, EVEN, EVEN, **ONLY_GOSSIPED))
+    assert found.is_clear == is_clear

@@ -89,6 +89,7 @@ def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) ->
     is_covered = min(margins) >= 0
     is_open = _readings_margin(witness, chosen, sites, unheard, either_way=True) < 0 or (gains and not is_covered)
     ships = gains and is_covered
+    is_clear = is_clear and _readings_margin(witness, chosen, sites, unseen) >= 0  # nobody has measured the heights
     return Verdict(ships, UNCOVERED if gains and not ships else None, ships and is_clear, is_open and any(unheard))
 
 
