@@ -29,7 +29,7 @@ Everything is rounded. No setting was tuned on seed 701, where 5% of members mis
 | `logbooks` | 100.0 | | 100.0 | |
 | `provinces`, whitened | 92.7 | 82.3 | 83.7 | |
 
-Seed 701 has one setting for all, with a fixed decay. The runs of seed 1 differ a little in rates and rows.
+[On real bytes](whole-passes.md#where-it-stands) the same design ends 0.7 to 2.3 points lower on the first four. Seed 701 has one setting for all, with a fixed decay. The runs of seed 1 differ a little in rates and rows.
 
 ## Down: the change since the last view
 
@@ -105,9 +105,11 @@ So the decay is 1.5 times the sixth power of that ratio, and at most 6. This was
 | --- | --- | --- | --- | --- |
 | `gearbox` | 1.65 | 97.0 | 97.7 | 98.2 |
 | `pumps` | 1.51 | 94.6 | 94.8 | 92.0 |
+| `narrow_gearbox` | 1.68 | | 97.5 | |
 | `wakes` | 1.02 | | 96.4 | |
 
-It is not yet in `learning/whole/`.
+With everything rounded, on seed 701 and only 3.04 M, `gearbox` scored 96.8 steered and 97.5 with a decay of 6, and `wakes` 96.3 steered.
+So the rule comes too late or too weakly for `gearbox`. It is not yet in `learning/whole/`.
 
 ## Not tried
 
