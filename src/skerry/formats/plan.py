@@ -10,6 +10,7 @@ from skerry.formats.gossip import GossipPlan
 from skerry.formats.layout import Layout
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.formats.score import Metric
+from skerry.formats.visits import VisitPlan
 
 PLAN_VERSION = 3
 FIRST_STAMPED_VERSION = 3  # from which on a site's files name their plan and site
@@ -93,6 +94,7 @@ class AlignSchedule(Struct, frozen=True):
     handover_s: float
     seal_s: float
     gradient_s: float  # the processor time that a site may spend on its gradient in one pass
+    visits: VisitPlan | UnsetType = UNSET  # whole passes, in place of turns
 
 
 class BudgetPlan(Struct, frozen=True):

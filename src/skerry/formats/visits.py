@@ -1,0 +1,32 @@
+"""The plan of whole passes. `merge.visits` explains the terms."""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.formats.whole import WholeSettings
+
+CHANGES_KEPT = 4  # of each view. A whole view costs about as much as one more
+
+
+class Lineage(NamedTuple):
+    """Names one view of one part."""
+
+    changes: int = 0  # that led to it from the average
+    mark: int = 0  # a checksum of them all, of 32 bits
+
+
+class VisitPlan(Struct, frozen=True):
+    """Sizes are expected payloads, for all parts together. The fleet goes by what visits really cost."""
+
+    laps: int  # the visits that each cell should make
+    change_bytes: int
+    gradient_bytes: int
+    state_bytes: int
+    visit_bytes: int  # what one should cost the mean member, as billed
+    closing_bytes: int  # of aligning's allowance, which visits leave for what follows them
+    visit_s: float  # how long one should take, with its gradient
+    gradient_s: float  # the most time that a member may spend on that
+    duration_s: float  # visits that are late are made fewer, to end within this
+    rows: int  # the most that a member takes in a visit
+    settings: WholeSettings = WholeSettings()
