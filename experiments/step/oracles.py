@@ -18,7 +18,6 @@ from types import SimpleNamespace
 import torch
 from msgspec.structs import replace
 
-from skerry.learning.align import class_mix
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.simulate import members, pooled, run
 from skerry.learning.simulate.fleet import use_one_core
@@ -26,6 +25,7 @@ from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.simulate.trial import set_up
 from skerry.merge.align import course
 from skerry.tasks.model import layout_of, tensors_of
+from skerry.whole import class_mix
 
 
 def trial(settings):

@@ -9,11 +9,11 @@ import numpy as np
 
 from experiments.whole import snapshot
 from experiments.whole.directions_and_rest import Rounded
-from skerry.learning.whole import wire
-from skerry.learning.whole.blocks import cut, spread
-from skerry.learning.whole.factors import Factors
 from skerry.linux import keep_little_freed_memory
 from skerry.tensors import planes, rice
+from skerry.whole import wire
+from skerry.whole.blocks import cut, spread
+from skerry.whole.factors import Factors
 
 SIDE = 256
 

@@ -3,10 +3,10 @@ import pytest
 import torch
 
 from skerry.formats.align import AlignSettings
-from skerry.learning.align.class_mix import ClassMix, wants_adjustment
 from skerry.learning.align.judge import Judge, Losses
 from skerry.learning.align.sketch import Directions, RankScheduler
 from skerry.learning.align.whitening import Side
+from skerry.whole.class_mix import ClassMix, wants_adjustment
 
 
 def adjusts(training, heldout):

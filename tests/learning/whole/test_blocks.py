@@ -7,12 +7,12 @@ from torch import nn
 
 from skerry.formats.whole import StepSettings, WholeSettings
 from skerry.learning.align.modes import set_modes
-from skerry.learning.whole.blocks import cut
-from skerry.learning.whole.gradients import Sender
-from skerry.learning.whole.owner import Owner, Sent
 from skerry.learning.whole.replica import Replica
-from skerry.learning.whole.steps import Pace
-from skerry.learning.whole.views import View
+from skerry.whole.blocks import cut
+from skerry.whole.gradients import Sender
+from skerry.whole.owner import Owner, Sent
+from skerry.whole.steps import Pace
+from skerry.whole.views import View
 
 SMALL = WholeSettings(side=16)
 SHAPES = [(101, 67), (5, 3, 3, 3), (1, 9, 40), (1, 70), (70, 1), (), (3,), (70_001,), (0, 4)]

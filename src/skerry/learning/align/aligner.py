@@ -15,7 +15,6 @@ from torch import Tensor, nn
 
 from skerry.fleet.cells import CELL_SIZE
 from skerry.formats.align import AlignPlan, Turn, TurnReport
-from skerry.learning.align.class_mix import NO_EVIDENCE, ClassMix
 from skerry.learning.align.judge import Losses
 from skerry.learning.align.remainders import Remainders
 from skerry.learning.align.shared import AVERAGE, START, Handover, SharedModel, size_of
@@ -24,6 +23,7 @@ from skerry.learning.influence.gauge import FIRST_LOSS, logarithm
 from skerry.learning.influence.readings import PassGauge
 from skerry.tensors.addends import Values, decode
 from skerry.tensors.state import State
+from skerry.whole.class_mix import NO_EVIDENCE, ClassMix
 
 WithheldLoss = Callable[[], tuple[float, int]]  # the summed loss of the site's withheld rows, and their number
 

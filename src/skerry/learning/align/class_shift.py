@@ -11,9 +11,9 @@ from torch import Tensor, nn
 
 from skerry.data.batches import Data, for_model, label_counts, shuffled
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.class_mix import ClassMix
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import class_axis
+from skerry.whole.class_mix import ClassMix
 
 LEAST_HELDOUT_ROWS = 16  # the mix of classes of fewer would tell their labels
 

@@ -12,7 +12,6 @@ from torch import Tensor, nn
 
 from skerry.formats.align import AlignPlan, Turn, TurnReport
 from skerry.learning.align.batchnorm import NormSurvey
-from skerry.learning.align.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.learning.align.descent import Descent
 from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
@@ -22,6 +21,7 @@ from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tasks.projection import bounded_in_raw_units, constrain
 from skerry.tensors import correction as corrections
 from skerry.tensors.state import State
+from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 
 AVERAGE, START = -1, -2  # stand among the passes for the fleet's average, and for the run's initial weights
 WARM_UP_STEPS = 8

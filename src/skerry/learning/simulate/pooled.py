@@ -10,12 +10,12 @@ from torch.utils.data import Subset
 
 from skerry.data.batches import Data, for_model, in_order, row_count
 from skerry.learning.align.aligner import Aligner
-from skerry.learning.align.class_mix import ClassMix
 from skerry.learning.align.class_shift import ClassShift
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import Objective
 from skerry.tensors.addends import Values
 from skerry.validation.split import Withholding
+from skerry.whole.class_mix import ClassMix
 
 BATCH_ROWS, JUDGED_ROWS = 512, 1024
 

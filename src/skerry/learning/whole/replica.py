@@ -6,10 +6,10 @@ import numpy as np
 import torch
 from torch import nn
 
-from skerry.learning.whole.blocks import Block, cut
 from skerry.learning.whole.norms import Norms
 from skerry.tasks.model import layout_of, tensors_of
 from skerry.tensors.addends import Values
+from skerry.whole.blocks import Block, cut
 
 LEAST_VARIANCE, LARGEST_LOGARITHM = 1e-12, 60.0
 

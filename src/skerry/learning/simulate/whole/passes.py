@@ -16,15 +16,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from torch import Tensor, nn
 
-from skerry.learning.align.class_mix import wants_adjustment
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.trial import WholePasses
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger, OutOfBytes
 from skerry.learning.simulate.whole.worker import Survey, Worker
-from skerry.learning.whole.owner import Sent, Stepped
-from skerry.learning.whole.steps import Pace
 from skerry.tasks.model import layout_of
+from skerry.whole.class_mix import wants_adjustment
+from skerry.whole.owner import Sent, Stepped
+from skerry.whole.steps import Pace
 
 Weights = Mapping[str, Tensor]
 

@@ -9,24 +9,24 @@ import torch
 from torch import Tensor
 
 from skerry.data.batches import row_count
-from skerry.learning.align.class_mix import NO_EVIDENCE
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.retention import keeper
 from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
 from skerry.learning.simulate.trial import Setup
-from skerry.learning.simulate.whole.rows import batches, labels_of
-from skerry.learning.whole.gradients import Sender
-from skerry.learning.whole.owner import Owner, Sent, Stepped
 from skerry.learning.whole.replica import Replica
-from skerry.learning.whole.steps import Pace
-from skerry.learning.whole.views import View
+from skerry.learning.whole.rows import batches, labels_of
 from skerry.linux import keep_little_freed_memory
 from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tensors.addends import Values
+from skerry.whole.class_mix import NO_EVIDENCE
+from skerry.whole.gradients import Sender
+from skerry.whole.owner import Owner, Sent, Stepped
+from skerry.whole.steps import Pace
+from skerry.whole.views import View
 
 BATCH_ROWS = {"cpu": 512, "cuda": 8192}
 KEPT_BYTES = 1 << 24  # of freed memory: faulting it in again would take a third of the coding's time

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from skerry.formats.whole import CodingSettings, StepSettings, WholeSettings
-from skerry.learning.whole import gradients, wire
-from skerry.learning.whole.blocks import cut, spread
-from skerry.learning.whole.owner import Owner, Sent
-from skerry.learning.whole.steps import Pace
-from skerry.learning.whole.views import View
-from skerry.learning.whole.wire import Damaged
+from skerry.whole import gradients, wire
+from skerry.whole.blocks import cut, spread
+from skerry.whole.owner import Owner, Sent
+from skerry.whole.steps import Pace
+from skerry.whole.views import View
+from skerry.whole.wire import Damaged
 
 SETTINGS, WHITENED, SHAPE = WholeSettings(), WholeSettings(step=StepSettings(ridge=0.1)), (200, 150)
 CODING = CodingSettings(up_bits=0.5)

@@ -5,11 +5,11 @@ import math
 import numpy as np
 
 from skerry.formats.whole import CodingSettings
-from skerry.learning.whole import factors, rounding, wire
-from skerry.learning.whole.blocks import Block, spread
-from skerry.learning.whole.factors import Factors
-from skerry.learning.whole.rounding import Rounded
 from skerry.tensors.addends import Values
+from skerry.whole import factors, rounding, wire
+from skerry.whole.blocks import Block, spread
+from skerry.whole.factors import Factors
+from skerry.whole.rounding import Rounded
 
 FINE_RANKS = 2  # a finely rounded matrix gets this many times its fineness as many directions
 MOST_LEFT_OUT = 4.0  # against the newest gradient, so that one wild gradient does not fill all later messages

@@ -5,12 +5,12 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
-from skerry.learning.whole import rounding, views, wire
-from skerry.learning.whole.rounding import Rounded
-from skerry.learning.whole.steps import Rule
-from skerry.learning.whole.views import View
-from skerry.learning.whole.wire import Damaged
 from skerry.tensors.addends import Values
+from skerry.whole import rounding, views, wire
+from skerry.whole.rounding import Rounded
+from skerry.whole.steps import Rule
+from skerry.whole.views import View
+from skerry.whole.wire import Damaged
 
 MOST_COHORTS = 4096
 

@@ -12,11 +12,11 @@ from typing import Self
 import numpy as np
 
 from skerry.formats.whole import CodingSettings
-from skerry.learning.whole import rounding, wire
-from skerry.learning.whole.blocks import Block
-from skerry.learning.whole.rounding import Rounded
-from skerry.learning.whole.wire import Damaged, Integers
 from skerry.tensors.addends import Values
+from skerry.whole import rounding, wire
+from skerry.whole.blocks import Block
+from skerry.whole.rounding import Rounded
+from skerry.whole.wire import Damaged, Integers
 
 WHOLE_SCALE = 4096
 FINER_RUNGS = 2 * wire.LADDER  # the lattice, against a change's spacing

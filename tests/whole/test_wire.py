@@ -7,8 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.learning.whole import wire
-from skerry.learning.whole.wire import Damaged
+from skerry.whole import wire
+from skerry.whole.wire import Damaged
 
 
 def drawn(count, scale, seed=0):

@@ -10,11 +10,11 @@ from typing import Self
 
 import numpy as np
 
-from skerry.learning.whole import wire
-from skerry.learning.whole.blocks import spread
-from skerry.learning.whole.rounding import require_sound, spacing_for
-from skerry.learning.whole.wire import Damaged, Integers
 from skerry.tensors.addends import Values
+from skerry.whole import wire
+from skerry.whole.blocks import spread
+from skerry.whole.rounding import require_sound, spacing_for
+from skerry.whole.wire import Damaged, Integers
 
 WEAKEST = 1e-7  # of a direction's energy, against the strongest's: float32 resolves no more
 COARSEST = 1.5  # of a direction's spacing, against its spread

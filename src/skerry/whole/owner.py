@@ -7,12 +7,12 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from skerry.formats.whole import WholeSettings
-from skerry.learning.whole import gradients, handover
-from skerry.learning.whole.blocks import Block, spread
-from skerry.learning.whole.steps import Pace, rule_for
-from skerry.learning.whole.views import View
-from skerry.learning.whole.wire import Damaged
 from skerry.tensors.addends import Values
+from skerry.whole import gradients, handover
+from skerry.whole.blocks import Block, spread
+from skerry.whole.steps import Pace, rule_for
+from skerry.whole.views import View
+from skerry.whole.wire import Damaged
 
 
 class Sent(NamedTuple):

@@ -10,9 +10,9 @@ from typing import ClassVar, NamedTuple
 import numpy as np
 
 from skerry.formats.whole import StepSettings
-from skerry.learning.whole.blocks import Block, spread
 from skerry.tensors.addends import Values
 from skerry.tensors.masks import Flags
+from skerry.whole.blocks import Block, spread
 
 TINY = 1e-30
 NEWTON_SCHULZ = (3.4445, -4.775, 2.0315)  # Muon's coefficients
