@@ -130,7 +130,7 @@ class Background:
         self._failed: Signal = parent._failed if parent else Signal()
         self.stopped: bool = parent.stopped if parent else False
         if parent:
-            parent._children.append(self)
+            parent._children = [*(child for child in parent._children if not child.stopped), self]
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.create_task(work)

@@ -17,6 +17,7 @@ from skerry.formats.chunks import CHUNKS_PREFIX
 from skerry.formats.manifest import SEAL_SLOT, Seal
 from skerry.formats.plan import OBSERVER
 from skerry.formats.series import DECISIONS, SEAL, TOTALS_PREFIX
+from skerry.formats.visit_messages import RollCall, Roster, VisitRequest
 from skerry.merge import chunks
 from skerry.merge.align import stage
 from skerry.merge.merge import Merge
@@ -40,6 +41,7 @@ class Router:
     def __init__(self, context: Context, voter: Voter, member: Member, merge: Merge, order: FinishOrder) -> None:
         self._context, self._voter, self._member, self._merge = context, voter, member, merge
         self._peers, self._order, self._sender = context.peers, order, merge.commit.copies.sender
+        self._visits = merge.align and merge.align.visits
         self._routes: dict[type, Callable[[int, Any], Awaitable[bytes | None]]] = {}
 
     def route(self, kind: type[Routed], handler: Callable[[int, Routed], Awaitable[bytes | None]]) -> None:
@@ -55,6 +57,9 @@ class Router:
         except RunFailed as error:  # a transport would only tell the caller
             self._context.tasks.fail(error)
             raise Refusal(str(error)) from error
+        if isinstance(request, VisitRequest) and self._visits:
+            purpose, bulk = self._visits.parcel_of(request, answer)
+            return Parcel(msgspec.msgpack.encode(answer), purpose, bulk, m.urgency_of(request))
         align = self._merge.align if isinstance(request, AlignRequest) else None
         purpose = align.purpose_of(answer) if align else _purpose(peer, request)
         is_small = isinstance(request, m.Pull) and request.series in (DECISIONS, SEAL)
@@ -74,7 +79,12 @@ class Router:
                 raise Refusal(ONLY_ORDERS)
             case m.Hello() | m.Inspect() | m.Pull():
                 return
-            case _ if isinstance(request, m.Gossip | m.PullParent | m.Relay | AlignRequest) and peer != OBSERVER:
+            case RollCall() | Roster():
+                concerned = []
+            case _ if (
+                isinstance(request, m.Gossip | m.PullParent | m.Relay | AlignRequest | VisitRequest)
+                and peer != OBSERVER
+            ):
                 return
             case m.Prepare(site=site) | m.AskOpinion(site=site):
                 concerned = [site]
@@ -115,6 +125,8 @@ class Router:
                 return self._merge.commit.decide.opinion(request.site)
             case _ if isinstance(request, AlignRequest) and self._merge.align:
                 return await self._merge.align.answer(peer, request)
+            case _ if isinstance(request, VisitRequest) and self._visits:
+                return await self._visits.answer(peer, request)
             case m.Keep():
                 return await self._merge.commit.copies.answer(request)
             case m.Hold():

@@ -1,7 +1,10 @@
 """The part of a plan that says how sites align the average of their models."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
+ORDERED, SHORT_OF_BYTES = "`skerry finish` closed it", "sites ran out of bytes for it"  # why aligning was cut short
 FINAL_EXTRA_BITS = 2  # no pass mends the rounding of the closing's correction, which few sites have to fetch
 
 
@@ -140,15 +143,20 @@ class Candidate(Struct, frozen=True, array_like=True):
 
     @property
     def shapers(self) -> list[int]:
-        return _marked(self.shaped_by)
+        return marked(self.shaped_by)
 
     @property
     def finishers(self) -> list[int]:
-        return _marked(self.finished_by)
+        return marked(self.finished_by)
 
 
-def _marked(bitmap: bytes) -> list[int]:
-    bits = int.from_bytes(bitmap, "little")
+def bitmap(sites: Iterable[int]) -> bytes:
+    bits = sum(1 << site for site in set(sites))
+    return bits.to_bytes(-(-bits.bit_length() // 8), "little")
+
+
+def marked(sites: bytes) -> list[int]:
+    bits = int.from_bytes(sites, "little")
     return [site for site in range(bits.bit_length()) if bits >> site & 1]
 
 

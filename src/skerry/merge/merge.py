@@ -65,7 +65,7 @@ class Merge:
         await self._store.open()
         await self.chunks.open()
         if self.align:
-            await self.align.batons.open()
+            await self.align.open()
             await self.sealing.open()
 
     async def run(self) -> Manifest | None:

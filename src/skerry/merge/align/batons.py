@@ -26,7 +26,8 @@ def rank_of(baton: Baton) -> Rank:
     """An end outranks all turns, since a site that has left for the seal takes no more."""
     tag = int.from_bytes(blake3(msgspec.msgpack.encode(baton)).digest(4))
     passes = baton.handover.course.passes
-    return Rank(True, passes, passes, tag) if baton.turn is None else Rank(False, baton.number, passes, tag)
+    is_end = baton.turn is None and baton.number
+    return Rank(True, passes, passes, tag) if is_end else Rank(False, baton.number, passes, tag)
 
 
 class Batons:

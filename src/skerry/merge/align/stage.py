@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.cell.member import Member
-from skerry.formats.align import AlignStatus, Outcome, Turn
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES, AlignStatus, Outcome, Turn
 from skerry.formats.align_messages import (
     Addend,
     AlignReply,
@@ -42,11 +42,12 @@ from skerry.merge.align.watch import Watch
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner, Offload
 from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.visits.stage import Surroundings, Visits
 from skerry.waiting import Background, Signal, now, race, until
 
 LEAST_STARTING_S = 180.0  # a trainer may first have to read all of its data
 TURNS_REMEMBERED = 5
-UNHEEDED_TURNS = 3
+UNHEEDED_TURNS, CLOSING_VISITS = 3, 20
 SLOW_HANDOVERS = 2.5  # a site that takes as long as this many has a slow link
 
 
@@ -74,6 +75,10 @@ class Align:
         self._setting = Setting(context, schedule, member, offload, self._part, self.batons.left, self._next_baton)
         awake_s = self.trainer.awake_s
         self._watch = Watch(context, self.batons, self._part, awake_s, lambda: self._blockers() is not None)
+        self.visits: Visits | None = None
+        if schedule.visits:
+            around = Surroundings(lambda: self._part.is_closing, self.trainer.may_come, self.batons.look)
+            self.visits = Visits(context, schedule.visits, store, chunks, trainer.desk(), around)  # type: ignore[attr-defined]
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None
         self._slowness: float | None = None  # of its last passes, against the plan
@@ -82,6 +87,13 @@ class Align:
         self._tasks = Background(context.tasks)
         self._has_joined = False
         self._changed = Signal()
+
+    async def open(self) -> None:
+        await self.batons.open()
+        if self.visits:
+            await self.visits.ring.open()
+        if self.visits and not self._is_visiting():
+            self.visits.stop()
 
     async def run(self, excluded: Container[int]) -> Outcome:
         """Call once the average is on disk. Cancelling it ends the site's part."""
@@ -101,6 +113,8 @@ class Align:
         """Take no more part, whatever peers ask."""
         self._tasks.stop()
         self.trainer.give(None)
+        if self.visits:
+            self.visits.stop()
 
     def close(self) -> None:
         """End the turn under way after its next pass, and take no more."""
@@ -110,6 +124,8 @@ class Align:
     def status(self) -> AlignStatus | None:
         if not self._part.has_average:
             return None
+        if self.visits and self._is_visiting():
+            return replace(self.visits.status(), cut_short=self._outcome.cut_short if self._outcome else None)
         baton, own, report = self.batons.current, self._own_rounds(), self.trainer.report
         course, turn, end = baton.handover.course, baton.turn, own.log.end if own else Position()
         is_scored = report and report.average_loss is not None and (course.loss is None or (turn and turn.is_closing))
@@ -131,6 +147,8 @@ class Align:
         )
 
     def waiting(self) -> list[Waiting]:
+        if self.visits and self._is_visiting():
+            return self.visits.waiting()
         context, own, turn = self._context, self._own_rounds(), self.batons.current.turn
         waiting = list(filter(None, [self._watch.waiting])) if turn else []
         if not (own and turn):
@@ -180,7 +198,7 @@ class Align:
             if had_quorum and context.reaches_quorum():
                 break
             had_quorum = context.reaches_quorum()
-        trouble = steering.SHORT_OF_BYTES if part.is_leaving else steering.ORDERED
+        trouble = SHORT_OF_BYTES if part.is_leaving else ORDERED
         trouble = (
             steering.STUCK if (self._watch.is_stuck or self.batons.were_any_stuck) and part.is_leaving else trouble
         )
@@ -206,6 +224,9 @@ class Align:
     async def _follow_batons(self) -> None:
         self.trainer.give(None)
         self.batons.look_at_fellows(1)  # in case the site has been away
+        if self.visits and self._is_visiting():
+            await race(self.batons.until_replaced(self.batons.current), self._visit(self.visits))
+            self.visits.stop()
         while True:
             baton, tag, began = self.batons.current, self.batons.rank.tag, now()
             earlier, own = self.rounds, None
@@ -224,6 +245,14 @@ class Align:
                 self._slowness = own.attendance.pacing.slowness
             if self.batons.current.handover.course.turns == baton.handover.course.turns + 1:
                 self._turns_s.append(now() - began)
+
+    def _is_visiting(self) -> bool:
+        """Visits take the place of the first baton's turn."""
+        return not self.batons.current.number
+
+    async def _visit(self, visits: Visits) -> None:
+        await until(lambda: self._part.has_average, self._part.changed)
+        self.batons.announce(steering.after_visits(self._plan, self._cells, await visits.run()))
 
     async def _open_rounds(self, baton: Baton, tag: int, turn: Turn) -> Rounds:
         context, plan = self._context, self._plan
@@ -317,7 +346,7 @@ class Align:
         return self._following(baton, handover, dark, trouble)
 
     def _following(self, baton: Baton, handover: Handover, dark: tuple[int, ...], trouble: str | None) -> Baton:
-        trouble = steering.ORDERED if self._part.is_closing else trouble
+        trouble = ORDERED if self._part.is_closing else trouble
         return steering.following(self._plan, self._cells, baton, handover, dark, trouble)
 
     def _sight(self, rank: Rank) -> Sight:
@@ -340,6 +369,8 @@ class Align:
 
     def _planned_turn_s(self) -> float:
         schedule = self._schedule
+        if schedule.visits and self._is_visiting():  # the last one fetches every state, and spreads a correction
+            return CLOSING_VISITS * schedule.visits.visit_s
         if not self._plan.laps:
             return self._plan.closing_passes * schedule.closing_pass_s
         return self._plan.turn_passes * schedule.pass_s + schedule.handover_s

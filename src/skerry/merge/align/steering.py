@@ -1,17 +1,14 @@
 """The baton that follows another, and what aligning comes to. No I/O."""
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
-from skerry.formats.align import AlignPlan, Candidate, Outcome, TurnReport
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES, AlignPlan, Candidate, Course, Outcome, TurnReport, bitmap
 from skerry.formats.align_messages import Addend, Baton, Handover
 from skerry.merge.align import course as rules
 from skerry.merge.align.attendance import shortfall
 from skerry.merge.align.log import Position
+from skerry.merge.visits.stage import Result
 
-ORDERED = "`skerry finish` closed it"
-SHORT_OF_BYTES = "sites ran out of bytes for it"
 STUCK = "the members of a turn could not go on with it"
 CHURN = "sites kept leaving, so turns were shortened to end in time"
 WIDENED = "turns widened so far that they ended, before every cell had had one"
@@ -20,6 +17,13 @@ WHOLE_SHARE = 0.9  # of the planned passes, and of the cells: trouble that leave
 
 def first_baton(plan: AlignPlan, cells: int) -> Baton:
     return Baton(0, Handover(), rules.next_turn(plan, Handover().course, cells))
+
+
+def after_visits(plan: AlignPlan, cells: int, result: Result) -> Baton:
+    model, told, trouble = result
+    course = Course(passes=model.passes if model else 0, **told._asdict())
+    turn = rules.next_turn(plan, course, cells) if plan.closing_passes and trouble != ORDERED else None
+    return Baton(1, Handover(course, model), turn, trouble=trouble)
 
 
 def open_to(baton: Baton) -> tuple[int, ...]:
@@ -51,9 +55,9 @@ def after_turn(plan: AlignPlan, cells: int, baton: Baton, end: Position, whole: 
     if not result:
         return replace(before, course=replace(course, adjusts=before.course.adjusts)), trouble
     passes = end.passes + (before.model.passes if before.model else 0)
-    shaped_by = _bitmap([*end.shapers, *(before.model.shapers if before.model else ())])
+    shaped_by = bitmap([*end.shapers, *(before.model.shapers if before.model else ())])
     model = Candidate(result.correction, turn.number, passes, shaped_by, turn.cells, course.adjusts, result.maker)
-    model = replace(model, finished_by=_bitmap(end.finishers))
+    model = replace(model, finished_by=bitmap(end.finishers))
     best = before.model if course.best_turn != before.course.best_turn else before.best
     return Handover(course, model, result.state, best), trouble
 
@@ -71,15 +75,12 @@ def following(
 def outcome_of(plan: AlignPlan, cells: int, baton: Baton) -> Outcome:
     """Batons keep the last trouble, however little it cost. Only this says whether it is worth naming."""
     handover, course = baton.handover, baton.handover.course
+    candidates = tuple(filter(None, (handover.model, handover.best)))
+    if not plan.site_passes:  # so there were only visits, which name no small trouble
+        return Outcome(candidates, baton.trouble, course.is_falling)
     if course.width > plan.width or course.is_level:  # so the fleet chose to make fewer passes
         done = course.effort / (plan.site_passes * cells)
     else:
         done = course.passes / plan.passes(cells)
     is_whole = min(done, 1 - len(baton.dark) / cells) >= WHOLE_SHARE and baton.trouble not in (ORDERED, WIDENED)
-    candidates = tuple(filter(None, (handover.model, handover.best)))
     return Outcome(candidates, None if is_whole else baton.trouble, course.is_falling)
-
-
-def _bitmap(sites: Iterable[int]) -> bytes:
-    bits = sum(1 << site for site in set(sites))
-    return bits.to_bytes(-(-bits.bit_length() // 8), "little")

@@ -1,1 +1,16 @@
-"""Whole passes: cells take one pass each, in a ring, and each part's state goes from cell to cell."""
+"""Whole passes: cells take one pass each, in a ring, and each part's state goes from cell to cell.
+
+    stage    one site's visits, and its answers to peers
+    ring     passes the baton to the next cell that can work, and finds one that was dropped
+    caller   takes the roll call of a cell, and sends its roster
+    dealing  says who owns and relays what
+    course   says how far the visits have come
+    visit    what a member does with a roster
+    closing  turns the last states into a correction that a cell holds
+    states   keeps the states that the site has made, and fetches others'
+    calls    asks peers for what may not be there yet
+    desk     is what all of that needs of the learning
+
+Nothing here is consensus. A member with any view can be brought to any other, an owner steps with what has come, and a
+part whose newest state is out of reach goes on from an older one. See journal/visits.md.
+"""

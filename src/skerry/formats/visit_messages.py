@@ -1,0 +1,126 @@
+"""What sites say to each other in whole passes. `merge.visits` explains the terms."""
+
+from enum import IntEnum
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta
+
+from skerry.formats.align_messages import Count, Message, Sites
+from skerry.formats.visits import Lineage
+
+
+class Holder(NamedTuple):
+    site: Count
+    number: Count  # of the visit in which it made its state
+
+
+class Course(Message, frozen=True):
+    """How far the visits have come. `merge/visits/course.py` has its rules."""
+
+    affords: tuple[float, ...]  # the visits that each cell can still pay for
+    visit_bytes: float  # what a lap has lately cost a member
+    visit_s: float  # and how long a visit has taken
+    passes: Count = 0  # visits in which a part took a step
+    progress: float = 0.0
+    elapsed_s: float = 0.0  # without long outages
+    closings: Count = 0  # cells that were asked to write the result
+    trouble: str | None = None  # the last thing that cost passes
+    shaped_by: bytes = b""  # as in `Candidate`
+    finished_by: bytes = b""
+
+
+class Baton(Message, frozen=True):
+    """All that a visit starts from."""
+
+    number: Count  # from 1, and counting the cells that were skipped, so it names the cell
+    course: Course
+    holders: tuple[tuple[Holder, ...], ...] = ()  # of each part's states, the newest first
+    steering: bytes = b""
+
+
+class Lot(Message, frozen=True):
+    """The parts that one member owns in a visit."""
+
+    parts: Sites
+    owners: Sites  # that member, and its stand-ins
+    relays: dict[Count, Count]  # whom a member asks for the update, if not the owner
+
+
+class Roster(Message, frozen=True, tag=50):
+    """The caller sends it to all that answered the roll call."""
+
+    baton: Baton
+    caller: Count
+    line: Sites  # those members, in the order in which they stand in to pass the baton on
+    senders: Sites = ()  # of gradients
+    slow: Sites = ()  # nobody waits for these
+    lots: tuple[Lot, ...] = ()
+    views: tuple[tuple[Lineage, Sites], ...] = ()  # of each part: the one to go on from, and some members that have it
+
+
+class RollCall(Message, frozen=True, tag=51):
+    """Answered with `Presence`."""
+
+    number: Count
+
+
+class Presence(Message, frozen=True):
+    number: Count  # of the highest baton that the member knows
+    is_promised: bool = False  # to this caller, and not to a rival
+    lineages: tuple[Lineage, ...] = ()  # none unless it can own and relay
+    reading: bytes | None = None  # None unless it can give a gradient
+    is_coming: bool = False  # it expects to, later
+    spare_bytes: int = 0
+    lap_bytes: Count = 0  # what its last lap cost it, if it knows
+    is_slow: bool = False
+
+
+class Probe(Message, frozen=True, tag=52):
+    """Answered with `Seen`."""
+
+    number: Count  # of the highest baton that the asker knows
+
+
+class Seen(Message, frozen=True):
+    is_able: bool = False  # to call a visit
+    is_working: bool = False  # in a visit, at that number or beyond, that has not been passed on
+    baton: Baton | None = None  # if it is higher
+    is_over: bool = False
+
+
+class Offer(Message, frozen=True, tag=53):
+    """Answered with `Fetched`, which has payloads once the cell has had this visit or a later one."""
+
+    baton: Baton
+    hold_s: Annotated[float, Meta(ge=0)] = 0
+
+
+class Wanted(IntEnum):
+    STATES = 0  # of these parts, from that visit or a later one
+    VIEWS = 1  # what takes the asker's views of these parts to the peer's, as they are
+    UPDATES = 2  # the same, once the peer has this visit's changes of a lot
+    GRADIENTS = 3  # for a lot
+    STEPPED = 4  # the members whose gradients were in the peer's step of a lot
+    PASSED = 5  # nothing, once the baton has gone on
+    MADE = 6  # in the last visit: the `Candidate` that the peer has made
+    KEPT = 7  # nothing, once the peer has its chunks
+    SAFE = 8  # nothing, once the peer knows that enough members have them
+
+
+class Fetch(Message, frozen=True, tag=54):
+    """Answered with `Fetched`."""
+
+    wanted: Wanted
+    number: Count
+    caller: Count = 0
+    which: Sites = ()  # parts, or one lot
+    lineages: tuple[Lineage, ...] = ()
+    hold_s: Annotated[float, Meta(ge=0)] = 0
+
+
+class Fetched(Message, frozen=True):
+    payloads: tuple[bytes, ...] | None = None
+    is_coming: bool = False  # so ask again
+
+
+VisitRequest = Roster | RollCall | Probe | Offer | Fetch

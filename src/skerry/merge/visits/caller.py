@@ -1,0 +1,82 @@
+"""The member that is offered a baton takes the roll call of its cell, and sends out the roster.
+
+A majority must promise itself to it, so two callers seldom both begin a visit. If they do, that costs only bytes.
+"""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from statistics import median
+
+from msgspec.structs import replace
+
+from skerry.fleet.cells import majority, rotated
+from skerry.formats.visit_messages import Baton, Presence, RollCall, Roster
+from skerry.merge.visits import course as rules
+from skerry.merge.visits.calls import Payloads
+from skerry.merge.visits.dealing import best_view, deal, means
+from skerry.merge.visits.visit import Setting
+from skerry.waiting import Background, now
+
+READY_SHARE = 0.75  # of the members that expect to give gradients
+LONGEST_WAIT_S = 180.0  # for the others, once some are ready: enough for machines to come back
+GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient, against that
+
+
+async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Callable[[], bool]) -> Payloads | None:
+    """None if the cell has no majority, as far as this site can tell."""
+    context, calls, began = setting.context, setting.calls, now()
+    quorum, waits = majority(len(context.members)), context.backoff(1 / 8, growth=1.5)
+    while True:
+        asked = (context.peers.try_ask(s, RollCall(baton.number), Presence, calls.purpose) for s in context.members)
+        asking = dict(zip(context.members, map(tasks.spawn, asked), strict=True))
+        await calls.most(dict.fromkeys(asking.values(), 1), quorum / len(asking))
+        if sum(task.done() and bool(task.result()) for task in asking.values()) < quorum:
+            await asyncio.wait(asking.values())
+        answers = {site: found for site, task in asking.items() if task.done() and (found := task.result())}
+        if any(each.number >= baton.number for each in answers.values()):
+            return ()
+        if len(answers) < quorum:
+            return None
+        present = {site: each for site, each in answers.items() if each.is_promised}
+        ready = sum(each.reading is not None for each in present.values())
+        expected = ready + sum(each.is_coming for each in present.values())
+        is_ready = ready >= READY_SHARE * expected or (ready and now() - began > LONGEST_WAIT_S) or is_ordered()
+        if len(present) >= quorum and is_ready:
+            break
+        await waits.sleep()
+    baton = replace(baton, course=rules.ordered(baton.course)) if is_ordered() else baton
+    roster = await _roster(setting, baton, present)
+    telling = [tasks.spawn(context.peers.try_ask(site, roster, object, calls.purpose)) for site in roster.line]
+    await calls.most(dict.fromkeys(telling, 1), 0.5)
+    return ()
+
+
+async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence]) -> Roster:
+    context, plan, cell = setting.context, setting.plan, setting.context.topology.cell_of(setting.context.me)
+    able = {site: each for site, each in present.items() if len(each.lineages) == len(setting.sizes)}
+    slow = [site for site, each in able.items() if each.is_slow]
+    slow = slow if 2 * len(slow) < len(able) else []
+    carriers = {site: each for site, each in able.items() if site not in slow}
+    line = tuple(sorted(context.random.sample(list(present), len(present)), key=lambda site: site not in carriers))
+    readings = {site: each.reading for site, each in able.items() if each.reading is not None}
+    spares = {site: each.spare_bytes for site, each in carriers.items() if readings}
+    costs = [each.lap_bytes for each in carriers.values() if each.lap_bytes]
+    course = rules.counted(baton.course, cell, spares.values(), costs if 2 * len(costs) > len(carriers) else ())
+    if rules.is_over(plan, course):
+        return Roster(replace(baton, course=replace(course, closings=course.closings + 1)), context.me, line)
+    laps = course.affords[cell]
+    least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
+    senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, laps * context.random.random())]
+    if laps < 1 or not senders:
+        return Roster(replace(baton, course=rules.skipped(course, cell, course.trouble)), context.me, line)
+    after = rules.begun(plan, course, cell)
+    readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
+    steering = await setting.desk.steer(baton.steering, readings, course.progress + share / 2, share)
+    usual_rate = median(context.plan.sites[site].up_bytes_s for site in carriers)
+    speeds = {site: min(1.0, context.plan.sites[site].up_bytes_s / usual_rate) for site in carriers}
+    shares = {site: each * speeds[site] for site, each in means(plan, spares, laps).items()}
+    lots = deal(plan, setting.sizes, shares, rotated(senders, baton.number))
+    lineages = ({site: each.lineages[part] for site, each in carriers.items()} for part in range(len(setting.sizes)))
+    views = tuple(best_view(each, part) for part, each in enumerate(lineages))
+    baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
+    return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views)

@@ -1,0 +1,71 @@
+"""The last visit: one member turns the newest states into a correction, and most of its cell takes a copy."""
+
+import asyncio
+
+import msgspec
+
+from skerry.budget.meter import Purpose
+from skerry.formats.align import Candidate
+from skerry.formats.visit_messages import Fetched, Wanted
+from skerry.merge.chunks import Chunks
+from skerry.merge.visits.calls import Payloads, held
+from skerry.merge.visits.visit import Setting, Visit
+from skerry.waiting import Background
+
+KEEPING_SHARE = 0.5  # of the members that are there
+
+
+class Closing:
+    def __init__(self, setting: Setting, visit: Visit, chunks: Chunks, tasks: Background) -> None:
+        self._setting, self._visit, self._chunks, self._tasks = setting, visit, chunks, tasks
+        self._made: asyncio.Future[Payloads | None] = asyncio.Future()
+        self._keeping: asyncio.Future[Payloads | None] = asyncio.Future()
+        self._result: asyncio.Future[Payloads | None] = asyncio.Future()
+        self._candidate: Candidate | None = None  # that the site holds
+
+    async def run(self) -> Candidate | None:
+        """None if no member could make one."""
+        context, calls, visit = self._setting.context, self._setting.calls, self._visit
+        for site in visit.roster.line[: visit.roster.line.index(context.me)]:
+            if made := await calls.fetch(site, visit.request(Wanted.MADE), visit.gone):
+                candidate = msgspec.msgpack.decode(made[0], type=Candidate)
+                keeping = self._tasks.spawn(self._keep(candidate))
+                if await calls.fetch(site, visit.request(Wanted.SAFE), visit.gone) is not None:
+                    self._made.set_result(made)
+                    self._result.set_result(())
+                    return candidate
+                keeping.cancel()
+        if not (own := self._candidate or await self._make()):
+            self._made.set_result(None)
+            return None
+        self._made.set_result((msgspec.msgpack.encode(own := msgspec.structs.replace(own, maker=context.me)),))
+        others = (site for site in visit.roster.line if site != context.me and site not in visit.gone)
+        asking = [self._tasks.spawn(calls.fetch(site, visit.request(Wanted.KEPT), visit.gone)) for site in others]
+        await calls.most(dict.fromkeys(asking, 1), KEEPING_SHARE)
+        self._result.set_result(())
+        return own
+
+    async def answer(self, wanted: Wanted, hold_s: float) -> Fetched:
+        return await held({Wanted.MADE: self._made, Wanted.KEPT: self._keeping}.get(wanted, self._result), hold_s)
+
+    async def _keep(self, candidate: Candidate) -> None:
+        await self._chunks.obtain(candidate.digest, Purpose.SEAL, candidate.cells, maker=candidate.maker)
+        self._candidate = candidate
+        if not self._keeping.done():
+            self._keeping.set_result(())
+
+    async def _make(self) -> Candidate | None:
+        setting, roster, context = self._setting, self._visit.roster, self._setting.context
+        if not setting.sizes or setting.desk.lineages() is None:
+            return None
+        course, parts = roster.baton.course, range(len(setting.sizes))
+        try:
+            states = await setting.states_of(roster, parts, self._visit.gone, must=True)
+            chunks = await setting.desk.correction([states[part] for part in parts])
+        except ValueError:
+            return None
+        if chunks is None:
+            return None
+        name, cells = await self._chunks.put(chunks), (context.topology.cell_of(context.me),)
+        adjusts = setting.desk.told(roster.baton.steering).adjusts
+        return Candidate(name, 0, course.passes, course.shaped_by, cells, adjusts, finished_by=course.finished_by)

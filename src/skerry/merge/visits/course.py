@@ -1,0 +1,100 @@
+"""How far the visits have come. No I/O.
+
+Each visit takes an even share of the progress that is left, among the visits that the fleet can still make. That number
+follows the bytes that cells have left, what a lap really costs, and the time. So the rate has fallen when they end.
+"""
+
+from collections.abc import Collection, Iterable
+from statistics import fmean, median
+
+from msgspec.structs import replace
+
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES, bitmap, marked
+from skerry.formats.visit_messages import Course
+from skerry.formats.visits import VisitPlan
+
+LATE = "passes took longer than planned, so fewer were made, to end in time"
+DARK, NO_TRAINERS = "a cell was dark", "no trainer took part in a cell's passes"
+NO_RESULT = "no site could write the result of the passes"
+MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
+WHOLE_SHARE = 0.9  # trouble that leaves this many has not cut aligning short
+CAUTION = 0.5  # visits that a cell leaves unspent, since its members do not run out at quite the same time
+RICHEST = 1.5  # a member's bytes count up to this many times the median's, since its link could not carry more
+LONGEST = 4.0  # a visit that took more than this many usual ones has met an outage
+FINISHING = 0.85  # of the progress: members that send after this count as having finished the passes
+
+
+def first(plan: VisitPlan, cells: int) -> Course:
+    return Course((float(plan.laps),) * cells, plan.visit_bytes, plan.visit_s)
+
+
+def counted(course: Course, cell: int, spares: Collection[float], costs: Collection[float]) -> Course:
+    """With a roll call: the bytes that the cell's working members have left, and what their last lap has cost them."""
+    if not spares:
+        return skipped(course, cell, NO_TRAINERS)
+    if costs:
+        course = replace(course, visit_bytes=_towards(course, course.visit_bytes, fmean(costs)))
+    most = RICHEST * median(spares) + course.visit_bytes
+    visits = fmean(max(0, min(most, each)) for each in spares) / course.visit_bytes - CAUTION
+    return _affording(course, cell, visits)
+
+
+def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
+    return replace(_affording(course, cell, 0.0), trouble=trouble)
+
+
+def ordered(course: Course) -> Course:
+    return replace(course, trouble=ORDERED) if course.progress < 1 else course
+
+
+def is_over(plan: VisitPlan, course: Course) -> bool:
+    return bool(course.closings) or course.trouble == ORDERED or course.progress >= 1 or visits_left(plan, course) < 1
+
+
+def visits_left(plan: VisitPlan, course: Course) -> int:
+    return int(min(_limits(plan, course).values()))
+
+
+def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
+    left, limits = visits_left(plan, course), _limits(plan, course)
+    trouble = min(limits, key=limits.__getitem__)
+    if trouble != LATE and course.trouble in (DARK, NO_TRAINERS):
+        trouble = course.trouble
+    progress = 1 - (1 - course.progress) * (left - 1) / left
+    return replace(_affording(course, cell, course.affords[cell] - 1), progress=progress, trouble=trouble)
+
+
+def ended(course: Course, senders: Iterable[int], took_s: float) -> Course:
+    """`senders` had a gradient in some step."""
+    if not (senders := list(senders)):
+        return course
+    took_s = min(took_s, LONGEST * course.visit_s)
+    finishers = senders if course.progress > FINISHING or min(course.affords) < 2 <= course.progress * 4 else []
+    return replace(
+        course,
+        passes=course.passes + 1,
+        visit_s=_towards(course, course.visit_s, took_s),
+        elapsed_s=course.elapsed_s + took_s,
+        shaped_by=bitmap([*marked(course.shaped_by), *senders]),
+        finished_by=bitmap([*marked(course.finished_by), *finishers]),
+    )
+
+
+def cut_short(plan: VisitPlan, course: Course) -> str | None:
+    is_whole = course.passes >= WHOLE_SHARE * plan.laps * len(course.affords) and course.trouble != ORDERED
+    return None if is_whole else course.trouble or SHORT_OF_BYTES
+
+
+def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
+    planned = plan.laps * len(course.affords)
+    in_time = max((plan.duration_s - course.elapsed_s) / course.visit_s, LEAST_SHARE * planned - course.passes)
+    return {None: MOST_SHARE * planned - course.passes, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
+
+
+def _affording(course: Course, cell: int, visits: float) -> Course:
+    return replace(course, affords=(*course.affords[:cell], max(0.0, visits), *course.affords[cell + 1 :]))
+
+
+def _towards(course: Course, usual: float, measured: float) -> float:
+    """A mean over about a lap."""
+    return usual + (measured - usual) / max(4, len(course.affords))

@@ -1,0 +1,150 @@
+"""Passing the baton to the next cell that can work, and finding one that was dropped.
+
+A cell takes each number once, so of two batons the one that is behind ends at the next cell. A cell is skipped only
+while most cells can work, so the smaller side of a split waits.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from skerry.fleet.cells import majority, rotated
+from skerry.formats.status import Waiting
+from skerry.formats.visit_messages import Baton, Offer, Probe, Seen
+from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.visits import course as rules
+from skerry.merge.visits.visit import Setting
+from skerry.waiting import Background, Backoff, Signal, change, until
+
+SERIES = "visit-baton"
+WAVES = 1, 2, 5  # members of a cell that are asked together, until one can call it
+CALLERS = 3  # that must all fail before a cell counts as dark
+OVERDUE_LAPS, STILL_VISITS = 1.25, 3
+
+
+class Ring:
+    def __init__(
+        self, setting: Setting, store: PieceStore, tasks: Background, hear_end: Callable[[int], Awaitable[object]]
+    ) -> None:
+        """`hear_end` is given a peer for which the visits are over."""
+        self._context, self._calls, self._store, self._tasks = setting.context, setting.calls, store, tasks
+        self._cells, self._hear_end = setting.context.topology.cells, hear_end
+        self.baton = Baton(0, rules.first(setting.plan, len(self._cells)))  # the highest with which a visit has begun
+        self.waiting: Waiting | None = None
+        self.changed = Signal()
+
+    def cell_of(self, number: int) -> int:
+        return (number - 1) % len(self._cells)
+
+    async def open(self) -> None:
+        for stored in (await self._store.get(SERIES, [0])).values():
+            self.baton = msgspec.msgpack.decode(stored, type=Baton)
+
+    async def keep_saving(self) -> None:
+        saved = self.baton
+        while await until(lambda: self.baton is not saved, self.changed):
+            await self._store.put(SERIES, {0: msgspec.msgpack.encode(saved := self.baton)})
+
+    def hear(self, baton: Baton) -> None:
+        if baton.number > self.baton.number:
+            self.baton, self.waiting = baton, None
+            self.changed.fire()
+
+    async def pass_on(self, baton: Baton) -> None:
+        """Returns once a later visit has begun."""
+        waits = self._context.backoff(1)
+        try:
+            while not await self._offer_round(baton):
+                await self._sleep(waits)
+        finally:
+            self.waiting = None
+
+    async def watch(self, is_working: Callable[[], bool]) -> None:
+        """Runs until cancelled. The cell after a dropped baton is the first to be overdue, and its seats take turns."""
+        context, cells = self._context, len(self._cells)
+        cell, seat = context.topology.cell_of(context.me), context.topology.seat_of(context.me)
+        if not cell and not await until(lambda: self.baton.number, self.changed, timeout_s=seat * context.patience_s):
+            await self.pass_on(self.baton)
+        while True:
+            baton, was_still = self.baton, False
+            visit_s = baton.course.visit_s * context.slowness
+            gap_s = STILL_VISITS * visit_s + 2 * context.patience_s
+            ahead, place = (cell - baton.number) % cells + 1, (seat + baton.number) % len(context.members)
+            due_s = (ahead + (OVERDUE_LAPS - 1) * cells) * visit_s + (1 + place / 2) * gap_s
+            await change(self.changed, deadline=asyncio.get_running_loop().time() + due_s)
+            waits = Backoff(gap_s, context.random)
+            while self.baton is baton:
+                sights = [] if is_working() else await asyncio.gather(*map(self._find, range(cells)))
+                is_still = bool(sights) and not any(each[1].is_working for each in sights if each)
+                if is_still and was_still and self.baton is baton:
+                    context.emit("visit_revived", number=baton.number)
+                    await self.pass_on(baton)
+                was_still = is_still and not was_still
+                await self._sleep(waits)
+
+    async def _sleep(self, waits: Backoff) -> None:
+        """News of a later visit, or the end of an outage, cuts it short."""
+        peers, before = self._context.peers, (self.baton.number, self._context.peers.recovered_at)
+        await change(self.changed, deadline=asyncio.get_running_loop().time() + self._context.patience_s)
+        timeout_s = waits.delay_s() - self._context.patience_s
+        signals = self.changed, peers.changed
+        if await until(lambda: (self.baton.number, peers.recovered_at) != before, *signals, timeout_s=timeout_s):
+            waits.reset()
+
+    async def _offer_round(self, baton: Baton) -> bool:
+        context, cells, course, dark = self._context, len(self._cells), baton.course, set[int]()
+        for number in range(baton.number + 1, baton.number + cells + 1):
+            cell = self.cell_of(number)
+            is_taken = cell not in dark and await self._offer(replace(baton, number=number, course=course), baton)
+            if not (is_taken or dark):
+                sights = await asyncio.gather(*(self._find(each) for each in range(cells) if each != cell))
+                dark = set(range(cells)) - {context.topology.cell_of(each[0]) for each in sights if each}
+            if is_taken or self.baton.number > baton.number:
+                return True
+            dark.add(cell)
+            if cells - len(dark) < majority(cells):
+                break
+            context.emit("visit_skipped", number=number, cell=cell)
+            course = rules.skipped(course, cell)
+        sites = (site for cell in sorted(dark) for site in self._cells[cell])
+        self.waiting = Waiting("a majority of the cells", context.names_down(sites))
+        return False
+
+    async def _offer(self, baton: Baton, after: Baton) -> bool:
+        tried = set[int]()
+        while len(tried) < CALLERS and (found := await self._find(self.cell_of(baton.number), tried)):
+            if self.baton.number > after.number:
+                return True
+            self._context.emit("visit_offered", number=baton.number, caller=self._context.name(found[0]))
+            if await self._calls.fetch(found[0], Offer(baton), tried) is not None:
+                return True
+            tried.add(found[0])
+        return False
+
+    async def _find(self, cell: int, tried: set[int] | None = None) -> tuple[int, Seen] | None:
+        """A member that can call the cell. The site's counterpart is asked first, and then others of all regions."""
+        context, members = self._context, self._cells[cell]
+        first, *others = rotated(members, context.topology.seat_of(context.me))
+        order = [site for site in (first, *context.random.sample(others, len(others))) if site not in (tried or ())]
+        order.sort(key=lambda site: not context.peers.is_up(site))
+        asking = dict[asyncio.Task[Seen | None], int]()
+        for count in WAVES:
+            asking |= {self._tasks.spawn(self._probe(site)): site for site in order[:count]}
+            del order[:count]
+            timeout_s = None if count == WAVES[-1] else self._calls.prompt_s
+            while asking and (await asyncio.wait(asking, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+                for task in [task for task in asking if task.done()]:
+                    site, seen = asking.pop(task), task.result()
+                    if seen and seen.is_able:
+                        return site, seen
+        return None
+
+    async def _probe(self, site: int) -> Seen | None:
+        seen = await self._context.peers.try_ask(site, Probe(self.baton.number), Seen, self._calls.purpose)
+        if seen and seen.baton:
+            self.hear(seen.baton)
+        if seen and seen.is_over:
+            await self._hear_end(site)
+        return seen

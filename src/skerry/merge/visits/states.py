@@ -1,0 +1,68 @@
+"""The newest state that this site has made of each part, and fetching a part's state from those that hold one."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from skerry.formats.visit_messages import Baton, Fetch, Holder, Wanted
+from skerry.merge.pieces.piece_store import PieceStore
+from skerry.merge.visits.calls import Calls, Payloads
+from skerry.waiting import Signal, until
+
+SERIES = "part-states"
+HOLDERS = 4  # that a baton lists for each part
+
+
+def with_holders(baton: Baton, parts: int, owners: Mapping[int, int]) -> tuple[tuple[Holder, ...], ...]:
+    """`owners` have the states that the baton's visit has made, by part."""
+    holders = list(baton.holders or ((),) * parts)
+    for part, site in owners.items():
+        holders[part] = (Holder(site, baton.number), *(each for each in holders[part] if each.site != site))[:HOLDERS]
+    return tuple(holders)
+
+
+class States:
+    def __init__(self, store: PieceStore, calls: Calls) -> None:
+        self._store, self._calls = store, calls
+        self._unsaved: dict[int, bytes] = {}
+        self._changed = Signal()
+
+    def put(self, number: int, states: Mapping[int, bytes]) -> None:
+        self._unsaved |= {part: msgspec.msgpack.encode((number, state)) for part, state in states.items()}
+        self._changed.fire()
+
+    async def keep_saving(self) -> None:
+        """No visit waits for the disk, since losing a state costs only one step."""
+        while await until(lambda: self._unsaved, self._changed):
+            await self._store.put(SERIES, saved := dict(self._unsaved))
+            self._unsaved = {part: each for part, each in self._unsaved.items() if saved.get(part) is not each}
+
+    async def get(self, number: int, parts: Sequence[int]) -> Payloads | None:
+        unsaved = self._unsaved
+        found = await self._store.get(SERIES, [part for part in parts if part not in unsaved]) | unsaved
+        held = [msgspec.msgpack.decode(found[part], type=tuple[int, bytes]) for part in parts if part in found]
+        states = tuple(state for made_in, state in held if made_in >= number)
+        return states if len(states) == len(parts) else None
+
+    async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float], gone: set[int]) -> dict[int, bytes]:
+        """The newest state in reach, of each of those parts that has any."""
+        holders = {part: list(baton.holders[part]) if baton.holders else [] for part in sizes_bytes}
+        states = {part: b"" for part in sizes_bytes if not holders[part]}
+
+        async def ask(parts: Sequence[int], holder: Holder) -> None:
+            request = Fetch(Wanted.STATES, holder.number, which=tuple(parts))
+            found = await self._calls.fetch(holder.site, request, gone, sum(sizes_bytes[part] for part in parts))
+            states.update(zip(parts, found or (), strict=False))
+            await ask_next(parts)
+
+        async def ask_next(parts: Sequence[int]) -> None:
+            by_holder = defaultdict(list)
+            for part in parts:
+                if part not in states and holders[part]:
+                    by_holder[holders[part].pop(0)].append(part)
+            await asyncio.gather(*map(ask, by_holder.values(), by_holder))
+
+        await ask_next(list(sizes_bytes))
+        return states

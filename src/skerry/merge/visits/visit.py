@@ -1,0 +1,200 @@
+"""What a member does with a roster: it gets each lot's update, takes its gradient, and steps the lots that it owns.
+
+Every transfer is pulled, along a list of sites. A site that comes to itself in a lot's list of owners owns the lot.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from statistics import median
+
+from skerry.cell.context import Context
+from skerry.formats.align import bitmap, marked
+from skerry.formats.visit_messages import Fetch, Fetched, Roster, Wanted
+from skerry.formats.visits import Lineage, VisitPlan
+from skerry.merge.visits.calls import Calls, Payloads, held
+from skerry.merge.visits.desk import Desk
+from skerry.merge.visits.states import States
+from skerry.waiting import Background
+
+MOST_UPDATES, MOST_GRADIENTS, MOST_STEPS = 0.85, 0.7, 0.85  # the shares that are waited for without limit
+LEAST_FRESH = 0.6  # of the model: a gradient at older views would do more harm than good
+
+
+@dataclass(frozen=True)
+class Setting:
+    """What all of a site's visits work with."""
+
+    context: Context
+    plan: VisitPlan
+    desk: Desk
+    calls: Calls
+    states: States
+    sizes: list[int]  # of the parts; empty until the desk is open
+
+    def share(self, parts: Iterable[int]) -> float:
+        return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
+
+    async def states_of(self, roster: Roster, parts: Sequence[int], gone: set[int], *, must: bool) -> dict[int, bytes]:
+        """A view stands in for a state that is out of reach, if it `must` or once that has lasted a lap."""
+        baton, sizes_bytes = roster.baton, {part: self.plan.state_bytes * self.share([part]) for part in parts}
+        states = await self.states.fetch(baton, sizes_bytes, gone)
+        for part in (part for part in parts if part not in states):
+            if must or baton.number - baton.holders[part][0].number > len(self.context.topology.cells):
+                self.context.emit("visit_state_lost", number=baton.number, part=part)
+                states[part] = await self.desk.state_of_view(part)
+        return states
+
+    async def updates_since(self, parts: Sequence[int], lineages: Sequence[Lineage]) -> Payloads | None:
+        if not self.sizes or self.desk.lineages() is None or max(parts, default=0) >= len(self.sizes):
+            return None
+        return tuple([await self.desk.update_since(*each) for each in zip(parts, lineages, strict=False)])
+
+
+class Visit:
+    def __init__(self, setting: Setting, roster: Roster, tasks: Background) -> None:
+        self.roster, self.number, self.gone = roster, roster.baton.number, set[int]()
+        self._setting, self._tasks = setting, tasks
+        self._context, self._plan, self._desk, self._calls = setting.context, setting.plan, setting.desk, setting.calls
+        me, is_open = self._context.me, bool(setting.sizes)
+        self._is_sender = is_open and me in roster.senders
+        self._updates = {
+            lot: tasks.spawn(self._update(lot))
+            for lot, each in enumerate(roster.lots)
+            if self._is_sender or (is_open and me in each.owners)
+        }
+        self._steps: dict[int, asyncio.Task[Payloads | None]] = {}
+        self._updated = tasks.spawn(self._await_updates())
+        self._gradients = tasks.spawn(self._take_gradients())
+        self.is_passed = False
+        self._unasked = 1.0  # the share of its gradient
+
+    @property
+    def is_late(self) -> bool:
+        """Whether most owners have stepped without this site."""
+        return self._is_sender and self._unasked > 0.5
+
+    def request(self, wanted: Wanted, which: Sequence[int] = (), parts: Sequence[int] = ()) -> Fetch:
+        """With the lineages of those parts."""
+        lineages = tuple(own[part] for part in parts) if parts and (own := self._desk.lineages()) else ()
+        return Fetch(wanted, self.number, self.roster.caller, tuple(which), lineages)
+
+    async def until_sent(self) -> None:
+        await asyncio.wait([self._updated if self._context.me in self.roster.line[:2] else self._gradients])
+
+    async def steps(self) -> tuple[dict[int, int], set[int]]:
+        """Who has stepped each part, and whose gradients they had."""
+        owners, senders = dict[int, int](), set[int]()
+
+        async def ask(lot: int) -> None:
+            for site in self.roster.lots[lot].owners:
+                if found := await self._calls.fetch(site, self.request(Wanted.STEPPED, [lot]), self.gone):
+                    owners.update(dict.fromkeys(self.roster.lots[lot].parts, site))
+                    return senders.update(marked(found[0]))
+
+        asking = {self._tasks.spawn(ask(lot)): self._share(lot) for lot in range(len(self.roster.lots))}
+        await self._calls.most(asking, MOST_STEPS)
+        for task in asking:
+            task.cancel()
+        return owners, senders
+
+    def pass_on(self) -> None:
+        """A step would now come too late. Updates go on, since the next visit would need them."""
+        self.is_passed = True
+        for task in (self._gradients, *self._steps.values()):
+            task.cancel()
+
+    async def answer(self, request: Fetch) -> Fetched:
+        """To a request about one lot."""
+        if (lot := next(iter(request.which), -1)) not in self._updates:
+            return Fetched()
+        parts = self.roster.lots[lot].parts
+        if request.wanted is Wanted.GRADIENTS:
+            found = Fetched() if self.is_passed else await held(self._gradients, request.hold_s)
+            self._unasked -= self._share(lot) if found.payloads else 0
+            return Fetched(tuple(found.payloads[part] for part in parts)) if found.payloads else found
+        if request.wanted is Wanted.STEPPED and lot in self._steps:
+            return await held(self._steps[lot], request.hold_s)
+        if (found := await held(self._updates[lot], request.hold_s)).payloads is None:
+            return found
+        if request.wanted is Wanted.STEPPED:
+            return Fetched(is_coming=lot in self._steps)
+        return Fetched(await self._setting.updates_since(parts, request.lineages))
+
+    async def _update(self, lot: int) -> Payloads | None:
+        """None if the site's views of the lot stay old."""
+        me, each = self._context.me, self.roster.lots[lot]
+        for site in (each.relays[me], *each.owners) if me in each.relays else each.owners:
+            with suppress(ValueError):
+                if site == me:
+                    return await self._own(lot)
+                if await self._copy(site, self.request(Wanted.UPDATES, [lot], each.parts), each.parts):
+                    return ()
+            if site == me:  # the later owners are waiting for this one
+                break
+        return None
+
+    async def _copy(self, site: int, request: Fetch, parts: Sequence[int]) -> bool:
+        found = await self._calls.fetch(site, request, self.gone, self._plan.change_bytes * self._setting.share(parts))
+        for part, update in zip(parts, found, strict=True) if found else ():
+            await self._desk.apply(part, update)
+        return bool(found)
+
+    async def _own(self, lot: int) -> Payloads | None:
+        parts = self.roster.lots[lot].parts
+        if self.is_passed or self._desk.lineages() is None:
+            return None
+        fetching = self._setting.states_of(self.roster, parts, self.gone, must=False)
+        states, *_ = await asyncio.gather(fetching, *map(self._catch_up, parts))
+        if self.is_passed or not states or len(states) < len(parts):
+            return None
+        for part in parts:
+            await self._desk.follow(part, states[part])
+        self._context.emit("visit_followed", number=self.number, parts=len(parts))
+        self._steps[lot] = self._tasks.spawn(self._step(lot, states))
+        return ()
+
+    async def _catch_up(self, part: int) -> None:
+        """Or all other members would need a whole view."""
+        wanted, sources = self.roster.views[part]
+        for site in sources:
+            if (request := self.request(Wanted.VIEWS, [part], [part])).lineages != (wanted,):
+                with suppress(ValueError):
+                    if await self._copy(site, request, [part]):
+                        return
+
+    async def _step(self, lot: int, states: dict[int, bytes]) -> Payloads | None:
+        roster, parts, request = self.roster, self.roster.lots[lot].parts, self.request(Wanted.GRADIENTS, [lot])
+        size_bytes = self._plan.gradient_bytes * self._share(lot)
+        await asyncio.wait([self._updated])
+        tasks = {s: self._tasks.spawn(self._calls.fetch(s, request, self.gone, size_bytes)) for s in roster.senders}
+        try:
+            await self._calls.most({task: site not in roster.slow for site, task in tasks.items()}, MOST_GRADIENTS)
+        finally:
+            came = {site: task for site, task in tasks.items() if not (task.cancel() or task.cancelled())}
+        sent = {site: found for site, task in came.items() if (found := task.result()) and len(found) == len(parts)}
+        for place, part in enumerate(parts if sent else ()):
+            gradients = {site: found[place] for site, found in sent.items()}
+            states[part] = await self._desk.step(part, states[part], gradients, roster.baton.steering)
+        self._setting.states.put(self.number, states)
+        self._context.emit("visit_stepped", number=self.number, parts=len(parts), members=len(sent))
+        return (bitmap(sent),)
+
+    async def _await_updates(self) -> float:
+        """Returns the share of the model that has this visit's change."""
+        await self._calls.most({task: self._share(lot) for lot, task in self._updates.items()}, MOST_UPDATES)
+        return sum(self._share(lot) for lot, task in self._updates.items() if task.done() and task.result() is not None)
+
+    async def _take_gradients(self) -> Payloads | None:
+        context, fresh = self._context, await asyncio.shield(self._updated)
+        if not self._is_sender or fresh < LEAST_FRESH:
+            return None
+        rates = [context.plan.sites[site].up_bytes_s for site in context.members]
+        size = min(1.0, context.plan.sites[context.me].up_bytes_s / median(rates))
+        if messages := await self._desk.gradients(self.roster.baton.steering, self._plan.gradient_s, size):
+            context.emit("visit_sent", number=self.number, fresh=round(fresh, 3))
+        return tuple(messages) if messages else None
+
+    def _share(self, lot: int) -> float:
+        return self._setting.share(self.roster.lots[lot].parts)
