@@ -23,6 +23,7 @@ class Course(Message, frozen=True):
     passes: Count = 0  # visits in which a part took a step
     progress: float = 0.0
     elapsed_s: float = 0.0  # without long outages
+    is_ordered: bool = False  # to close
     closings: Count = 0  # cells that were asked to write the result
     trouble: str | None = None  # the last thing that cost passes
     shaped_by: bytes = b""  # as in `Candidate`

@@ -44,11 +44,11 @@ def skipped(course: Course, cell: int, trouble: str | None = DARK) -> Course:
 
 
 def ordered(course: Course) -> Course:
-    return replace(course, trouble=ORDERED) if course.progress < 1 else course
+    return course if course.closings else replace(course, is_ordered=course.progress < 1)
 
 
 def is_over(plan: VisitPlan, course: Course) -> bool:
-    return bool(course.closings) or course.trouble == ORDERED or course.progress >= 1 or visits_left(plan, course) < 1
+    return bool(course.closings) or course.is_ordered or course.progress >= 1 or visits_left(plan, course) < 1
 
 
 def visits_left(plan: VisitPlan, course: Course) -> int:
@@ -81,8 +81,8 @@ def ended(course: Course, senders: Iterable[int], took_s: float) -> Course:
 
 
 def cut_short(plan: VisitPlan, course: Course) -> str | None:
-    is_whole = course.passes >= WHOLE_SHARE * plan.laps * len(course.affords) and course.trouble != ORDERED
-    return None if is_whole else course.trouble or SHORT_OF_BYTES
+    is_whole = course.passes >= WHOLE_SHARE * plan.laps * len(course.affords)
+    return ORDERED if course.is_ordered else None if is_whole else course.trouble or SHORT_OF_BYTES
 
 
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:

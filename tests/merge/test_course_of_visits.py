@@ -1,0 +1,55 @@
+import pytest
+
+from skerry.formats.align import ORDERED, SHORT_OF_BYTES, marked
+from skerry.formats.visits import VisitPlan
+from skerry.merge.visits import course as rules
+
+CELLS, LAPS, VISIT_BYTES = 6, 30, 1000
+PLAN = VisitPlan(LAPS, 600, 250, 4000, VISIT_BYTES, 0, visit_s=10, gradient_s=1, duration_s=4000, rows=256)
+
+
+def run(cost=VISIT_BYTES, took_s=lambda _: 10, is_dark=lambda *_: False):
+    """Returns the last course, the bytes that each cell's members have left, and each visit's share."""
+    course, left, shares = rules.first(PLAN, CELLS), [(LAPS + 1) * VISIT_BYTES] * CELLS, []
+    for number in range(10_000):
+        if is_dark(cell := number % CELLS, number // CELLS):
+            course = rules.skipped(course, cell)
+            continue
+        course = rules.counted(course, cell, [left[cell]] * 5, [cost] * 5 * (number >= CELLS))
+        if rules.is_over(PLAN, course):
+            return course, left, shares
+        if course.affords[cell] >= 1:
+            before, course = course.progress, rules.ended(rules.begun(PLAN, course, cell), [cell], took_s(number))
+            left[cell] -= cost
+            shares.append(course.progress - before)
+    pytest.fail("the visits never ended")
+
+
+@pytest.mark.parametrize("cost", [900, 1000, 1100, 1500])
+def test_the_rate_has_fallen_when_the_bytes_are_spent_whatever_a_visit_costs(cost):
+    course, left, shares = run(cost)
+    assert course.progress > 0.99
+    assert all(0 <= each < 1.6 * cost for each in left)
+    assert max(shares) < 1.6 * min(shares)
+    assert marked(course.finished_by) == list(range(CELLS))
+    assert rules.cut_short(PLAN, course) == (SHORT_OF_BYTES if cost == 1500 else None)
+
+
+def test_an_outage_costs_no_passes():
+    assert run(took_s=lambda number: 1e5 if number == 40 else 10)[0].passes == run()[0].passes
+
+
+def test_a_cell_that_was_dark_makes_its_visits_later():
+    assert run(is_dark=lambda cell, lap: cell == 2 and 5 < lap < 15)[0].passes == run()[0].passes
+
+
+@pytest.mark.parametrize(("took_s", "passes"), [(30, 133), (300, 90)])
+def test_slow_visits_are_made_fewer_but_no_fewer_than_half(took_s, passes):
+    course = run(took_s=lambda _: took_s)[0]
+    assert (course.passes, course.progress, rules.cut_short(PLAN, course)) == (passes, 1, rules.LATE)
+
+
+def test_an_order_ends_the_visits_and_is_named():
+    course = rules.ordered(rules.first(PLAN, CELLS))
+    assert rules.is_over(PLAN, rules.counted(course, 0, [], []))
+    assert rules.cut_short(PLAN, rules.skipped(course, 1)) == ORDERED
