@@ -18,6 +18,7 @@ from skerry.formats.plan import Plan
 from skerry.formats.traces import Meeting
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
+from skerry.learning.shocks import Shocks
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import UNJUDGED
 from skerry.planning.compute import site_updates
@@ -35,7 +36,6 @@ from skerry.trainer.optimizers import wrapped_by
 from skerry.trainer.overwriting import overwrites
 from skerry.trainer.param_groups import add_saved_groups, group_names, with_later_groups
 from skerry.trainer.schedules import children
-from skerry.trainer.shocks import Shocks
 from skerry.trainer.soundness import Soundness
 from skerry.trainer.tree import flatten, unflatten
 from skerry.trainer.unplanned import check_buffers
