@@ -123,6 +123,8 @@ class Merge:
         seal = await self.sealing.run(decisions, lambda: self._align(average))
         assert self.align
         self.align.stop()
+        if self.align.visits:
+            self.align.visits.clear_away()
         return seal
 
     async def _align(self, average: Manifest) -> Outcome:

@@ -93,7 +93,7 @@ class Align:
         if self.visits:
             await self.visits.ring.open()
         if self.visits and not self._is_visiting():
-            self.visits.stop()
+            self.visits.clear_away()
 
     async def run(self, excluded: Container[int]) -> Outcome:
         """Call once the average is on disk. Cancelling it ends the site's part."""
@@ -226,7 +226,7 @@ class Align:
         self.batons.look_at_fellows(1)  # in case the site has been away
         if self.visits and self._is_visiting():
             await race(self.batons.until_replaced(self.batons.current), self._visit(self.visits))
-            self.visits.stop()
+            self.visits.clear_away()
         while True:
             baton, tag, began = self.batons.current, self.batons.rank.tag, now()
             earlier, own = self.rounds, None

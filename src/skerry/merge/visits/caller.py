@@ -71,7 +71,7 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
         return Roster(replace(baton, course=rules.skipped(course, cell, course.trouble)), context.me, line)
     after = rules.begun(plan, course, cell)
     readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
-    steering = await setting.desk.steer(baton.steering, readings, course.progress + share / 2, share)
+    steering = await setting.desk.steer(baton.steering, readings, course.progress, share)
     usual_rate = median(context.plan.sites[site].up_bytes_s for site in carriers)
     speeds = {site: min(1.0, context.plan.sites[site].up_bytes_s / usual_rate) for site in carriers}
     shares = {site: each * speeds[site] for site, each in means(plan, spares, laps).items()}

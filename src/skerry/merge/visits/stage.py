@@ -96,10 +96,13 @@ class Visits:
         return self._result
 
     def stop(self) -> None:
-        if not self._tasks.stopped:
-            self._tasks.stop()
-            self._desk.close()
-            self._context.tasks.spawn(self._store.drop(states.SERIES))
+        self._tasks.stop()
+
+    def clear_away(self) -> None:
+        """Once no restart could need the site's views and states."""
+        self.stop()
+        self._desk.close()
+        self._context.tasks.spawn(self._store.drop(states.SERIES))
 
     def status(self) -> AlignStatus:
         baton, course, told = self.ring.baton, self.ring.baton.course, self._desk.told(self.ring.baton.steering)
