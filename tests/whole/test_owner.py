@@ -3,16 +3,18 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from skerry.formats.whole import CodingSettings, StepSettings, WholeSettings
-from skerry.whole import gradients, wire
+from skerry.formats.whole import CodingSettings, WholeSettings
+from skerry.whole import gradients, owner, wire
 from skerry.whole.blocks import cut, spread
-from skerry.whole.owner import Owner, Sent
-from skerry.whole.steps import Pace
+from skerry.whole.rounding import Rounded, spacing_for
+from skerry.whole.states import State
+from skerry.whole.steering import Steering
+from skerry.whole.steps import Pace, orthogonal
 from skerry.whole.views import View
 from skerry.whole.wire import Damaged
 
-SETTINGS, WHITENED, SHAPE = WholeSettings(), WholeSettings(step=StepSettings(ridge=0.1)), (200, 150)
-CODING = CodingSettings(up_bits=0.5)
+SETTINGS, SHAPE = WholeSettings(), (200, 150)
+CODING = CodingSettings(up_bits=0.5, down_grid=1.45)
 
 
 def noise(seed, shape=SHAPE):
@@ -20,7 +22,7 @@ def noise(seed, shape=SHAPE):
 
 
 BLOCK, TABLE, VECTORS = cut({"matrix": noise(0), "table": noise(1), "vector": noise(2, 999)}, 256, {"table"})
-KINDS = [(BLOCK, SETTINGS), (BLOCK, WHITENED), (TABLE, SETTINGS), (VECTORS, SETTINGS)]
+KINDS = [BLOCK, TABLE, VECTORS]
 STRONG = noise(1, (200, 3)) @ noise(2, (3, 150))
 
 
@@ -29,16 +31,25 @@ def write(block, gradient, most_bytes=None):
 
 
 def sent(*each, block=BLOCK):
-    return {member: Sent(0.1, write(block, gradient)) for member, gradient in enumerate(each)}
+    return {member: write(block, gradient) for member, gradient in enumerate(each)}
 
 
-def passes(owner, seeds, cohorts=1):
+def step(state, messages, rate=1.0, decay=0.0):
+    return owner.step(state, messages, Steering(Pace(rate, decay), shares=dict.fromkeys(messages, 0.1)))
+
+
+def passes(state, seeds, rate=1.0):
     """Returns the change after each step."""
-    changes, block = [], owner.block
-    for number, seed in enumerate(seeds):
-        owner.step(sent(*(block.freed(noise([seed, each], block.shape)) for each in range(3)), block=block), Pace(1))
-        changes.append(owner.change_for(number % cohorts))
+    changes, view = [], View.first(block := state.block)
+    for seed in seeds:
+        step(state, sent(*(block.freed(noise([seed, each], block.shape)) for each in range(3)), block=block), rate)
+        changes.append(owner.change_for(view, state))
+        view = view.changed(changes[-1])
     return changes
+
+
+def handed_on(state):
+    return State.read(state.block, SETTINGS, state.write())
 
 
 def bits(message):
@@ -104,20 +115,28 @@ def test_a_change_costs_a_bit_and_a_half_decay_costs_nothing_and_what_is_left_ou
     assert View.first(BLOCK).change_to(BLOCK.base, CODING) == b""
 
 
-@pytest.mark.parametrize(("block", "settings"), KINDS)
-def test_members_hold_the_owners_integers_and_refuse_changes_out_of_order(block, settings):
-    view, changes = View.first(block), passes(owner := Owner(block, settings), range(4))
+def test_the_rounding_of_a_change_spares_steep_directions():
+    view, moved = View.first(BLOCK), BLOCK.base + 0.01 * noise(5)
+    plain, shaped = view.change_to(moved, CODING), view.change_to(moved, CODING, steep=STRONG)
+    errors = [spread((view.changed(each).weights - moved) @ STRONG.T) for each in (plain, shaped)]
+    assert errors[1] < errors[0] / 3 and len(shaped) < 1.08 * len(plain)
+
+
+@pytest.mark.parametrize("block", KINDS)
+def test_members_follow_the_weights_and_refuse_changes_out_of_order(block):
+    view, changes = View.first(block), passes(state := State(block, SETTINGS), range(4))
     with pytest.raises(Damaged):
         view.changed(changes[1])
     for each in changes:
         view = view.changed(each)
         with pytest.raises(Damaged):
             view.changed(each)
-    assert view.points.any() and view.weights.tobytes() == owner.views[0].weights.tobytes()
+    assert spread(view.weights - state.weights) < 0.3 * spread(block.base - state.weights)
+    assert View.read(block, view.write()).weights.tobytes() == view.weights.tobytes()
 
 
 def test_changes_of_another_owner_or_block_do_not_mix_in():
-    first, second = passes(Owner(BLOCK, SETTINGS), [1, 2]), passes(Owner(BLOCK, SETTINGS), [3, 4])
+    first, second = passes(State(BLOCK, SETTINGS), [1, 2]), passes(State(BLOCK, SETTINGS), [3, 4])
     with pytest.raises(Damaged):
         View.first(BLOCK).changed(first[0]).changed(second[1])
     with pytest.raises(Damaged):
@@ -125,53 +144,59 @@ def test_changes_of_another_owner_or_block_do_not_mix_in():
 
 
 def test_a_member_with_huge_gradients_is_bounded_and_named():
-    sound, owner = [STRONG + 0.1 * noise(seed) for seed in range(1, 30)], Owner(BLOCK, SETTINGS)
-    result = owner.step(sent(*sound, -256 * STRONG), Pace(1))
+    sound, state = [STRONG + 0.1 * noise(seed) for seed in range(1, 30)], State(BLOCK, SETTINGS)
+    result = step(state, sent(*sound, -256 * STRONG))
     assert list(result.bounded) == [29] and result.bounded[29] > 100
-    assert np.vdot(BLOCK.base - owner.weights, STRONG) > 0
+    assert np.vdot(BLOCK.base - state.weights, STRONG) > 0
 
 
 def test_a_damaged_or_misdirected_gradient_is_left_out_and_named():
-    owner, without, messages = Owner(BLOCK, SETTINGS), Owner(BLOCK, SETTINGS), sent(noise(1), noise(2))
-    wrong = {5: Sent(0.1, messages[0].message[:-1]), 6: sent(noise(3), block=TABLE)[0]}
-    assert owner.step(wrong | dict(reversed(messages.items())), Pace(1)).damaged == [5, 6]
-    without.step(messages, Pace(1))
-    assert np.array_equal(owner.weights, without.weights)
+    state, without, messages = State(BLOCK, SETTINGS), State(BLOCK, SETTINGS), sent(noise(1), noise(2))
+    wrong = {5: messages[0][:-1], 6: sent(noise(3), block=TABLE)[0]}
+    assert step(state, wrong | dict(reversed(messages.items()))).damaged == [5, 6]
+    step(without, messages)
+    assert np.array_equal(state.weights, without.weights)
 
 
-def test_a_block_that_hears_nothing_stands_still():
-    passes(owner := Owner(BLOCK, SETTINGS), [1])
-    before = owner.weights.copy()
-    owner.step({0: Sent(0.1, b"")}, Pace(1, 0.1))
-    assert np.array_equal(owner.weights, before)
+def test_a_block_stands_still_if_it_hears_nothing_from_members_with_a_share():
+    passes(state := State(BLOCK, SETTINGS), [1])
+    before = state.weights.copy()
+    owner.step(state, {0: b"", 1: write(BLOCK, STRONG)}, Steering(Pace(1, 0.1), shares={0: 0.1}))
+    assert np.array_equal(state.weights, before)
 
 
-@pytest.mark.parametrize(("block", "settings"), KINDS)
-def test_an_heir_goes_on_as_the_owner_would_have_and_a_stand_in_from_the_cohorts_views(block, settings):
-    passes(last := Owner(block, settings), range(19), cohorts=4)
-    views = {cohort: View.read(block, view.write()) for cohort, view in last.views.items()}
-    heir, stand_in = Owner.handed(block, settings, last.hand_over()), Owner(block, settings, views)
-    assert np.array_equal(stand_in.weights, last.views[2].weights)
-    passes(last, range(20, 24), cohorts=4)
-    for owner in (heir, stand_in):
-        for cohort, change in enumerate(passes(owner, range(20, 24), cohorts=4)):
-            assert np.array_equal(views[cohort].changed(change).weights, owner.views[cohort].weights)
-    assert spread(heir.weights - last.weights) < 0.25 * spread(stand_in.weights - last.weights)
+@pytest.mark.parametrize("rate", [1, 0.03])
+@pytest.mark.parametrize("block", KINDS)
+def test_a_state_that_is_handed_on_at_every_pass_goes_where_one_that_stays_would(block, rate):
+    passes(staying := State(block, SETTINGS), range(40), rate)
+    moving = State.read(block, SETTINGS, b"")
+    for seed in range(40):
+        passes(moving, [seed], rate)
+        moving = handed_on(moving)
+    assert spread(moving.weights - staying.weights) < 0.35 * spread(block.base - staying.weights)
 
 
-def test_a_hand_over_needs_its_own_block_and_optimizer_and_all_of_its_bytes():
-    passes(owner := Owner(BLOCK, SETTINGS), [1])
-    handed = owner.hand_over()
-    flipped = handed[:9000] + bytes([handed[9000] ^ 1]) + handed[9001:]
-    cases = [(TABLE, SETTINGS, handed), (BLOCK, WHITENED, handed)]
-    for case in (*cases, *((BLOCK, SETTINGS, each) for each in (b"", b"\x90", handed[:-1], flipped))):
+def test_a_state_takes_about_ten_bits_a_weight_and_keeps_the_weak_directions_of_its_momentum():
+    passes(state := State(BLOCK, SETTINGS), range(40))
+    momentum = state.rule.state["momentum"] = STRONG + 0.02 * noise(3)
+    assert 8 < bits(state.write()) < 10
+    wanted, found = orthogonal(momentum), orthogonal(handed_on(state).rule.state["momentum"])
+    plain = orthogonal(Rounded.of(momentum, spacing_for(3), by_row=False).values())
+    assert spread(found - wanted) < spread(plain - wanted) / 4
+
+
+def test_a_state_needs_its_own_block_and_all_of_its_bytes():
+    passes(state := State(BLOCK, SETTINGS), [1])
+    whole = state.write()
+    flipped = whole[:9000] + bytes([whole[9000] ^ 1]) + whole[9001:]
+    for block, message in ((TABLE, whole), (BLOCK, b"\x90"), (BLOCK, whole[:-1]), (BLOCK, flipped)):
         with pytest.raises(Damaged):
-            Owner.handed(*case)
+            State.read(block, SETTINGS, message)
 
 
 @pytest.mark.filterwarnings("error")
-@pytest.mark.parametrize(("block", "settings"), KINDS[1:])
-def test_wrong_numbers_under_a_right_checksum_are_refused_or_leave_finite_weights(block, settings, monkeypatch):
+@pytest.mark.parametrize("block", KINDS)
+def test_wrong_numbers_under_a_right_checksum_are_refused_or_leave_finite_weights(block, monkeypatch):
     """As from a peer whose memory is faulty."""
     random, pack, refused = np.random.default_rng(0), wire.pack, 0
 
@@ -186,8 +211,9 @@ def test_wrong_numbers_under_a_right_checksum_are_refused_or_leave_finite_weight
     for _ in range(100):
         refused += 1
         with suppress(Damaged):
-            passes(owner := Owner(block, settings), [1])
-            passes(heir := Owner.handed(block, settings, owner.hand_over()), [2])
-            assert np.isfinite(heir.weights).all() and np.isfinite(heir.views[0].weights).all()
+            passes(state := State(block, SETTINGS), [1])
+            (change,) = passes(heir := handed_on(state), [2])
+            assert np.isfinite(handed_on(heir).weights).all()
+            assert np.isfinite(View.first(block).changed(change).weights).all()
             refused -= 1
     assert 20 < refused < 90

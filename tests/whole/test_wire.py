@@ -40,7 +40,7 @@ def test_a_block_costs_within_two_percent_of_its_entropy(scale):
 def test_the_code_is_the_same_on_every_processor_and_with_every_version_of_the_library():
     values = np.arange(9000) ** 2 % 1009 - 504
     message = wire.pack(b"", values, np.trunc(values / 400).astype(int), values[:100] // 50)
-    assert hashlib.sha256(message).hexdigest()[:16] == "32d12d132afc28b6"
+    assert hashlib.sha256(message).hexdigest()[:16] == "3aaa013cced438e8"
 
 
 def test_a_changed_bit_a_cut_and_another_label_are_refused():

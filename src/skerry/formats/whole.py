@@ -21,7 +21,9 @@ class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     row_grid: Grid = 1.0  # of an embedding's gradient
     down_grid: Grid = 1.45  # of the change to a view. This costs about 1.5 bits a weight
     dead_zone: Annotated[float, Meta(ge=0, lt=0.5)] = 0.1  # in spacings: a change is rounded this much towards 0
-    handover_bits: Bits = 5.0  # for what the last view lacks of a weight, and for a value of the optimizer's state
+    shaping: Annotated[float, Meta(ge=0)] = 0.05  # rounding spares directions this steep, against the mean; 0 is off
+    state_grid: Grid = 1.0  # of the weights in a state, against the last step
+    momentum_bits: Bits = 3.0
 
 
 class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,14 +35,19 @@ class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
     statistics_rate: Share = 0.3  # how far BatchNorm's statistics move towards those of a pass
     momentum: Memory = 0.8
     fresh: Share = 0.05  # of the newest total in a step, beside the momentum
-    memory: Memory = 0.95  # of squares and covariances, from one step to the next
-    # Whitening gains 2 to 10 points on some models and loses as much on others, so it is off. With a ridge, directions
-    # that have over this many times the mean energy are whitened. Try 0.03: see journal/whole-passes.md.
-    ridge: Positive | None = None
-    whiten_every: Annotated[int, Meta(ge=1)] = 10  # steps
+    memory: Memory = 0.95  # of squares, from one step to the next
+
+
+class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    warm_up: Annotated[float, Meta(gt=0, le=0.5)] = 0.03  # the share of the passes over which the rate rises
+    tail: Annotated[float, Meta(gt=0, le=1)] = 0.9  # and over which it falls to nothing
+    decay: Annotated[float, Meta(ge=0)] = 2.0  # how far matrices fade over all passes, as a logarithm
+    decay_power: Annotated[float, Meta(ge=0, le=64)] = 12.0  # it grows by this power of withheld over trained loss
+    most_decay: Annotated[float, Meta(ge=0)] = 6.0
 
 
 class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):
     side: Annotated[int, Meta(ge=2)] = 512  # the most rows and columns of a block
     coding: CodingSettings = CodingSettings()
     step: StepSettings = StepSettings()
+    pace: PaceSettings = PaceSettings()

@@ -52,7 +52,10 @@ class Block:
         return self.kind in ("vectors", "statistics")
 
     def take(self, arrays: Arrays) -> Values:
-        """The block's part of some weights or gradients. A tensor that is missing counts as 0."""
+        """The block's part of some weights or gradients, which may share their memory. A missing tensor counts as 0."""
+        name, whole, there, _ = self.pieces[0]
+        if not self.is_packed and name in arrays:
+            return self.freed(np.ascontiguousarray(arrays[name].reshape(whole)[there], np.float32))
         return self.freed(_taken(self.pieces, self.shape, arrays))
 
     def put(self, values: Values, arrays: Arrays) -> None:

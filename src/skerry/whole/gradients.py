@@ -26,20 +26,24 @@ class Sender:
         self._block, self._settings = block, settings
         self._left_out: Values | None = None
 
-    def send(self, gradient: Values, most_bytes: int | None = None) -> bytes:
-        """No bytes if the gradient is 0, or if nothing of it fits. Raises ValueError if it is unsound."""
+    def send(self, gradient: Values, most_bytes: int | None = None, size: float = 1.0) -> bytes:
+        """Of about `size` times the usual length. No bytes if the gradient is 0, or if nothing of it fits.
+
+        Raises ValueError if it is unsound.
+        """
         with np.errstate(all="ignore"):
-            if not (size := spread(gradient)) <= rounding.LARGEST:
+            if not (length := spread(gradient)) <= rounding.LARGEST:
                 raise ValueError("the gradient is too large, or not finite")
-        wanted, coarser = gradient if self._left_out is None else gradient + self._left_out, 1.0
-        while size and coarser <= MOST_COARSER:
+        wanted = gradient if self._left_out is None else gradient + self._left_out
+        coarser = 1 / max(size, 1 / MOST_COARSER)
+        while length and coarser <= MOST_COARSER:
             rounded = self._rounded(wanted, coarser)
             message = wire.pack(_label(self._block), *rounded.arrays)
             if most_bytes is None or len(message) <= most_bytes:
                 if isinstance(rounded, Factors) and self._settings.kept:
                     left_out = self._left_out = rounded.values()
                     np.subtract(wanted, left_out, out=left_out)
-                    left_out *= min(self._settings.kept, MOST_LEFT_OUT * size / (spread(left_out) or size))
+                    left_out *= min(self._settings.kept, MOST_LEFT_OUT * length / (spread(left_out) or length))
                 return message
             coarser *= COARSER
         return b""

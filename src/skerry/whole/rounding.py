@@ -1,6 +1,7 @@
 """A matrix as multiples of a spacing. Rows that round to nothing, as most of an embedding's do, cost nothing."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
@@ -54,6 +55,14 @@ class Rounded:
         live[live] = has_points = points.any(axis=1)
         unit = level + int(wire.rung_of(fit or 1))
         return cls(live, unit, rows[has_points], points[has_points].astype(np.int32))
+
+    @classmethod
+    def on(cls, values: Values, rung: int, rounding: Callable[[Values], Values] = np.rint) -> Self:
+        """With this spacing for all rows."""
+        with np.errstate(over="ignore"):
+            points = wire.whole_numbers(rounding(values / wire.size_of(np.array(rung))))
+        live = np.asarray(points.any(axis=1))
+        return cls(live, rung, np.zeros(np.count_nonzero(live), np.int32), points[live])
 
     @classmethod
     def read(cls, arrays: list[Integers], shape: tuple[int, int]) -> Self:

@@ -1,6 +1,6 @@
 """How each kind of block steps, given the members' total gradient. Nothing here knows how that was sent.
 
-A rule keeps all that it remembers in `state`, as matrices. What it has `saved` may be rounded a little.
+A rule keeps all that it remembers in `state`, as matrices. They are rounded between any two steps.
 """
 
 import math
@@ -16,7 +16,6 @@ from skerry.whole.blocks import Block, spread
 
 TINY = 1e-30
 NEWTON_SCHULZ = (3.4445, -4.775, 2.0315)  # Muon's coefficients
-SIDES = "rows", "columns"
 LONGEST_STEP = 3.0  # of one weight under Adam, in rates
 SURVEY_STEPS = 8  # in which statistics are taken as they are measured
 
@@ -33,16 +32,16 @@ class Rule(ABC):
         self.block, self.settings = block, settings
         self.state: dict[str, Values] = {}
         self.steps = 0
+        self.stride = 0.0  # the spread of a step that it has just made, if it knows
 
     @abstractmethod
     def step(self, weights: Values, total: Values, pace: Pace) -> None:
         """Changes `weights`."""
 
-    def saved(self) -> dict[str, Values]:
-        return self.state
-
-    def load(self, saved: dict[str, Values], steps: int) -> None:
-        self.state, self.steps = saved, steps
+    @property
+    def steep(self) -> Values | None:
+        """Rows along which an error in a row of the weights costs most, if the rule knows any."""
+        return None
 
     def _zeros(self, columns: int | None = None) -> Values:
         return np.zeros((self.block.shape[0], columns or self.block.shape[1]), np.float32)
@@ -64,42 +63,15 @@ class Muon(Rule):
         step = self._direction(total)
         rate = self.settings.rate * (self.settings.end_share if self.block.fineness > 1 else 1)
         weights *= 1 - pace.decay
-        weights -= step * (pace.rate * rate / (spread(step) + TINY) * self.block.units)
+        self.stride = pace.rate * rate * float(self.block.units[0, 0])
+        weights -= step * (self.stride / (spread(step) + TINY))
+
+    @property
+    def steep(self) -> Values:
+        return self.state["momentum"]
 
     def _direction(self, total: Values) -> Values:
         return orthogonal(self._with_momentum(total))
-
-
-class WhitenedMuon(Muon):
-    """Muon between two whitenings, by covariances of rows and columns that are estimated as in KL-Shampoo."""
-
-    def __init__(self, block: Block, settings: StepSettings) -> None:
-        super().__init__(block, settings)
-        self.state |= {name: np.eye(side, dtype=np.float32) for name, side in zip(SIDES, block.shape, strict=True)}
-        self._whiteners: list[Values] = []
-
-    def saved(self) -> dict[str, Values]:
-        """With roots of the covariances, whose rounding keeps them positive and spares their weak directions."""
-        lifted = {name: self.state[name] + 1e-3 * np.eye(len(self.state[name])) for name in SIDES}
-        return self.state | {name: np.linalg.cholesky(each).astype(np.float32) for name, each in lifted.items()}
-
-    def load(self, saved: dict[str, Values], steps: int) -> None:
-        roots = {name: saved[name] / (spread(saved[name]) * math.sqrt(len(saved[name])) + TINY) for name in SIDES}
-        super().load(saved | {name: root @ root.T for name, root in roots.items()}, steps)
-
-    def _direction(self, total: Values) -> Values:
-        if not self._whiteners or self.steps % self.settings.whiten_every == 0:
-            self._whiteners = [self._inverse_root(self.state[name]) for name in SIDES]
-        left, right = self._whiteners
-        for name, side in zip(SIDES, (total @ right, (left @ total).T), strict=True):
-            side = side / (spread(side) + TINY)
-            self.state[name] += (1 - self.settings.memory) * (side @ side.T / side.shape[1] - self.state[name])
-        return left @ orthogonal(left @ self._with_momentum(total) @ right) @ right
-
-    def _inverse_root(self, covariance: Values) -> Values:
-        energies, directions = np.linalg.eigh(covariance.astype(np.float64))
-        energies = energies.clip(0) / (energies.mean() + TINY) + (self.settings.ridge or 0)
-        return np.asarray(directions / np.sqrt(energies) @ directions.T, np.float32)
 
 
 class RowAdam(Rule):
@@ -118,7 +90,8 @@ class RowAdam(Rule):
         sizes = np.sqrt(np.where(before > TINY, before + (1 - self.settings.memory) * (now - before), now))
         self.state["sizes"][live] = sizes
         step = self._with_momentum(total, live) / (sizes + TINY)
-        step *= pace.rate * self.settings.table_rate / math.sqrt(1 - self.settings.momentum) * self.block.units[live]
+        self.stride = pace.rate * self.settings.table_rate * float(self.block.units[0, 0])
+        step *= self.stride / math.sqrt(1 - self.settings.momentum)
         weights[live] = (1 - pace.decay) * weights[live] - step
 
 
@@ -145,8 +118,7 @@ class Follow(Rule):
 
 
 def rule_for(block: Block, settings: StepSettings) -> Rule:
-    matrix = Muon if settings.ridge is None else WhitenedMuon
-    rules: dict[str, type[Rule]] = {"matrix": matrix, "table": RowAdam, "vectors": Adam, "statistics": Follow}
+    rules: dict[str, type[Rule]] = {"matrix": Muon, "table": RowAdam, "vectors": Adam, "statistics": Follow}
     return rules[block.kind](block, settings)
 
 

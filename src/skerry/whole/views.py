@@ -1,4 +1,4 @@
-"""A block's weights as one cohort last saw them: the base, plus integers on a lattice.
+"""A block's weights as one cell last saw them: the base, plus integers on a lattice.
 
 A change scales the view by one number, for the decay, and adds a coarsely rounded difference. What that leaves out is
 part of the next change. Every operation is one that all processors round alike, so members and their owner hold the
@@ -6,7 +6,7 @@ same integers. The lattice is a few times finer than the change, and makes a vie
 """
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Self
 
 import numpy as np
@@ -14,8 +14,9 @@ import numpy as np
 from skerry.formats.whole import CodingSettings
 from skerry.tensors.addends import Values
 from skerry.whole import rounding, wire
-from skerry.whole.blocks import Block
+from skerry.whole.blocks import Block, spread
 from skerry.whole.rounding import Rounded
+from skerry.whole.shaping import shaped
 from skerry.whole.wire import Damaged, Integers
 
 WHOLE_SCALE = 4096
@@ -43,15 +44,21 @@ class View:
             moved = self.points.astype(np.float32) * wire.size_of(self.rungs)[:, None]
         return self.block.freed(self.block.base + moved)
 
-    def change_to(self, weights: Values, settings: CodingSettings, most_bytes: int | None = None) -> bytes:
-        """No bytes if there is no change, or if nothing of it fits."""
+    def change_to(
+        self, weights: Values, settings: CodingSettings, most_bytes: int | None = None, steep: Values | None = None
+    ) -> bytes:
+        """No bytes if there is no change, or if nothing of it fits. Rounding spares the directions of `steep`."""
         block, scale, coarser = self.block, WHOLE_SCALE, 1.0
         if block.kind == "matrix" and (energy := float(np.vdot(self.weights, self.weights))):
             scale += round(WHOLE_SCALE * min(1, max(-1, float(np.vdot(weights - self.weights, self.weights)) / energy)))
         behind = weights - self._scaled(scale)
         while coarser <= MOST_COARSER:
             grid = coarser * settings.down_grid / block.fineness
-            rounded = Rounded.of(behind, grid, by_row=block.is_packed, dead_zone=settings.dead_zone)
+            if steep is not None and settings.shaping and spread(steep):
+                shape = partial(shaped, steep=steep, ridge=settings.shaping, dead_zone=settings.dead_zone)
+                rounded = Rounded.on(behind, int(wire.rung_of(grid * spread(behind))), shape)
+            else:
+                rounded = Rounded.of(behind, grid, by_row=block.is_packed, dead_zone=settings.dead_zone)
             if not rounded.live.any():
                 break
             message = wire.pack(self._label, np.array([scale - WHOLE_SCALE]), *rounded.arrays)

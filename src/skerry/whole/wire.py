@@ -31,9 +31,8 @@ _FEWEST_PEELED, _FEWEST_LEFT, _MOST_LEVELS = 4096, 32, 64
 _WIDEST_PEELED = 8.0  # as a mean size
 _EVEN = (np.arange(256) + 0.5) / 256
 _CHANCES = _EVEN * _EVEN * (3 - 2 * _EVEN)  # closer near 0 and 1
-_REACH = 1024  # a value of this size or more is sent as it is
-_SIZES_IN_REACH = np.abs(np.arange(-_REACH, _REACH + 1.0))
-_WIDTHS = _SIZES[HIGHEST_RUNG - 3 * LADDER : HIGHEST_RUNG + 11 * LADDER].astype(np.float64)
+_MOST_REACH = 4096
+_WIDTHS = _SIZES[HIGHEST_RUNG - 3 * LADDER : HIGHEST_RUNG + 13 * LADDER].astype(np.float64)
 
 
 class Damaged(ValueError):
@@ -78,11 +77,11 @@ def pack(label: bytes, *arrays: NDArray[np.integer[Any]]) -> bytes:
             coded.append((np.packbits(mask).astype(np.int32), _masks(chances[-1])))
             values = np.abs(values) - 1
         sizes = np.abs(values)
-        if sizes.max(initial=0) >= _REACH:
-            far += values[sizes >= _REACH].tolist()
-            values, sizes = np.where(sizes >= _REACH, _REACH, values), np.minimum(sizes, _REACH)
-        width = int(_mean_sizes()[:-1].searchsorted(sizes.sum() / max(1, len(sizes))))
-        coded.append(((values + _REACH).astype(np.int32, copy=False), _bell(width)))
+        width = int(_mean_sizes()[:-1].searchsorted(np.minimum(sizes, _MOST_REACH).sum() / max(1, len(sizes))))
+        if sizes.max(initial=0) >= (reach := _reach(width)):
+            far += values[sizes >= reach].tolist()
+            values = np.where(sizes >= reach, reach, values)
+        coded.append(((values + reach).astype(np.int32, copy=False), _bell(width)))
         models.append(bytes([*chances, width]))
     coder = constriction.stream.stack.AnsCoder()
     for symbols, model in reversed(coded):
@@ -142,8 +141,8 @@ class _Reader:
         return values
 
     def _plain(self, length: int, width: int) -> Integers:
-        values: Integers = self._coder.decode(_bell(width), length) - _REACH
-        if count := np.count_nonzero(is_far := values == _REACH):
+        values: Integers = self._coder.decode(_bell(width), length) - _reach(width)
+        if count := np.count_nonzero(is_far := values == _reach(width)):
             if len(self._far) < count:
                 raise ValueError("values are missing")
             values[is_far], self._far = self._far[:count], self._far[count:]
@@ -172,13 +171,22 @@ def _bell(width: int) -> Any:
 
 def _bell_weights(width: int) -> NDArray[np.float64]:
     """Student's distribution, with seven degrees of freedom."""
-    return np.asarray(1 / np.square(np.square(1 + np.square(_SIZES_IN_REACH / _WIDTHS[width]))))
+    return np.asarray(1 / np.square(np.square(1 + np.square(_sizes_in_reach(width) / _WIDTHS[width]))))
+
+
+def _reach(width: int) -> int:
+    """A value of this size or more is sent as it is. A short table is quicker to search."""
+    return min(_MOST_REACH, 16 + int(10 * _WIDTHS[width]))
+
+
+def _sizes_in_reach(width: int) -> NDArray[np.float64]:
+    return np.abs(np.arange(-_reach(width), _reach(width) + 1)).astype(np.float64)
 
 
 @cache
 def _mean_sizes() -> NDArray[np.float64]:
     """Those between each bell and the next."""
-    means = np.array([np.average(_SIZES_IN_REACH, weights=_bell_weights(each)) for each in range(len(_WIDTHS))])
+    means = np.array([np.average(_sizes_in_reach(each), weights=_bell_weights(each)) for each in range(len(_WIDTHS))])
     return np.asarray(np.sqrt(means * np.append(means[1:], means[-1])))
 
 

@@ -1,16 +1,17 @@
 import copy
 
 import numpy as np
-import pytest
 import torch
 from torch import nn
 
-from skerry.formats.whole import StepSettings, WholeSettings
+from skerry.formats.whole import WholeSettings
 from skerry.learning.align.modes import set_modes
 from skerry.learning.whole.replica import Replica
+from skerry.whole import owner
 from skerry.whole.blocks import cut
 from skerry.whole.gradients import Sender
-from skerry.whole.owner import Owner, Sent
+from skerry.whole.states import State
+from skerry.whole.steering import Steering
 from skerry.whole.steps import Pace
 from skerry.whole.views import View
 
@@ -30,25 +31,25 @@ def test_every_weight_is_in_one_block():
 
 
 def train(model, losses, passes=60, settings=SMALL):
-    """Two cohorts take turns, each with a member for each of the `losses`. Owners change every 20 passes."""
+    """Two cells take turns, each with a member for each of the `losses`."""
     set_modes(model, dropout=False)
     replica = Replica(model, settings.side)
-    owners = [Owner(block, settings) for block in replica.blocks]
+    states = [State(block, settings) for block in replica.blocks]
     views = [list(map(View.first, replica.blocks)) for _ in range(2)]
     for number in range(passes):
-        cohort, inboxes = number % 2, [{} for _ in owners]
-        views[cohort] = [v.changed(owner.change_for(cohort)) for v, owner in zip(views[cohort], owners, strict=True)]
-        replica.load((each.block, each.weights) for each in views[cohort])
+        cell, inboxes = number % 2, [{} for _ in states]
+        views[cell] = [v.changed(owner.change_for(v, state)) for v, state in zip(views[cell], states, strict=True)]
+        replica.load((each.block, each.weights) for each in views[cell])
         for member, loss in enumerate(losses):
             with replica.norms.watched():
                 loss(model).backward()
             for inbox, block, gradient in zip(inboxes, replica.blocks, replica.take_gradients(), strict=True):
-                inbox[member] = Sent(1 / len(losses), Sender(block, settings.coding).send(gradient))
-        for owner, inbox in zip(owners, inboxes, strict=True):
-            owner.step(inbox, Pace(1 - number / passes, 0.002))
-        if number % 20 == 19:
-            owners = [Owner.handed(owner.block, settings, owner.hand_over()) for owner in owners]
-    replica.load((owner.block, owner.weights) for owner in owners)
+                inbox[member] = Sender(block, settings.coding).send(gradient)
+        steering = Steering(Pace(1 - number / passes, 0.002), shares=dict.fromkeys(inboxes[0], 1 / len(losses)))
+        for state, inbox in zip(states, inboxes, strict=True):
+            owner.step(state, inbox, steering)
+        states = [State.read(state.block, settings, state.write()) for state in states]
+    replica.load((state.block, state.weights) for state in states)
 
 
 class Mixed(nn.Module):
@@ -64,12 +65,11 @@ class Mixed(nn.Module):
         return self.scale * self.head(states) + self.table[0]
 
 
-@pytest.mark.parametrize("ridge", [None, 0.1])
-def test_a_model_of_every_kind_of_weight_learns_and_what_should_not_move_does_not(ridge):
+def test_a_model_of_every_kind_of_weight_learns_and_what_should_not_move_does_not():
     torch.manual_seed(0)
     before, rows = copy.deepcopy(model := Mixed()), [first + torch.randint(10, (64, 3)) for first in (0, 10, 20)]
     losses = [lambda model, x=x: nn.functional.cross_entropy(model(x), x[:, 1] % 3) for x in rows]
-    train(model, losses, settings=WholeSettings(side=16, step=StepSettings(ridge=ridge)))
+    train(model, losses)
     assert max(loss(model) for loss in losses) < 0.1 < 0.9 < min(loss(before) for loss in losses)
     assert model.frozen.weight.equal(before.frozen.weight) and model.unused.weight.equal(before.unused.weight)
     assert model.table[:, 3:].equal(before.table[:, 3:]) and not model.table[0, :3].equal(before.table[0, :3])

@@ -4,7 +4,7 @@ from skerry.errors import BadInput
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
 
-FLEET = "task=tiny sites=24 seed=1 method=none train=false align.models=3 turns=whole whole.members=8"
+FLEET = "task=tiny sites=24 seed=1 method=none train=false align.models=3 turns=whole cell_size=8"
 
 
 def figures(line=""):
@@ -18,9 +18,9 @@ def test_whole_passes_learn_on_nearly_all_of_their_bytes_whatever_the_number_of_
     assert figures("workers=2") == pytest.approx(found, rel=1e-3)
 
 
-def test_deaths_missing_members_and_lost_owners_cost_no_site_its_budget():
+def test_deaths_missing_members_and_lost_states_cost_no_site_its_budget():
     found = figures("align.dead=0.2 align.late=0.15 whole.lost=0.01")
-    assert found["lost_owners"] > 3 and found["accuracy"] > found["plain_accuracy"] + 35
+    assert found["lost_states"] > 3 and found["accuracy"] > found["plain_accuracy"] + 35
     assert found["most_models"] < found["allowed_models"] and found["progress"] > 0.9
 
 

@@ -66,13 +66,9 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
-    members: Count = 30  # of a cohort. Cohorts make as many passes as the bytes pay for
     rows: Count = 256  # of a member in a pass
     closing: Annotated[int, Meta(ge=0)] = 0  # sketched passes of all sites, at the end
-    warm_up: Annotated[float, Meta(gt=0, le=0.5)] = 0.03  # the share of the passes over which the rate rises
-    tail: Annotated[float, Meta(gt=0, le=1)] = 0.9  # and over which it falls to nothing
-    decay: Annotated[float, Meta(ge=0)] = 2.0  # how far matrices fade over all passes, as a logarithm
-    lost: Share = 0.0  # the chance that an owner loses its block in a pass, besides dying
+    lost: Share = 0.0  # the chance that all copies of a block's state are lost in a pass
     settings: WholeSettings = WholeSettings()
     device: str = ""  # for gradients; by default a GPU, if there is one
 

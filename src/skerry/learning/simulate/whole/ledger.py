@@ -18,8 +18,7 @@ class Ledger:
     def __init__(self, costs: Costs, allowance_bytes: float) -> None:
         self._costs, self.allowance_bytes = costs, allowance_bytes
         self.spent = np.zeros(costs.sites)
-        self.reserved = np.zeros(costs.sites)  # for the blocks that a site has yet to own
-        self.by_purpose = dict.fromkeys(("up", "down", "handover"), 0.0)
+        self.by_purpose = dict.fromkeys(("up", "down", "state"), 0.0)
 
     def left(self, site: int) -> float:
         return float(self.allowance_bytes - self.spent[site])
@@ -37,10 +36,8 @@ class Ledger:
         sent_bytes, ack_bytes = np.array(list(costs.values())).reshape(-1, 2).T
         self._charge(purpose, list(costs), sent_bytes)
         self._charge(purpose, members, np.full(len(members), ack_bytes.sum()))
-        for used in ((self.spent + self.reserved)[members], self.spent[members]):
-            levels = (np.sort(used).cumsum() + (len(members) - 1) * sent_bytes.sum()) / np.arange(1, len(members) + 1)
-            if levels.min() < self.allowance_bytes:
-                break
+        used = self.spent[members]
+        levels = (np.sort(used).cumsum() + (len(members) - 1) * sent_bytes.sum()) / np.arange(1, len(members) + 1)
         self._charge(purpose, members, (levels.min() - used).clip(0))
 
     def _charge(self, purpose: str, sites: Sequence[int], amounts: NDArray[Any]) -> None:

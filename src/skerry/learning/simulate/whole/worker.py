@@ -1,11 +1,13 @@
-"""One process's members and owners. A cohort's members hold the same integers, so they share their views."""
+"""One process's members and owners. A cell's members hold the same integers, so they share their views."""
 
 import copy
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from skerry.data.batches import row_count
@@ -22,20 +24,20 @@ from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tensors.addends import Values
-from skerry.whole.class_mix import NO_EVIDENCE
+from skerry.whole import owner
 from skerry.whole.gradients import Sender
-from skerry.whole.owner import Owner, Sent, Stepped
-from skerry.whole.steps import Pace
+from skerry.whole.owner import Stepped
+from skerry.whole.states import State
+from skerry.whole.steering import Loss, Reading, Steering
 from skerry.whole.views import View
 
 BATCH_ROWS = {"cpu": 512, "cuda": 8192}
 KEPT_BYTES = 1 << 24  # of freed memory: faulting it in again would take a third of the coding's time
 
 
-class Survey(NamedTuple):
-    rows: int
-    evidence: Values  # of its mix of classes
-    classes: Tensor | None  # the rows of each, if the metric is balanced
+class Sent(NamedTuple):
+    messages: list[bytes]  # for each block
+    reading: Reading  # for the member's next visit
 
 
 class Worker:
@@ -56,84 +58,91 @@ class Worker:
         is_balanced = trial.metric == "balanced_accuracy"
         self._labels = {site: labels_of(each.training_rows) for site, each in self._members.items() if is_balanced}
         self._senders = {site: [Sender(each, self._settings.coding) for each in self._blocks] for site in self._rows}
-        self._batches: dict[int, tuple[int, Iterator[Any]]] = {}  # and how many of them a pass takes
-        self._views: dict[int, list[View]] = {}  # by cohort, in the order of their last passes
-        self._owners: dict[int, Owner] = {}
+        self._batches: dict[int, Iterator[Any]] = {}
+        self._views: dict[int, list[View]] = defaultdict(lambda: list(map(View.first, self._blocks)))  # by cell
+        self._states: dict[int, State] = {}
+        self._readings = {site: self._first_reading(site) for site in self._rows}
+        self._averages: dict[tuple[int, bool], Loss] = {}  # by site, and whether the loss is adjusted
         self._passes = 0
 
     def sizes(self) -> dict[int, int]:
         return {block.number: block.size for block in self._blocks}
 
-    def survey(self) -> dict[int, Survey]:
-        found = {}
-        for site, rows in self._rows.items():
-            mix, labels = self._members[site].shift._mix, self._labels.get(site)
-            evidence = mix.evidence(rows) if mix else NO_EVIDENCE
-            found[site] = Survey(rows, evidence, None if labels is None else labels.bincount())
-        return found
+    def readings(self) -> dict[int, Reading]:
+        return self._readings
 
-    def begin(self, blocks: Sequence[int], adjusts: bool, worths: Tensor | None) -> None:
-        """`worths` has what a row of each class counts for."""
-        self._owners = {number: Owner(self._blocks[number], self._settings) for number in blocks}
-        for site, member in self._members.items():
-            member.shift.adjust(adjusts)
-            rows = min(self._trial.whole.rows, row_count(member.training_rows))
-            count = -(-rows // BATCH_ROWS[self._device.type])
-            chances = None if worths is None else worths[self._labels[site]]
-            self._batches[site] = count, batches(member.training_rows, rows // count, (self._trial.seed, site), chances)
+    def begin(self, blocks: Sequence[int]) -> None:
+        self._states = {number: State(self._blocks[number], self._settings) for number in blocks}
 
-    def changes_for(self, cohort: int) -> dict[int, bytes]:
-        return {number: owner.change_for(cohort) for number, owner in self._owners.items()}
+    def changes_for(self, cell: int, lost: Sequence[int]) -> dict[int, bytes]:
+        views = self._views[cell]
+        for number in self._states.keys() & lost:
+            self._states[number] = State(self._blocks[number], self._settings, views[number].weights)
+        return {number: owner.change_for(views[number], state) for number, state in self._states.items()}
 
-    def send(self, cohort: int, changes: Mapping[int, bytes], members: Sequence[int]) -> dict[int, list[bytes]]:
-        """These members' messages for each block."""
-        views = self._views.pop(cohort, None) or list(map(View.first, self._blocks))
-        self._views[cohort] = views = [view.changed(changes.get(view.block.number, b"")) for view in views]
+    def send(
+        self, cell: int, changes: Mapping[int, bytes], members: Sequence[int], steering: Steering
+    ) -> dict[int, Sent]:
+        own = {site: self._members[site] for site in members if site in self._members}
+        for member in own.values():
+            member.shift.adjust(steering.adjusts)
+        if new := [site for site in own if (site, steering.adjusts) not in self._averages]:
+            self._replica.load((block, block.base) for block in self._blocks)
+            self._averages |= {(site, steering.adjusts): self._withheld(site) for site in new}
+        views = self._views[cell] = [view.changed(changes[view.block.number]) for view in self._views[cell]]
         self._replica.load((view.block, view.weights) for view in views)
         self._passes += 1
-        return {site: self._messages(site) for site in members if site in self._members}
+        return {site: self._sent(site, steering) for site in own}
 
-    def step(self, sent: Mapping[int, Mapping[int, Sent]], pace: Pace) -> dict[int, Stepped]:
-        return {number: self._owners[number].step(each, pace) for number, each in sent.items()}
-
-    def hand_over(self, blocks: Sequence[int]) -> dict[int, int]:
-        """Returns the bytes of each."""
-        handed = {number: owner.hand_over() for number, owner in self._owners.items() if number in blocks}
-        self._owners |= {n: Owner.handed(self._blocks[n], self._settings, each) for n, each in handed.items()}
-        return {number: len(each) for number, each in handed.items()}
-
-    def recover(self, blocks: Sequence[int]) -> dict[int, dict[int, int]]:
-        """New owners start from the cohorts' views. Returns the bytes of each, by block and cohort."""
-        sizes = {}
-        for number in self._owners.keys() & blocks:
-            copies, block = {c: views[number].write() for c, views in self._views.items()}, self._blocks[number]
-            self._owners[number] = Owner(block, self._settings, {c: View.read(block, v) for c, v in copies.items()})
-            sizes[number] = {cohort: len(each) for cohort, each in copies.items()}
-        return sizes
+    def step(self, sent: Mapping[int, Mapping[int, bytes]], steering: Steering) -> dict[int, tuple[Stepped, int]]:
+        """With the bytes of each new state."""
+        stepped = {}
+        for number, messages in sent.items():
+            result, written = owner.step(state := self._states[number], messages, steering), state.write()
+            self._states[number] = State.read(state.block, self._settings, written)
+            stepped[number] = result, len(written)
+        return stepped
 
     def exact(self) -> dict[int, Values]:
-        return {number: owner.weights for number, owner in self._owners.items()}
+        return {number: state.weights for number, state in self._states.items()}
 
     def tensors(self, exact: Mapping[int, Values]) -> dict[str, Tensor]:
         self._replica.load((block, exact[block.number]) for block in self._blocks)
         return {name: values.to("cpu", copy=True) for name, values in tensors_of(self._model).items()}
 
-    def _messages(self, site: int) -> list[bytes]:
+    def _first_reading(self, site: int) -> Reading:
+        rows, mix, labels = self._rows[site], self._members[site].shift._mix, self._labels.get(site)
+        classes = {} if labels is None else dict(Counter(labels.tolist()))
+        return Reading(rows, tuple(mix.evidence(rows).tolist()) if mix else (), classes)
+
+    def _withheld(self, site: int) -> Loss:
+        with torch.no_grad(), torch.autocast(self._device.type, torch.bfloat16, self._trial.align.bfloat16):
+            return Loss(*self._members[site].withheld_loss())
+
+    def _sent(self, site: int, steering: Steering) -> Sent:
         """A member whose gradient is unsound sits the pass out."""
-        (count, batches), device = self._batches[site], self._device.type
-        seed = int(np.random.SeedSequence([self._trial.seed, site, self._passes]).generate_state(1)[0])
-        (torch.default_generator.manual_seed if device == "cpu" else torch.manual_seed)(seed)  # for dropout
+        member, device, seed = self._members[site], self._device.type, (self._trial.seed, site, self._passes)
+        rows = min(self._trial.whole.rows, row_count(member.training_rows))
+        count, trained = -(-rows // BATCH_ROWS[device]), 0.0
+        if site not in self._batches or steering.classes:
+            chances = torch.tensor(steering.worths)[self._labels[site]] if steering.classes else None
+            self._batches[site] = batches(member.training_rows, rows // count, seed, chances)
+        dropout_seed = int(np.random.SeedSequence(seed).generate_state(1)[0])
+        (torch.default_generator.manual_seed if device == "cpu" else torch.manual_seed)(dropout_seed)
         with self._replica.norms.watched():
             for _ in range(count):
                 with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
-                    loss = self._members[site]._loss(keeper.see(self._model, next(batches)))
+                    loss = member._loss(keeper.see(self._model, next(self._batches[site])))
                 torch.autograd.backward(loss)
                 keeper.add_gradient(self._model)
+                trained += loss.item() * rows / count
+        losses = {"trained": Loss(trained, rows), "withheld": self._withheld(site)}
+        reading = replace(self._readings[site], average=self._averages[site, steering.adjusts], **losses)
         try:
             taken = zip(self._senders[site], self._replica.take_gradients(count), strict=True)
-            return [sender.send(gradient) for sender, gradient in taken]
+            return Sent([sender.send(gradient) for sender, gradient in taken], reading)
         except ValueError:
-            return [b""] * len(self._blocks)
+            return Sent([b""] * len(self._blocks), reading)
 
 
 def start(shard: Shard, arguments: tuple[Mapping[str, Tensor], Sequence[int]]) -> None:

@@ -1,4 +1,7 @@
-"""What one owner gives the next: each cohort's view exactly, and the weights and the optimizer's state nearly."""
+"""What one standing owner gave the next: each cohort's view exactly, and the weights and the optimizer nearly.
+
+It lost to `skerry.whole.states`. See journal/whole-passes.md.
+"""
 
 from collections.abc import Mapping
 
@@ -23,7 +26,7 @@ def write(weights: Values, seen: Mapping[int, View], rule: Rule, bits: float) ->
         parts.append(view.arrays(last))
         last = view
     parts.append(Rounded.of(weights - last.weights, grid, by_row=block.is_packed).arrays)
-    for name, values in rule.saved().items():
+    for name, values in rule.state.items():
         is_size = name in rule.sizes
         parts.append([wire.rung_of(values)] if is_size else Rounded.of(values, grid, by_row=True).arrays)
     messages = [wire.pack(_label(rule), *parts[0])]
@@ -48,7 +51,7 @@ def read(message: bytes, rule: Rule) -> tuple[Values, dict[int, View]]:
             state[name] = Rounded.read(parts.next(rounding.ARRAYS, like.size), (len(like), like.shape[1])).values()
     if parts.left:
         raise Damaged("parts are left over")
-    rule.load(state, steps)
+    rule.state, rule.steps = state, steps
     return block.freed(weights), seen
 
 
