@@ -137,9 +137,16 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     if align := plan.align:
         sums, cells = align.sums, len(plan.cells)
         aligning = f"up to {sums.passes(cells):,} passes of {format_bytes(align.pass_bytes)}"
+        if visits := align.visits:
+            aligning = f"about {align.passes(cells):,} whole passes of {format_bytes(visits.visit_bytes)}"
+            turns = f"one cell makes each pass; a site works in {visits.laps:,}, on up to {visits.rows:,} rows each"
         aligning += f", in about {span(align.expected_s)} and at most {span(align.duration_s)}"
         gradient = f"may take {align.gradient_s:.2g} s in each pass, or the merge is late; `skerry doctor` times one"
-        if sums.laps:
+        if visits:
+            gradient = (
+                f"may take {align.gradient_s:.2g} s, so a slow machine takes fewer rows; `skerry doctor` times one"
+            )
+        elif sums.laps:
             width = "one cell" if sums.width == 1 else f"{sums.width} cells"
             turns = f"{sums.turns(cells):,} turns of {width} and {sums.turn_passes:,} passes"
             turns += f", then {sums.closing_passes:,} passes of all sites; a site works in {sums.site_passes:,}"

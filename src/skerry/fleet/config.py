@@ -28,6 +28,7 @@ from skerry.formats.score import Metric
 from skerry.formats.target_range import TargetRange, parse_target_range
 
 Precision = float | Literal["lossless"]  # bits for each value of a contribution
+Turns = Literal["auto", "whole", "sketch", "none"]  # the passes before the closing
 VPN_OVERHEAD_BYTES = 80  # what WireGuard adds to each packet over IPv6; over IPv4 it adds 60
 
 
@@ -128,6 +129,7 @@ class GossipTable(Table):
 
 class MergeTable(Table):
     align: bool = True
+    turns: Annotated[Turns, _lower] = "auto"
     align_time: Annotated[units.Span, from_text(units.parse_span)] | None = None
     # "lossless" gains about 0.03 point over 4 bits, for five times the commit's bytes. Choose it only where the average
     # must be that of the sites' unrounded weights. See journal/encodings.md.
@@ -135,6 +137,12 @@ class MergeTable(Table):
     cell_size: int = Field(CELL_SIZE, ge=FEWEST_SITES, le=64)
     grace_s: PositiveDuration | None = Field(None, alias="grace")
     linger_s: Duration | None = Field(None, alias="linger")
+
+    @model_validator(mode="after")
+    def _aligns(self) -> Self:
+        if self.turns in ("whole", "sketch") and not self.align:
+            raise ValueError(f'turns = "{self.turns}" are part of aligning, which align = false turns off; keep one')
+        return self
 
 
 class SitesTable(Table):

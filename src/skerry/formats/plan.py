@@ -96,6 +96,10 @@ class AlignSchedule(Struct, frozen=True):
     gradient_s: float  # the processor time that a site may spend on its gradient in one pass
     visits: VisitPlan | UnsetType = UNSET  # whole passes, in place of turns
 
+    def passes(self, cells: int) -> int:
+        """Of every kind, in the whole fleet."""
+        return self.sums.passes(cells) + (self.visits.laps * cells if self.visits else 0)
+
 
 class BudgetPlan(Struct, frozen=True):
     """Amounts held back from the top of each site's budget, and the steps in which the rest is released."""

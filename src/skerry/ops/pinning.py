@@ -45,6 +45,7 @@ _KEYS = {
     "gossip_core": "gossip.core",
     "precision": "merge.precision",
     "align": "merge.align",
+    "turns": "merge.turns",
     "align_s": "merge.align_time",
     "cell_size": "merge.cell_size",
     "grace_s": "merge.grace",
@@ -145,6 +146,8 @@ def _in_effect(plan: Plan) -> dict[str, object]:
     """Settings that say what a plan does anyway. An upgrade may advise them, where a default has changed."""
     settings: dict[str, object] = {"align": False} if plan.align is None else {}
     settings |= {"least_rows": plan.training.least_rows}
+    if plan.align:
+        settings |= {"turns": "whole" if plan.align.visits else "sketch" if plan.align.sums.laps else "none"}
     if plan.version < PLAN_VERSION:
         settings |= {"standardize": bool(plan.layout.scalings)}
         settings |= {} if plan.merge.stays_until_told else {"linger_s": plan.merge.linger_s}

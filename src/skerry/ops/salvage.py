@@ -123,6 +123,7 @@ def _request(stuck: Record, name: str, start: Start, sites: tuple[SitePlan, ...]
         gossip_bytes=None,
         trained_core_values=core_values if is_planned and any(spec.core for spec in plan.layout.tensors) else None,
         align=plan.align is not None,
+        turns="auto" if stuck.request.turns == "whole" else stuck.request.turns,  # what is left may not allow them
         align_s=plan.align.duration_s if plan.align else None,
         linger_s=None if plan.merge.stays_until_told else plan.merge.linger_s,
     )

@@ -15,6 +15,7 @@ from skerry.merge.align.course import LEAST_TURN_PASSES
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
 from skerry.planning.request import PlanRequest
+from skerry.planning.visits import SIDES, VisitCosts
 from skerry.tensors.correction import correction_bytes
 
 LEAST_PASSES, MOST_PASSES, LEAST_PASS_BYTES = 16, 1024, 1024  # that one site takes part in
@@ -30,6 +31,9 @@ SHRINKING = 0.95  # of a stage that would take too long
 MORE_PASSES = 1.5, 1.35, 1.2, 1.1, 1.0, 0.8  # with turns, smaller passes are better as far as time allows
 MOST_LAPS, MOST_CLOSING_SHARE = 6, 0.7
 PASSES_WORTH, WIDTH_WORTH = 1.8, 0.2  # what doubling either gains, against doubling the size of a pass
+LEAST_VISITS, MOST_VISITS = 4, 256  # of each cell
+CALM_SHARE = 0.625  # of their time, that visits are planned to fill: at half the pace, four fifths of them still fit
+SMALLER_BLOCKS_WORTH = 1.15  # in visits
 SLOW_SHARE = 0.1  # of the sites: passes do not wait for these
 
 
@@ -70,9 +74,18 @@ class AlignCosts:
         waiting_s = round_trips * self.costs.round_trip_s + HANDOVER_WORK_S_A_VALUE * self.layout.size
         return self.transfer_bytes(payload_bytes) / self.costs.rate_bytes_s + waiting_s
 
+    def visit(self, side: int) -> VisitCosts:
+        return VisitCosts(self.layout, self.costs, side)
+
     def by_purpose(self, schedule: AlignSchedule) -> dict[Purpose, int]:
         """What the mean site sends without faults."""
         sums = schedule.sums
+        if visits := schedule.visits:
+            return {
+                Purpose.PASSES: visits.laps * self.visit(visits.settings.side).pass_bytes,
+                Purpose.HANDOVER: visits.laps * self.visit(visits.settings.side).handover_bytes,
+                Purpose.SEAL: self.transfer_bytes(self.final_bytes) + self.seal_calls_bytes // self.costs.members,
+            }
         return {
             Purpose.PASSES: sums.site_passes * schedule.pass_bytes,
             Purpose.HANDOVER: _handovers(sums.laps) * self.transfer_bytes(sums.handover_bytes),
@@ -85,6 +98,9 @@ class AlignCosts:
         Gradients and steps must too, but no plan knows how long they take.
         """
         sums, costs = schedule.sums, self.costs
+        if visits := schedule.visits:
+            visits_s = schedule.passes(costs.cells) * self.visit(visits.settings.side).floor_s
+            return visits_s + self.transfer_bytes(self.final_bytes) / costs.rate_bytes_s
         turns, pass_s = sums.turns(costs.cells), schedule.pass_bytes / costs.rate_bytes_s
         turn_s = sums.turn_passes * (pass_s + (1 + (sums.width > 1)) * costs.round_trip_s)
         closing_s = sums.closing_passes * (pass_s + len(sum_hops(sums.each_pass, costs)) * costs.round_trip_s)
@@ -100,12 +116,14 @@ def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, mos
     """The best turns that fit the time, or else as many passes of all sites as do. None if too few fit."""
     split = request.split
     align = AlignCosts.of(request.layout, request.sites, costs, request.correction_bits)
+    if request.turns == "whole":
+        return _schedule_visits(request, align, allowance_bytes, most_s)
     plenty = math.sqrt(max(1.0, allowance_bytes / (split.usual_models * request.layout.model_bytes)))
     planner = _Planner(request, align, allowance_bytes, most_s)
     most_passes = min(MOST_PASSES, request.most_passes or MOST_PASSES)
     passes = min(round(split.passes * plenty), most_passes)
     counts = sorted({min(round(factor * split.passes * plenty), most_passes) for factor in MORE_PASSES})
-    widest, best = costs.cells // split.fewest_turns, None
+    widest, best = 0 if request.turns == "none" else costs.cells // split.fewest_turns, None
     merit = partial(_merit, cells=costs.cells)
     for width in range(max(split.width, min(widest, math.ceil(split.few_sites / costs.members))), widest + 1):
         shapes = itertools.product([split.laps] if split.laps else range(1, MOST_LAPS + 1), counts)
@@ -120,6 +138,47 @@ def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, mos
         if passes * schedule.pass_bytes / align.costs.rate_bytes_s > most_s / 2:  # bytes bind, and not hops
             planner = replace(planner, allowance_bytes=int(SHRINKING * schedule.allowance_bytes))
     return schedule
+
+
+def _schedule_visits(
+    request: PlanRequest, align: AlignCosts, allowance_bytes: int, most_s: float
+) -> AlignSchedule | None:
+    """One member turns the last states into the correction, which every site then passes on once for the seal."""
+    costs, own_s, closing_bytes = align.costs, work_s(align.layout), align.transfer_bytes(align.final_bytes)
+    handover_s = align.transfer_s(align.final_bytes, HANDOVER_ROUND_TRIPS)
+    seal_s = 2 * handover_s + align.transfer_s(0, SEAL_ROUND_TRIPS + costs.cells)
+    state_bytes = round(align.visit(SIDES[0]).payload_bytes.state)
+    ending_s = align.transfer_s(state_bytes, HANDOVER_ROUND_TRIPS) + 2 * handover_s + seal_s
+
+    def laps_of(visit: VisitCosts) -> int:
+        affordable = (allowance_bytes - closing_bytes) / (visit.pass_bytes + visit.handover_bytes) - 1
+        timely = (CALM_SHARE * most_s - ending_s) / (costs.cells * visit.duration_s(own_s))
+        return int(min(affordable, timely, request.most_passes or MOST_VISITS))
+
+    visit, *others = map(align.visit, SIDES)
+    for smaller in others:
+        visit = smaller if laps_of(smaller) > SMALLER_BLOCKS_WORTH * laps_of(visit) else visit
+    if (laps := laps_of(visit)) < min(LEAST_VISITS, request.most_passes or LEAST_VISITS) or costs.cells < 2:
+        return None
+    expected_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
+    duration_s = min(most_s, max(TIME_SLACK * expected_s, SHORT_RUN_S))
+    visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request.split.visit_rows)
+    size, pass_bytes = _sized(0, costs, 1)  # of the closing passes, of which there are none
+    return AlignSchedule(
+        sums=AlignPlan(size, 0, 0, 0, 1, align.correction_bits, align.final_bytes),
+        allowance_bytes=min(
+            allowance_bytes, closing_bytes + round((1 + SPARE_SHARE) * (laps + 2) * visits.visit_bytes)
+        ),
+        pass_bytes=pass_bytes,
+        duration_s=duration_s,
+        expected_s=expected_s,
+        pass_s=visits.visit_s,
+        closing_pass_s=sum_s(size, costs) + own_s,
+        handover_s=handover_s,
+        seal_s=seal_s,
+        gradient_s=visits.gradient_s,
+        visits=visits,
+    )
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,13 @@
 """Makes the plan, or refuses and names the budget or duration that would fit."""
 
 import bisect
+import dataclasses
 import math
 
 import msgspec
 
 from skerry.errors import BadInput
+from skerry.fleet.cells import FEWEST_SITES
 from skerry.fleet.config import Fleet
 from skerry.fleet.overlay import check_one_relay
 from skerry.fleet.units import format_bytes, format_duration
@@ -33,6 +35,8 @@ def plan_for(request: PlanRequest) -> Plan:
     option = _option(request, min(site.budget_bytes for site in request.sites), _bits(request))
     if not option.fits:
         raise BadInput(_refusal(request, option))
+    if request.align and request.turns == "whole" and not option.plan.align:
+        raise BadInput(f'merge.turns: {_whole_problem(request)}, or set turns = "auto"')
     check_buffers_fit(request.layout, option.plan.gossip)
     plan = msgspec.structs.replace(
         with_billing(option.plan, request), layout=with_core(request.layout, option.plan.gossip.core_values or None)
@@ -80,6 +84,19 @@ def _refusal(request: PlanRequest, option: Option) -> str:
             f" Make it at least {format_duration(_rounded_up(option.least_duration_s))}."
         )
     return " ".join(problems)
+
+
+def _whole_problem(request: PlanRequest) -> str:
+    if len(request.cells) < 2:
+        sites = len(request.sites)
+        remedy = (
+            f"Set cell_size = {sites // 2}" if sites >= 2 * FEWEST_SITES else f"Use {2 * FEWEST_SITES} sites or more"
+        )
+        return f"whole passes go from cell to cell, and these {sites} sites form only one. {remedy}"
+    unhurried = dataclasses.replace(request, duration_s=1000 * request.duration_s, align_s=None)
+    if _option(unhurried, min(site.budget_bytes for site in request.sites), _bits(request)).plan.align:
+        return f"too few whole passes fit the time. Raise {'merge.align_time' if request.align_s else 'run.duration'}"
+    return "the budget pays for too few whole passes. Raise run.budget"
 
 
 def _budget_problem(request: PlanRequest, bits: float | None) -> str:

@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import Literal
 
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
-from skerry.fleet.config import Fleet, Precision
+from skerry.fleet.config import Fleet, Precision, Turns
 from skerry.formats.gossip import Method
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Kind, SitePlan, Withhold
@@ -30,6 +30,8 @@ class Split:
     fewest_turns: int = 3  # in a lap: two would not pay for their hand-overs
     correction_bits: float = 6.0  # on a usual budget
     state_share: float = 0.1  # the optimizer's state in a hand-over, against the correction
+    whole_gossip_share: float = 0.1  # in place of `gossip_share`, where whole passes follow
+    visit_rows: int = 1024  # the most that a member takes in a whole pass
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,6 +66,7 @@ class PlanRequest:
     trained_core_values: int | None = None  # in a salvage, whose checkpoints have moved only within that core
     precision: Precision | None = None
     align: bool = True
+    turns: Turns = "auto"
     align_s: float | None = None
     split: Split = Split()
     most_passes: int | None = None  # a simulation of faults needs few
@@ -74,6 +77,10 @@ class PlanRequest:
     @cached_property
     def cells(self) -> Cells:
         return deal([site.region for site in self.sites], self.cell_size)
+
+    @property
+    def gossip_share(self) -> float:
+        return self.split.whole_gossip_share if self.turns == "whole" else self.split.gossip_share
 
     @property
     def correction_bits(self) -> float:
@@ -115,6 +122,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         gossip_core=fleet.gossip.core,
         precision=fleet.merge.precision,
         align=fleet.merge.align,
+        turns=fleet.merge.turns,
         align_s=fleet.merge.align_time.to_seconds(fleet.run.duration_s) if fleet.merge.align_time else None,
         cell_size=fleet.merge.cell_size,
         grace_s=fleet.merge.grace_s,

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from skerry.fleet.config import Fleet
 from skerry.fleet.units import format_bytes, format_duration
 from skerry.formats.plan import AlignSchedule, Plan
-from skerry.planning.align import PASS_WORK_S, PASS_WORK_S_A_VALUE
+from skerry.planning.align import CALM_SHARE, work_s
 from skerry.planning.forecast import forecast
-from skerry.planning.options import LEAST_TRAINING_SHARE, MERGE_SHARE
+from skerry.planning.options import LEAST_TRAINING_SHARE, MERGE_SHARE, WHOLE_MERGE_SHARE
+from skerry.planning.visits import CODING_S_A_VALUE
 from skerry.rehearsal.survey import Survey, survey
 
 HEADROOM = 1.3
@@ -60,8 +61,18 @@ def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSched
     pass_s, closing_s = (more_s(task.pass_s(batch_rows, sites), sites) for sites in (members, task.sites))
     handover_s, seal_s = (more_s(task.handover_s(sites), sites) for sites in (members, task.sites))
     late_s = sums.turns(cells) * (sums.turn_passes * pass_s + handover_s) + sums.closing_passes * closing_s + 2 * seal_s
+    if visits := align.visits:
+        visit_s = more_s(task.visit_s(batch_rows, members, visits.rows), members)
+        late_s += (visits_s := visits.laps * cells * visit_s)
+        visits = replace(
+            visits,
+            visit_s=visits.visit_s + visit_s,
+            gradient_s=visits.gradient_s + visit_s,
+            duration_s=visits.duration_s + 2 * HEADROOM * visits_s,
+        )
     return replace(
         align,
+        visits=visits,
         duration_s=align.duration_s + 2 * HEADROOM * late_s,
         expected_s=align.expected_s + late_s,
         pass_s=align.pass_s + pass_s,
@@ -105,12 +116,15 @@ def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
 
 def _fitting_duration_s(plan: Plan, task: Survey) -> float:
     """Faster links leave a pass's own work as long as it was, so the plan needs room for that, or it drops passes."""
-    training_share = min(1 - MERGE_SHARE * bool(plan.align), (plan.cutoff_s + TIMEOUTS_S) / plan.duration_s)
+    merge_share, each_s = MERGE_SHARE, work_s(plan.layout)
+    if plan.align and plan.align.visits:
+        merge_share, each_s = WHOLE_MERGE_SHARE, 2 * (each_s + CODING_S_A_VALUE * plan.layout.size) / CALM_SHARE
+    training_share = min(1 - merge_share * bool(plan.align), (plan.cutoff_s + TIMEOUTS_S) / plan.duration_s)
     training_s = HEADROOM * task.training_s(task.least_steps(plan.training))
-    passes = plan.align.sums.passes(len(plan.cells)) if plan.align else 0
-    aligning_s = HEADROOM * passes * (PASS_WORK_S + PASS_WORK_S_A_VALUE * plan.layout.size)
+    passes = plan.align.passes(len(plan.cells)) if plan.align else 0
+    aligning_s = HEADROOM * passes * each_s
     return max(
         LEAST_DURATION_S,
         (training_s + TIMEOUTS_S) / max(training_share, LEAST_TRAINING_SHARE),
-        aligning_s / MERGE_SHARE,
+        aligning_s / merge_share,
     )

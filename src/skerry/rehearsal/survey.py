@@ -14,6 +14,7 @@ from skerry.formats.plan import Kind, Plan, TrainingPlan
 from skerry.formats.target_range import TargetRange
 from skerry.ops.feature_columns import require_same_columns
 from skerry.planning.planner import make_plan
+from skerry.planning.visits import CODING_S_A_VALUE
 from skerry.rehearsal.forks import free_cores, in_fork
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import FleetInfo, fleets_site, fleets_task, load_task
@@ -30,6 +31,7 @@ PROVISION_S, HANDSHAKES_S = 0.005, 1.0  # processor time for each site
 MERGE_S, MERGE_A_BYTE_S = 0.4, 3e-7  # and for its part in the merge
 PASS_S, PASS_STEPS = 0.012, 3.0  # and for one pass: its messages, and its arithmetic in steps
 HANDOVER_S, HANDOVER_A_BYTE_S = 0.05, 1e-7  # and for a hand-over, or for the seal
+VISIT_S = 0.04  # and for the messages of a whole pass
 PASS_ROWS = 4096  # about as many as all sites together take in a pass
 ROW_SHARE = 0.4  # of a step's time for each row: what is left in a large batch without the optimizer
 STEP_OVERHEAD = 2.6  # a site's processor time for each step, with gossip and checkpoints, over that of a bare step
@@ -62,6 +64,12 @@ class Survey:
         """The least time in which this machine does that many sites' work in one pass. The others are idle."""
         steps = PASS_STEPS * sites + ROW_SHARE * PASS_ROWS / batch_rows
         return (steps * self.step_s + PASS_S * sites) / min(self.cores, sites / 2)
+
+    def visit_s(self, batch_rows: int, sites: int, rows: int) -> float:
+        """And in a whole pass, where each takes up to that many rows."""
+        steps = PASS_STEPS + ROW_SHARE * min(rows, self.rows or rows) / batch_rows
+        each_s = steps * self.step_s + VISIT_S + CODING_S_A_VALUE * self.layout.size
+        return each_s * sites / min(self.cores, sites)
 
     def handover_s(self, sites: int) -> float:
         """And in which that many sites round a model, fetch it, read it and score it."""

@@ -113,7 +113,7 @@ def commit_window_s(run: RunRecord, sites: list[SiteRecord]) -> float | None:
 def merge_floor_s(plan: Plan, passes: int) -> float:
     """What links and round trips allow. Aligning may stop before its planned passes, and the floor falls with it."""
     expected = forecast(plan)
-    share = min(1, passes / plan.align.sums.passes(len(plan.cells))) if plan.align else 0
+    share = min(1, passes / plan.align.passes(len(plan.cells))) if plan.align else 0
     return expected.commit_floor_s + share * (expected.floor_s - expected.commit_floor_s)
 
 
@@ -178,7 +178,7 @@ def summarise(run: RunRecord, score: dict[str, Any], average_score: dict[str, An
         merge_floor_T=merge_floor_s(plan, passes) / expected.model_time_s,
         commit_window_T=None if commit_s is None else commit_s / expected.model_time_s,
         commit_floor_T=expected.commit_floor_s / expected.model_time_s,
-        passes_planned=plan.align.sums.passes(len(plan.cells)) if plan.align else 0,
+        passes_planned=plan.align.passes(len(plan.cells)) if plan.align else 0,
         passes=passes,
         cut_short=manifest.cut_short if manifest else None,
         is_falling=bool(manifest and manifest.is_falling),

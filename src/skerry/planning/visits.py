@@ -1,0 +1,109 @@
+"""How many visits of whole passes the bytes and the time pay for. See journal/planning-visits.md."""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from skerry.formats.layout import Layout, TensorSpec
+from skerry.formats.visits import VisitPlan
+from skerry.formats.whole import WholeSettings
+from skerry.planning.costs import Costs
+
+
+class Payloads(NamedTuple):
+    change: float
+    gradient: float
+    state: float
+
+
+MATRIX_BITS, VECTOR_BITS = Payloads(1.5, 0.7, 12), Payloads(4.5, 5, 16)  # for each weight
+BLOCK_BYTES = 40  # of headers, in each message
+CALLS_A_MEMBER = 5  # for the roll call, the roster and the next baton
+HANDSHAKES_A_CELL = 12  # with the last cell's owners
+ROUND_TRIPS = 12
+CODING_S_A_VALUE = 1e-7
+SIDES = 512, 256, 128  # of a block. Smaller ones learn a little less, but a small model then has more owners
+
+
+@dataclass(frozen=True)
+class VisitCosts:
+    layout: Layout
+    costs: Costs
+    side: int
+
+    @cached_property
+    def _tensors(self) -> list[TensorSpec]:
+        return [tensor for tensor in self.layout.own_tensors if tensor.moving and tensor.is_float]
+
+    @cached_property
+    def _values(self) -> int:
+        return sum(tensor.size for tensor in self._tensors)
+
+    @cached_property
+    def payload_bytes(self) -> Payloads:
+        matrices = [sides for tensor in self._tensors if min(sides := _as_matrix(tensor)) > 1]
+        blocks = 1 + sum(math.ceil(rows / self.side) * math.ceil(columns / self.side) for rows, columns in matrices)
+        values = sum(map(math.prod, matrices))
+        bits = (values * m + (self._values - values) * v for m, v in zip(MATRIX_BITS, VECTOR_BITS, strict=True))
+        return Payloads(*(each / 8 + BLOCK_BYTES * blocks for each in bits))
+
+    @property
+    def owners(self) -> int:
+        return max(1, min(self.costs.columns, round(self._values / self.side**2)))
+
+    @property
+    def pass_bytes(self) -> int:
+        """What the changes and the gradients of one visit cost the mean member."""
+        calls = CALLS_A_MEMBER + 2 * self.owners
+        return self._billed(self.payload_bytes.change + self.payload_bytes.gradient) + calls * self.costs.call_bytes
+
+    @property
+    def handover_bytes(self) -> int:
+        """And its part in passing the state on."""
+        handshakes = min(HANDSHAKES_A_CELL, self.owners)
+        cell_bytes = self._billed(self.payload_bytes.state) + handshakes * self.costs.handshake_bytes
+        return cell_bytes * self.costs.cells // self.costs.sites
+
+    @property
+    def floor_s(self) -> float:
+        """A member fetches its change, and only then sends its gradient."""
+        return (self.pass_bytes + self.handover_bytes) / self.costs.rate_bytes_s + 3 * self.costs.round_trip_s
+
+    def duration_s(self, work_s: float) -> float:
+        """Each transfer takes as long as its busiest link. Few owners need relays, and get many gradients each."""
+        (change, gradient, state), members, owners = self.payload_bytes, self.costs.columns, self.owners
+        relayed = math.sqrt(members) / owners  # whole changes, that an owner sends to its relays and each passes on
+        changes = min(members / owners, relayed + max(1.0, relayed))
+        busiest_bytes = (state + members * gradient) / owners + changes * change
+        waiting_s = ROUND_TRIPS * self.costs.round_trip_s + CODING_S_A_VALUE * self._values + work_s
+        return self._billed(busiest_bytes) / self.costs.rate_bytes_s + waiting_s
+
+    def plan(self, laps: int, closing_bytes: int, work_s: float, duration_s: float, rows: int) -> VisitPlan:
+        """`work_s` is a guess at a gradient's time. A slower machine may take a share of the time that is spare."""
+        visit_s = self.duration_s(work_s)
+        spare_s = max(0.0, duration_s / (laps * self.costs.cells) - visit_s)
+        change_bytes, gradient_bytes, state_bytes = map(round, self.payload_bytes)
+        return VisitPlan(
+            laps=laps,
+            change_bytes=change_bytes,
+            gradient_bytes=gradient_bytes,
+            state_bytes=state_bytes,
+            visit_bytes=self.pass_bytes + self.handover_bytes,
+            closing_bytes=closing_bytes,
+            visit_s=visit_s,
+            gradient_s=work_s + min(spare_s / 4, max(1.0, visit_s / 2)),
+            duration_s=duration_s,
+            rows=rows,
+            settings=replace(WholeSettings(), side=self.side),
+        )
+
+    def _billed(self, payload_bytes: float) -> int:
+        return self.costs.bulk_bytes(payload_bytes, self.costs.batch_bytes)
+
+
+def _as_matrix(tensor: TensorSpec) -> tuple[int, int]:
+    rows = next((side for side in tensor.shape if side > 1), 1)
+    return rows, tensor.size // rows

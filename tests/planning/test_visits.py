@@ -1,0 +1,58 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.errors import BadInput
+from skerry.planning.forecast import forecast
+from skerry.planning.planner import plan_for
+from tests.planning.test_align import HOUR_S, northwake, request
+
+
+@settings(derandomize=True, deadline=None, max_examples=40, database=None)
+@given(st.integers(64, 2000), st.floats(3, 60), st.integers(0, 80), st.floats(6, 200))
+def test_every_plan_of_visits_fits_its_budget_and_half_of_the_run(sites, models, overhead, hours):
+    changes = {"turns": "whole", "packet_overhead_bytes": overhead, "duration_s": hours * HOUR_S}
+    plan = plan_for(request(sites, models=models, **changes))
+    expected, align, held = forecast(plan), plan.align, plan.budget
+    visits, cells = align.visits, len(plan.cells)
+    assert align.sums.passes(cells) == 0
+    assert align.passes(cells) == visits.laps * cells
+    assert visits.laps * visits.visit_bytes + visits.closing_bytes < align.allowance_bytes
+    assert expected.sent_bytes + expected.reserve_bytes < expected.budget_bytes
+    assert held.merge_bytes + held.align_bytes + held.seal_bytes > expected.busiest_merge_bytes
+    assert expected.floor_s < expected.window_s < plan.duration_s - plan.cutoff_s <= plan.duration_s / 2 + 1e-6
+    assert 2 * visits.visit_s * 0.8 * align.passes(cells) <= visits.duration_s < align.duration_s
+    assert plan.gossip.rounds
+
+
+def test_at_the_real_size_bytes_limit_the_visits_and_time_does_not():
+    plan, unhurried = (plan_for(northwake(turns="whole", align_s=each)) for each in (None, 55 * HOUR_S))
+    assert plan.align.visits.laps == unhurried.align.visits.laps > 30
+
+
+def test_a_small_model_in_a_hurry_gets_more_owners():
+    hurried, unhurried = (plan_for(request(600, turns="whole", duration_s=hours * HOUR_S)) for hours in (6, 100))
+    assert hurried.align.visits.settings.side < unhurried.align.visits.settings.side == 512
+    assert hurried.align.visits.laps > 0.85 * unhurried.align.visits.laps
+
+
+def test_turns_of_none_leave_only_the_closing():
+    align = plan_for(northwake(turns="none")).align
+    assert align.passes(18) == align.sums.closing_passes > 0
+    assert plan_for(northwake(turns="sketch")).align.sums.laps
+
+
+@pytest.mark.parametrize(
+    ("sites", "wrong", "words", "remedy"),
+    [
+        (16, {}, "Set cell_size = 8", {"cell_size": 8}),
+        (6, {}, "Use 8 sites or more", None),
+        (64, {"models": 1.7}, "Raise run.budget", {"models": 5}),
+        (600, {"duration_s": 900}, "Raise run.duration", {"duration_s": 9000}),
+        (600, {"align_s": 60}, "Raise merge.align_time", {"align_s": 6000}),
+    ],
+)
+def test_whole_passes_that_cannot_work_are_refused_with_the_remedy(sites, wrong, words, remedy):
+    with pytest.raises(BadInput, match=f"merge.turns: .*{words}"):
+        plan_for(request(sites, turns="whole", **wrong))
+    assert not remedy or plan_for(request(sites, turns="whole", **remedy)).align.visits
