@@ -66,6 +66,7 @@ def main() -> None:
 @passes_option
 @click.option("--task", help="In place of the reference workload.")
 @click.option("--align-time", type=parse_span, help="As under [merge].")
+@click.option("--turns", type=click.Choice(["auto", "whole", "sketch", "none"]), default="auto", help="As there.")
 @click.option("--real-size", is_flag=True, help="The merge of 50M parameters, after a few steps.")
 @click.option("--duration", "duration_s", type=parse_duration, help="Shortens the training. The links stay as slow.")
 @click.option("--start-in", "start_in_s", type=parse_duration, default="90s", show_default=True)
@@ -82,6 +83,7 @@ def deal(
     passes: int | None,
     task: str | None,
     align_time: Span | None,
+    turns: str,
     real_size: bool,
     duration_s: float | None,
     start_in_s: float,
@@ -98,7 +100,8 @@ def deal(
     run = fleet.run.model_copy(
         update={"duration_s": duration_s or fleet.run.duration_s, "task": task or fleet.run.task}
     )
-    merge = fleet.merge.model_copy(update={"linger_s": linger_s, "align_time": align_time or fleet.merge.align_time})
+    align_time = align_time or fleet.merge.align_time
+    merge = fleet.merge.model_copy(update={"linger_s": linger_s, "align_time": align_time, "turns": turns})
     fleet = replace(fleet, sites=tuple(dealt), run=run, merge=merge)
     plan, surveyed = surveyed_plan(fleet)
     plan = with_passes(with_steps(plan, surveyed, REAL_SIZE_STEPS) if real_size else plan, passes)
