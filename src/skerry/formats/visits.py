@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from skerry.formats.whole import WholeSettings
 
+LAST_CELLS = 3
 CHANGES_KEPT = 4  # of each view. A whole view costs about as much as one more
 
 
@@ -30,3 +31,9 @@ class VisitPlan(Struct, frozen=True):
     duration_s: float  # visits that are late are made fewer, to end within this
     rows: int  # the most that a member takes in a visit
     settings: WholeSettings = WholeSettings()
+    result_bytes: int = 0  # that the members of `last_cells` keep too, to share the result among themselves
+
+
+def last_cells(cells: int) -> set[int]:
+    """One of these ends the visits, unless all are dark."""
+    return {cells * place // LAST_CELLS for place in range(LAST_CELLS)}

@@ -28,7 +28,7 @@ from skerry.formats.visit_messages import (
     VisitRequest,
     Wanted,
 )
-from skerry.formats.visits import VisitPlan
+from skerry.formats.visits import VisitPlan, last_cells
 from skerry.merge.chunks import Chunks
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces.piece_store import PieceStore
@@ -73,6 +73,7 @@ class Visits:
         self._calls = calls = Calls(context, self._tasks)
         self._setting = Setting(context, plan, desk, calls, states.States(store, calls), [])
         self.ring = Ring(self._setting, store, self._tasks, around.trade_end)
+        self._may_end = context.topology.cell_of(context.me) in last_cells(len(context.plan.cells))
         self._visit: Visit | None = None
         self._closing: Closing | None = None
         self._visit_tasks = Background(self._tasks)
@@ -153,6 +154,10 @@ class Visits:
         purpose = BULK.get(request.wanted) if isinstance(request, Fetch) and has_payloads else None
         return purpose or self._calls.purpose, purpose is not None
 
+    def _spare_bytes(self) -> int:
+        kept_bytes = self._plan.closing_bytes + self._may_end * self._plan.result_bytes
+        return self._context.account.ledger.align_room - kept_bytes
+
     def _is_working(self) -> bool:
         return self._passing is not None and not self._passing.done()
 
@@ -165,7 +170,7 @@ class Visits:
             self._promise = number, peer, now() + context.patience_s
         lineages = self._desk.lineages() if self._setting.sizes else None
         reading = self._desk.reading() if lineages else None
-        spare_bytes, lap_bytes = context.account.ledger.align_room - self._plan.closing_bytes, 0
+        spare_bytes, lap_bytes = self._spare_bytes(), 0
         if self._spared:
             lap_bytes = max(0, self._spared[1] - spare_bytes) * len(context.plan.cells) // (number - self._spared[0])
         is_coming = reading is None and self._around.is_trainer_coming()
@@ -193,7 +198,7 @@ class Visits:
             return
         self.ring.hear(baton)
         if self._setting.sizes:
-            self._spared = baton.number, context.account.ledger.align_room - self._plan.closing_bytes
+            self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
@@ -206,9 +211,10 @@ class Visits:
 
     async def _pass_on(self, visit: Visit, closing: Closing | None) -> Payloads | None:
         context, roster, baton, began = self._context, visit.roster, visit.roster.baton, now()
-        if closing:
+        cells = len(context.plan.cells)
+        if closing and (self._may_end or baton.course.closings > cells):
             model = await closing.run() if baton.course.passes else None
-            if model or not baton.course.passes or baton.course.closings > len(context.plan.cells):
+            if model or not baton.course.passes or baton.course.closings > 2 * cells:
                 trouble = rules.cut_short(self._plan, baton.course)
                 trouble = trouble if model or not baton.course.passes else rules.NO_RESULT
                 self._result = Result(model, self._desk.told(baton.steering), trouble)
