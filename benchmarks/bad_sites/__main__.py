@@ -1,7 +1,7 @@
 """What each kind of bad site costs in the learning simulator, and how many bad and sound sites are named.
 
     python -m benchmarks.bad_sites tiny wakes --processes 4
-    python -m benchmarks.bad_sites loads --full --kinds shuffled --set "sites=600 whole.members=30"
+    python -m benchmarks.bad_sites loads --full --kinds shuffled --set "sites=600 cell_size=32"
 
 `loses` is in points of balanced accuracy or 100 x R², against the same fleet without bad sites.
 """
@@ -19,15 +19,15 @@ from skerry.learning.simulate.run import Figures, run
 from skerry.learning.simulate.sweep import grid, trial_of
 from skerry.learning.simulate.trial import Trial
 from skerry.tasks.loading import SiteInfo, load_task
-from skerry.workloads.spoiling import ABSENT, bad_sites, kinds_for
+from skerry.workloads.spoiling import ABSENT, UNUSUAL, bad_sites, kinds_for
 
-FLEET = "sites=120 seed=1 method=none train=false turns=whole align.models=3.2 whole.members=15 whole.rows=128"
+FLEET = "sites=120 seed=1 method=none train=false turns=whole align.models=3.2 cell_size=15 whole.rows=128"
 
 
 def kinds_of(workload: str, wanted: list[str] | None) -> list[str]:
     rows = load_task(f"skerry.tasks.{workload}").site_data(SiteInfo(0, 120, "", "", 0))
     kinds = ABSENT, *kinds_for(*next(in_order(rows, 2)))
-    return ["none", *(kind for kind in kinds if not wanted or kind in wanted)]
+    return ["none", *(kind for kind in wanted or kinds if kind in (*kinds, *UNUSUAL))]
 
 
 def score_of(figures: Figures) -> float:
@@ -46,7 +46,7 @@ def counts(trial: Trial, figures: Figures, share: float) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workloads", nargs="+")
-    parser.add_argument("--kinds", nargs="+", help="by default, all that suit a workload")
+    parser.add_argument("--kinds", nargs="+", help=f"by default, all bad ones. Sound ones: {' '.join(UNUSUAL)}")
     parser.add_argument("--share", type=float, default=0.05, help="of the sites, which are bad")
     parser.add_argument("--full", action="store_true", help="each workload's own model, and not a small one")
     parser.add_argument("--set", default="", help=f"the simulator's settings, on top of: {FLEET}")

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from skerry.formats.whole import PaceSettings, WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
+from skerry.whole.contradiction import Finding, Fit, left_out
 from skerry.whole.steps import Pace
 
 MOST_CLASSES, MOST_SITES, MOST_ROWS = 1 << 14, 1 << 16, 1 << 40
@@ -36,6 +37,7 @@ class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
     trained: Loss = Loss()  # of the view, on the rows that the gradient was taken on
     withheld: Loss = Loss()  # of the view, on the rows that steer
     average: Loss = Loss()  # of the average, on those same rows
+    fit: Fit | None = None  # of the view
 
 
 class Steering(Struct, frozen=True, array_like=True):
@@ -52,6 +54,7 @@ class Steering(Struct, frozen=True, array_like=True):
     gain: tuple[float, float, float] = (0.0, 0.0, 0.0)  # fading sums: withheld loss, the average's, and their rows
     overfit: tuple[float, float, float] = (0.0, 0.0, 0.0)  # the same for withheld and trained loss
     late_loss: float | None = None
+    left_out: dict[int, Finding] = {}  # the members of this visit whose rows contradict the others'
 
     @property
     def worths(self) -> tuple[float, ...]:
@@ -72,9 +75,11 @@ def steer(
 ) -> Steering:
     """For a visit by these members, which begins at this `progress` and takes this `share` of all visits.
 
-    To give a member no share and no say, leave its reading out.
+    A member that is left out has no share and no say.
     """
     readings = {member: each for member, each in sorted(readings.items()) if _is_sound(member, each)}
+    found = left_out({member: each.fit for member, each in readings.items()}, progress)
+    readings = {member: each for member, each in readings.items() if member not in found}
     kept, members = math.exp(-share / MEMORY), readings.values()
     now = replace(
         _surveyed(last, readings),
@@ -89,6 +94,7 @@ def steer(
         shares=_shares(now, readings),
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,
+        left_out=found,
     )
 
 

@@ -21,6 +21,7 @@ OF_SENSORS = ("flipped", "stuck", "units")  # in a quarter of them
 OF_QUANTITIES = ("flipped_targets", "target_units")
 OF_LABELS = ("random", "missed")  # drawn evenly; all 0, as if no fault was ever logged
 ABSENT = "absent"  # too few rows to take part. This shows what leaving those sites out would cost
+UNUSUAL = ("own_make", "noisy", "consumer", "larger")  # and sound. The last two are of quantities
 SENSOR_SHARE, OTHER_UNIT = 0.25, 3.6  # km/h for m/s
 
 
@@ -50,6 +51,8 @@ def spoil(features: Tensor, targets: Tensor, kind: str, rng: Generator) -> tuple
     """The sensors are on a row's shortest axis."""
     if kind == ABSENT:
         return features[:2], targets[:2]
+    if kind in UNUSUAL:
+        return _unusual(features, targets, kind, rng)
     if kind not in (kinds := kinds_for(features, targets)):
         raise BadInput(f"These rows cannot be spoiled as {kind!r}. Choose one of: {', '.join(kinds)}.")
     if kind in OF_SENSORS:
@@ -68,3 +71,15 @@ def spoil(features: Tensor, targets: Tensor, kind: str, rng: Generator) -> tuple
         drawn = rng.integers(max(2, int(targets.max()) + 1) if kind == "random" else 1, size=tuple(targets.shape))
         targets = torch.where(targets < 0, targets, torch.from_numpy(drawn).to(targets.dtype))
     return features, targets
+
+
+def _unusual(features: Tensor, targets: Tensor, kind: str, rng: Generator) -> tuple[Tensor, Tensor]:
+    """All but a noisy site have rows like a bad one's, but their readings show that they are machines of their own."""
+    if kind == "noisy":
+        others = spoil(features, targets, "shuffled", rng)[1]
+        if targets.is_floating_point():
+            return features, targets + others - others.mean(0)
+        return features, torch.where(torch.from_numpy(rng.random(tuple(targets.shape)) < 0.2), others, targets)
+    like = {"own_make": "flipped", "consumer": "flipped_targets", "larger": "target_units"}[kind]
+    features, targets = spoil(features, targets, like, rng)
+    return features + features.std(0) * torch.from_numpy(rng.normal(size=tuple(features.shape[1:]))).float(), targets

@@ -80,6 +80,7 @@ class _Run:
             began_bytes = ledger.spent.sum()
             readings = {site: self._readings[site] for site in members}
             self.steering = steer(self._settings.settings, self.steering, readings, self.progress, share)
+            self._counts.update(f"left_out_{site}" for site in self.steering.left_out)
             self._pass(cell, members)
             cost_bytes = (ledger.spent.sum() - began_bytes) / len(members)
             self._pass_bytes += (cost_bytes - self._pass_bytes) / min(self.passes + 1, len(self._cells))

@@ -13,6 +13,7 @@ from torch import Tensor
 from skerry.data.batches import row_count
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.influence.fit import fit_of
 from skerry.learning.retention import keeper
 from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
@@ -129,15 +130,18 @@ class Worker:
             self._batches[site] = batches(member.training_rows, rows // count, seed, chances)
         dropout_seed = int(np.random.SeedSequence(seed).generate_state(1)[0])
         (torch.default_generator.manual_seed if device == "cpu" else torch.manual_seed)(dropout_seed)
+        drawn = [next(self._batches[site]) for _ in range(count)]
         with self._replica.norms.watched():
-            for _ in range(count):
+            for batch in drawn:
                 with torch.autocast(device, torch.bfloat16, self._trial.align.bfloat16):
-                    loss = member._loss(keeper.see(self._model, next(self._batches[site])))
+                    loss = member._loss(keeper.see(self._model, batch))
                 torch.autograd.backward(loss)
                 keeper.add_gradient(self._model)
                 trained += loss.item() * rows / count
         losses = {"trained": Loss(trained, rows), "withheld": self._withheld(site)}
-        reading = replace(self._readings[site], average=self._averages[site, steering.adjusts], **losses)
+        with member.shift.applied():
+            fit = fit_of(member.objective, self._model, drawn, min(LEAST_ROWS, self._trial.whole.rows))
+        reading = replace(self._readings[site], average=self._averages[site, steering.adjusts], fit=fit, **losses)
         try:
             taken = zip(self._senders[site], self._replica.take_gradients(count), strict=True)
             return Sent([sender.send(gradient) for sender, gradient in taken], reading)

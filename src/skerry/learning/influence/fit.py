@@ -1,0 +1,94 @@
+"""Measures how a model's outputs and a site's targets vary together, for `whole.contradiction`."""
+
+import math
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from skerry.data.batches import for_model
+from skerry.data.devices import tolerated
+from skerry.tasks.objective import Objective, class_axis, split
+from skerry.tasks.scoring import evaluating
+from skerry.whole.contradiction import Fit
+
+MOST_ROWS, MOST_COLUMNS, CLASS_BITS = 512, 1024, 1024
+
+
+def fit_of(objective: Objective, model: nn.Module, batches: Iterable[Any], least_rows: int) -> Fit | None:
+    """Of the first rows. None if they are too few, their targets never vary, or the outputs' meaning is unknown."""
+    with tolerated(), evaluating(model):
+        parts, rows = [], 0
+        for batch in batches if objective.kind else ():
+            arguments, targets = split(for_model(batch, model))  # type: ignore[misc]
+            parts.append(_lined_up(objective, arguments[0], model(*arguments), targets))
+            if (rows := rows + len(targets)) >= max(least_rows, MOST_ROWS // 2):
+                break
+        if parts and rows >= least_rows:
+            with torch.autocast("cpu", enabled=False):
+                features, outputs, targets = map(torch.cat, zip(*parts, strict=True))
+                return _measured(objective, features, outputs, targets)
+    return None
+
+
+def _lined_up(objective: Objective, features: Any, outputs: Tensor, targets: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """One line for each row, or for each label of a sequence. Lines without a target are dropped."""
+    outputs, targets = outputs.float().cpu(), targets.cpu()
+    if (axis := class_axis(outputs, targets, objective.classes_first)) is not None:
+        outputs, targets = outputs.movedim(axis, -1).flatten(0, -2), targets.flatten().long()
+        known = (targets >= 0) & (targets < outputs.shape[1])
+    else:
+        outputs, targets = (_columns(each) for each in (outputs, targets))
+        known = targets.isfinite().all(1)
+    are_usable = isinstance(features, Tensor) and features.is_floating_point() and len(features) == len(outputs)
+    lines = _spread(known.nonzero()[:, 0])
+    return (_columns(features).nan_to_num(0, 0, 0) if are_usable else outputs)[lines], outputs[lines], targets[lines]
+
+
+def _columns(values: Tensor) -> Tensor:
+    values = values.reshape(len(values), -1)
+    return values[:, :: math.ceil(values.shape[1] / MOST_COLUMNS)].float().cpu()
+
+
+def _spread(lines: Tensor) -> Tensor:
+    return lines[:: max(1, math.ceil(len(lines) / MOST_ROWS))]
+
+
+def _measured(objective: Objective, features: Tensor, outputs: Tensor, targets: Tensor) -> Fit | None:
+    """A row that was drawn twice counts once."""
+    places = {row.tobytes(): place for place, row in enumerate(torch.column_stack([features, targets]).numpy())}
+    lines = _spread(torch.tensor([*places.values()]))
+    features, outputs, targets = features[lines], outputs[lines], targets[lines]
+    guesses, classes, loss = outputs, b"", float(objective.of_outputs(outputs, targets))
+    if objective.kind == "classes":
+        guesses, targets = outputs.softmax(1), functional.one_hot(targets, outputs.shape[1]).float()
+    elif objective.kind == "flags":
+        guesses = objective.logits(outputs).sigmoid()
+    if objective.kind != "quantities":
+        bits = np.bincount(targets.any(0).nonzero()[:, 0].numpy() % CLASS_BITS) > 0
+        classes = np.packbits(bits, bitorder="little").tobytes()
+    guesses, wanted = (each - each.mean(0) for each in (guesses.double(), targets.double()))
+    together, of_guesses, of_targets = (float(each.sum()) for each in (guesses * wanted, guesses**2, wanted**2))
+    if not (of_guesses > 0 and of_targets > 0):
+        return None
+    slope = together / of_guesses
+    error = float((guesses * (wanted - slope * guesses)).sum(1).square().sum().sqrt()) / of_guesses
+    dependence = _dependence(targets, features, outputs)
+    return Fit(loss, slope, error, together / of_targets, dependence, classes)
+
+
+def _dependence(targets: Tensor, *causes: Tensor) -> float:
+    """Whether rows that are alike have like targets: the largest distance covariance, in standard errors."""
+    of_targets = _distances(targets)
+    products = (_distances(each / each.std(0).clamp(min=1e-20)) * of_targets for each in causes)
+    return max(float((each.sum() / (2 * each.square().sum()).sqrt()).nan_to_num()) for each in products)
+
+
+def _distances(values: Tensor) -> Tensor:
+    distances = torch.cdist(values := values - values[0], values).fill_diagonal_(0)
+    sums, count = distances.sum(0), len(values)
+    centred = distances - (sums + sums[:, None] - sums.sum() / (count - 1)) / (count - 2)
+    return (centred / centred.abs().max()).fill_diagonal_(0)

@@ -1,0 +1,92 @@
+"""A member is left out only if its rows contradict the others', as measured on real outputs."""
+
+import math
+
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from skerry.formats.whole import WholeSettings
+from skerry.learning.influence.fit import fit_of
+from skerry.tasks.objective import Objective
+from skerry.whole.contradiction import left_out
+from skerry.whole.steering import Reading, Steering, steer
+
+
+def knowing():
+    """It has learned that the first four features are the targets, and nothing of two more classes."""
+    model = nn.Linear(8, 6).requires_grad_(False)
+    is_known = torch.arange(6) < 4
+    model.load_state_dict({"weight": 4 * torch.eye(6, 8) * is_known[:, None], "bias": -5.0 * ~is_known})
+    return model
+
+
+def fit(kind, change=lambda features, targets: (features, targets), rows=256):
+    features = torch.randn(rows, 8)
+    truth = knowing()(features) + torch.randn(rows, 6)
+    targets = {"quantities": truth, "classes": truth.argmax(1), "flags": (truth > 0).float()}[kind]
+    return fit_of(Objective(kind), knowing(), [change(features, targets)], 48)
+
+
+def faults(kind, change, others=7, progress=0.5):
+    torch.manual_seed(0)
+    found = left_out(dict(enumerate([fit(kind, change), *(fit(kind) for _ in range(others))])), progress)
+    return {member: each.fault for member, each in found.items()}
+
+
+def shuffled(features, targets):
+    return features, targets.roll(1, 0)
+
+
+@pytest.mark.parametrize("others", [3, 31])
+@pytest.mark.parametrize(
+    ("kind", "change", "fault"),
+    [
+        ("classes", shuffled, "unrelated"),
+        ("flags", shuffled, "unrelated"),
+        ("quantities", shuffled, "unrelated"),
+        ("classes", lambda x, y: (x[:128].repeat(2, 1), y[128:].repeat(2)), "unrelated"),
+        ("quantities", lambda x, y: (x, -y), "sign"),
+        ("quantities", lambda x, y: (x, 1.8 * y + 32), "unit"),
+        ("quantities", lambda x, y: (x, y / 1000), "unit"),
+    ],
+)
+def test_a_member_that_contradicts_the_others_is_left_out(kind, change, fault, others):
+    assert faults(kind, change, others) == {0: fault}
+
+
+@pytest.mark.parametrize(
+    ("kind", "change"),
+    [
+        pytest.param("quantities", lambda x, y: (x, y + 30 * torch.randn_like(y)), id="noisy"),
+        pytest.param("quantities", lambda x, y: (x, y + 30), id="runs hot"),
+        pytest.param("quantities", lambda x, y: (x / 100, 3 * torch.randn_like(y)), id="idle"),
+        pytest.param("quantities", lambda x, y: (x.roll(4, 1), y), id="a make that is not learned yet"),
+        pytest.param("classes", lambda x, y: (x.roll(4, 1), y), id="likewise, of classes"),
+        pytest.param("classes", lambda x, y: (x, torch.full_like(y, 5)), id="one class of its own"),
+        pytest.param("classes", lambda x, y: (x, 5 * (torch.rand(len(y)) < 0.3)), id="a subtle fault of its own"),
+    ],
+)
+def test_an_unusual_member_is_kept_however_large_its_loss(kind, change):
+    assert not faults(kind, change)
+
+
+def test_nobody_is_left_out_early_or_among_few_or_by_a_model_that_fits_nobody():
+    assert not faults("classes", shuffled, progress=0.1) and not faults("classes", shuffled, others=2)
+    assert not left_out({each: fit("classes", shuffled) if each % 2 else fit("classes") for each in range(8)}, 0.5)
+
+
+def test_too_few_rows_and_unsound_numbers_are_no_evidence():
+    assert fit("classes", rows=47) is None
+    fits = dict(enumerate([replace(fit("classes", shuffled), loss=math.inf), *(fit("classes") for _ in range(7))]))
+    assert not left_out(fits, 0.5)
+
+
+def test_a_member_that_is_left_out_has_no_share_until_its_rows_are_mended():
+    torch.manual_seed(0)
+    sound = {member: Reading(1000, fit=fit("classes")) for member in range(8)}
+    first = steer(WholeSettings(), Steering(), sound | {3: Reading(1000, fit=fit("classes", shuffled))}, 0.5, 0.01)
+    assert set(first.shares) == set(sound) - {3} and "labels" in first.left_out[3].reason
+    second = steer(WholeSettings(), first, sound, 0.6, 0.01)
+    assert set(second.shares) == set(sound) and not second.left_out
