@@ -31,3 +31,25 @@ A correction is rounded. Its grid keeps a tensor's extremes, which are not the r
 
 The average must stay the exact average, and the seal needs no trainer. So a constraint that is not convex, such as a unit norm, holds only if a correction ships.
 The scores then carry `constraint_breach`, and `verify` fails the model.
+
+## Rare clamps in a step, and steps that are taken back
+
+The detector repeats what follows a step on huge stand-ins for the weights, and looks at whether they shrink. It erred both ways.
+
+| Error | Root | Change |
+| --- | --- | --- |
+| A clamp in every 50th step of an optimizer, or behind an `if` there, went unnoticed | Steps were looked into only for 31 batches | Every update of an optimizer that is not torch's own, or has hooks, is looked into |
+| Magma and DAdaptAdaGrad were refused as bounds | A copy from before the step had no stand-in, so it looked small | Values that owe nothing to the current weights and replace them count as huge too |
+| Magma was still refused for a lone bias | One value that goes back three times looks like one at its bound | Not in a loop that has been seen to take a whole tensor back |
+
+Of the 113 optimizers of `pytorch_optimizer` that run in a plain loop, two were refused as bounds in 50 steps, and now none is. DAdaptAdaGrad is still refused, truly, for computing the weights from its own state.
+The price is that an update of a tiny model with such an optimizer takes 2.4 ms, where it took 0.5. A `project` turns that off.
+
+Not built: watching a tensor's extremes across steps, since in float32 those recur by chance. Dropping the stand-ins would lose bounds on standardised layers, which training need never reach.
+A loop that takes back single values by lot, at most steps, is still refused: its largest value keeps returning, as at a bound.
+
+## Parameters outside the model
+
+A critic, or the learned weights of a loss, went back to their first values at a restart, with nothing said. Which parameters an optimizer steps is a fact, so nothing is inferred:
+checkpoints hold those of the optimizers that `join` was given, and any other that is stepped in two batches and is in no state of `extra` is refused.
+Saving those too was not built, since after a restart nothing says which unnamed optimizer is which.

@@ -1,6 +1,7 @@
 import pytest
 import torch
 from torch import nn
+from torch.testing._internal.distributed.fake_pg import FakeStore
 
 import skerry
 from skerry.errors import BadInput
@@ -81,3 +82,12 @@ def test_a_loop_may_freeze_what_was_planned_to_train_even_before_it_joins(tmp_pa
 def test_a_model_that_is_spread_over_devices_is_refused_for_that(tmp_path, monkeypatch):
     with pytest.raises(BadInput, match=r"got a DataParallel\. A site trains in one process"):
         train_in_stages(tmp_path, monkeypatch, is_planned=True, wrap=nn.DataParallel)
+
+
+def test_so_is_the_module_inside_its_wrapper_among_several_ranks(tmp_path, monkeypatch):
+    torch.distributed.init_process_group("fake", rank=0, world_size=2, store=FakeStore())
+    try:
+        with pytest.raises(BadInput, match=r"one of 2 ranks\. A site trains in one process"):
+            train_in_stages(tmp_path, monkeypatch, is_planned=True)
+    finally:
+        torch.distributed.destroy_process_group()

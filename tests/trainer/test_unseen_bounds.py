@@ -179,23 +179,59 @@ class ClampingNowAndThen(torch.optim.SGD):
             self.weight.data.clamp_(min=0)
 
 
-RARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step is looked into only in the first batches")
-
-
-@pytest.mark.parametrize("period", [10, pytest.param(50, marks=RARE)])
+@pytest.mark.parametrize("period", [10, 50])
 def test_a_rare_clamp_inside_an_optimizers_step_is_found(period):
     optimizer = ClampingNowAndThen((model := torch.nn.Linear(30, 1)).weight, period)
     assert bound_found(model, lambda _: optimizer.step(), 400)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy from before the step has no huge stand-in")
-def test_a_step_that_is_taken_back_is_no_bound():
+def test_so_is_one_behind_an_if_in_an_optimizers_hook():
+    def hook(*_):
+        if model.weight.min() < -1:
+            model.weight.data.clamp_(min=-1)
+
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(30, 1)).parameters(), 0.01)
+    optimizer.register_step_post_hook(hook)
+    assert bound_found(model, lambda _: optimizer.step(), 150)
+
+
+TAKING_BACK = {
+    "a copy": lambda weight, before: weight.data.copy_(before),
+    "new data": lambda weight, before: setattr(weight, "data", before),
+    "a blend": lambda weight, before: weight.data.lerp_(before, 1.0),
+    "a part": lambda weight, before: weight.data.copy_(torch.where(torch.rand_like(before) < 0.5, before, weight.data)),
+}
+
+
+@pytest.mark.parametrize("has_clamp", [False, True])
+@pytest.mark.parametrize("way", TAKING_BACK)
+def test_a_step_that_is_taken_back_is_no_bound(way, has_clamp):
     optimizer = torch.optim.SGD((model := torch.nn.Linear(30, 1)).parameters(), 0.01)
 
     def step(number):
         before = model.weight.detach().clone()
         optimizer.step()
         if number % 4 == 3:
-            model.weight.data.copy_(before)
+            TAKING_BACK[way](model.weight, before)
+        model.weight.data.clamp_(min=-5 if has_clamp else -torch.inf)
 
-    assert not bound_found(model, step, 12)
+    assert bool(bound_found(model, step, 12)) == has_clamp
+
+
+BY_VALUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the largest value keeps going back, as at a bound"
+)
+
+
+@pytest.mark.parametrize("way", [pytest.param(way, marks=[BY_VALUE] * (way == "a part")) for way in TAKING_BACK])
+def test_many_steps_that_are_taken_back_by_lot_are_no_bound(way):
+    torch.manual_seed(0)
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(30, 1)).parameters(), 0.01)
+
+    def step(_):
+        model.bias.grad, before = torch.ones(1), {each: each.detach().clone() for each in model.parameters()}
+        optimizer.step()
+        for pair in (pair for pair in before.items() if torch.rand(()) < 0.5):
+            TAKING_BACK[way](*pair)
+
+    assert not bound_found(model, step, 200)

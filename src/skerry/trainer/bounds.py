@@ -1,7 +1,8 @@
 """Finds and refuses a constraint that training puts on the weights without a `project`. The passes would break it.
 
-One that acts in or after a step shows in what becomes of huge `Shadows`, long before it is reached. One that acts
-rarely, or behind an `if`, shows as a measure of a tensor that the loop keeps changing to the same value.
+One that acts in an optimizer of the user's own, or after any step of the first batches, shows in what becomes of huge
+`Shadows`, long before it is reached. One that the loop applies rarely, or behind an `if`, shows as a measure of a
+tensor that it keeps changing to the same value.
 """
 
 from collections import Counter
@@ -20,7 +21,6 @@ from skerry.trainer.shadows import Shadows
 
 SHADOWED_BATCHES = 31
 SAME, REPEATS = 1e-6, 3  # of a measure, which rounding may leave; and how often in a row it must come again
-WIDEST = 1e4  # a wider bound only guards against an explosion
 
 
 class Bounds:
@@ -30,39 +30,59 @@ class Bounds:
         trained = ((name, weight) for name, weight in model.named_parameters() if weight.requires_grad)
         self.names: dict[Tensor, str] = {} if Projection.on(model) else {weight: name for name, weight in trained}
         self._seen: dict[Tensor, tuple[Tensor, Tensor]] = {}  # what the loop last made of each measure, and how often
+        self._left: dict[Tensor, Tensor] = {}  # all measures, after its last change
+        self._goes_back = False  # to earlier weights, which in a lone value looks like a bound
         self._batches, self._shrunk = 0, Counter[Tensor]()
         self._shadows: Shadows | None = None
         self._open, self._random = ExitStack(), torch.Generator()
 
-    def before_step(self, optimizer: Optimizer) -> None:
-        is_due = self.names and self._batches < SHADOWED_BATCHES and not isinstance(optimizer, FleetSGD)
+    def before_step(self, optimizer: Optimizer, *, moves: bool = True) -> None:
+        if not self.names or isinstance(optimizer, FleetSGD):
+            return
+        is_due = self._batches < SHADOWED_BATCHES or (moves and _runs_users_code(optimizer))
         if is_due and _get_current_dispatch_mode() is None:  # the user's own would be left out of turn
             self._shadows = self._open.enter_context(Shadows(self.names, self._random))
 
+    def after_step(self) -> None:
+        if self._batches >= SHADOWED_BATCHES:
+            self._close()
+
     def end_batch(self) -> None:
-        """Once is no habit: a loop may load some weights."""
+        self._batches += 1
+        self._close()
+
+    def _close(self) -> None:
+        """Once is no habit: a loop may reset some weights."""
         self._open.close()
-        shadows, self._shadows, self._batches = self._shadows, None, self._batches + 1
+        shadows, self._shadows = self._shadows, None
         if shadows:
-            self._shrunk.update(each for each in self.names if (shadows.of(each.detach()).abs() < WIDEST).any())
+            self._shrunk.update(each for each in self.names if shadows.has_shrunk(each.detach()))
             self.found = next((self.names[each] for each, times in self._shrunk.items() if times > 1), self.found)
 
     def note(self, before: Mapping[Tensor, Tensor]) -> None:
         """Takes the earlier values of the weights that the loop has just changed."""
-        held, is_reloaded = [], False
+        held = {}  # and whether all of it is as the loop last left it
         for weight, old in before.items():
             now, then = _measures(weight.detach()), _measures(old)
             last, repeats = self._seen.get(weight, (now * torch.nan, torch.zeros_like(now)))
             is_moved, is_same = ~now.isclose(then, 100 * SAME, 0), now.isclose(last, SAME, 0)
             repeats = torch.where(is_moved, (repeats + 1) * is_same, repeats)
             self._seen[weight] = torch.where(is_moved | last.isnan(), now, last), repeats
-            held += [weight] * bool((is_moved & (repeats >= REPEATS)).any())
-            is_reloaded |= bool(is_same.all()) and bool(((weight > weight.min()) & (weight < weight.max())).any())
-        self.found = self.names[held[0]] if held and not is_reloaded else self.found
+            is_back = weight in self._left and now.allclose(self._left[weight], SAME, 0)
+            self._left[weight] = now
+            if (is_moved & (repeats >= REPEATS)).any():
+                held[self.names[weight]] = is_back
+            self._goes_back |= is_back and bool(((weight > weight.min()) & (weight < weight.max())).any())
+        self.found = next((name for name, is_back in held.items() if not (is_back and self._goes_back)), self.found)
 
     def check(self) -> None:
         if self.found and not self.is_lenient:
             raise unstated_constraint(self.found)
+
+
+def _runs_users_code(optimizer: Optimizer) -> bool:
+    is_torchs = type(optimizer).__module__.startswith("torch.optim")
+    return not is_torchs or bool(optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
 
 
 def _measures(values: Tensor) -> Tensor:

@@ -11,7 +11,7 @@ from typing import cast
 
 import torch
 from msgspec.structs import replace
-from torch import nn
+from torch import distributed, nn
 from torch.optim import Optimizer
 
 from skerry.daemon.checkpoints import Checkpoints
@@ -31,6 +31,8 @@ from skerry.tasks.tracing.rewrites import Projection, projected_weights
 from skerry.trainer.daemon_link import DaemonGone, DaemonLink, Stopped
 from skerry.trainer.initial import adopt, initial_weights, site_task
 from skerry.trainer.keeping import classes_kept
+from skerry.trainer.optimizers import parameters_of
+from skerry.trainer.outsiders import Outsiders
 from skerry.trainer.reporter import printable
 from skerry.trainer.run import Run
 from skerry.trainer.signals import on_sigterm
@@ -66,6 +68,7 @@ def join(
     bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
     with ExitStack() as held:
         with _failure_reported(bundle, held), ExitStack() as planned:
+            _check_one_process(model)
             model = _named_as_planned(model, bundle.plan.layout)
             _check_arguments(model, optimizer, rows, loss)
             agreement.check_reads(bundle.name, bundle.settings.columns)
@@ -82,7 +85,8 @@ def join(
             held.enter_context(on_sigterm(link.interrupt))
             initial = partial(initial_weights, bundle)
             kept = held.enter_context(classes_kept(bundle, model, int(rows), lambda text: run.record_problem(text)))
-            extra = {**(extra or {}), **kept}
+            outsiders = Outsiders(model, [optimizer, *(extra := {**(extra or {})}).values()])
+            extra = {**extra, **kept, "skerry/outsiders": outsiders}
             trainee = Trainee(bundle.plan, model, optimizer, int(rows), extra, initial, bundle.index)
             if stuck := bundle.salvaged_state_dir:
                 checkpoints = Checkpoints(StateFolder(stuck).checkpoints, link.emit, bundle.trained_stamp)
@@ -95,7 +99,7 @@ def join(
             run = Run(bundle, trainee, link, loss)
             StateFolder(bundle.state_dir).joined.touch()
         try:
-            with run.watching():
+            with run.watching(), outsiders.watching(trainee, run.record_problem):
                 yield run
         except (Stopped, DaemonGone):
             run.leave(None)
@@ -141,13 +145,19 @@ def _adopt_projection(
         )
 
 
+def _check_one_process(model: nn.Module) -> None:
+    """A loop may pass the module inside its wrapper."""
+    ranks = distributed.get_world_size() if distributed.is_available() and distributed.is_initialized() else 1
+    if ranks > 1 or isinstance(model, nn.parallel.DistributedDataParallel | nn.DataParallel):
+        found = f"was called by one of {ranks} ranks" if ranks > 1 else f"got a {type(model).__name__}"
+        raise BadInput(
+            f"skerry.join {found}. A site trains in one process, on one device, since weights from other sites "
+            "would reach only that one. Pass the model without the wrapper, and start no other rank."
+        )
+
+
 def _named_as_planned(model: nn.Module, planned: Layout) -> nn.Module:
     """torch.compile wraps a model and so renames its tensors. The task may have called it, or the loop, or both."""
-    if isinstance(model, nn.parallel.DistributedDataParallel | nn.DataParallel):
-        raise BadInput(
-            f"skerry.join got a {type(model).__name__}. A site trains in one process, on one device, since weights "
-            "from other sites would reach only that one. Pass the model without the wrapper, and start no other rank."
-        )
     plain: nn.Module = getattr(model, "_orig_mod", model)
     if not planned.tensors[0].name.startswith("_orig_mod."):
         return plain
@@ -159,6 +169,5 @@ def _check_arguments(model: nn.Module, optimizer: Optimizer, rows: object, loss:
         raise BadInput("skerry.join's loss must be a function of the model and a batch, such as a task's loss.")
     if not isinstance(rows, Integral) or int(rows) < 1:
         raise BadInput(f"skerry.join got rows={rows!r}. Give the site's number of training rows, such as len(dataset).")
-    optimized = {parameter for group in optimizer.param_groups for parameter in group["params"]}
-    if optimized.isdisjoint(model.parameters()):
+    if set(model.parameters()).isdisjoint(parameters_of(optimizer)):
         raise BadInput("The optimizer given to skerry.join holds none of the model's parameters. Build it from them.")

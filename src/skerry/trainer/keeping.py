@@ -13,7 +13,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.learning.retention.keeper import Keeper, add_gradient, keep, let_go
 from skerry.tasks.failures import describe_error
 from skerry.trainer.initial import build_model, site_task
-from skerry.trainer.optimizers import Call
+from skerry.trainer.optimizers import Call, parameters_of
 
 
 @contextmanager
@@ -37,7 +37,7 @@ def classes_kept(
 
 def _before_step(model: nn.Module, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call | None:
     """A loop's gradient is whole when it steps, or once its closure has run."""
-    if set(model.parameters()).isdisjoint(each for group in optimizer.param_groups for each in group["params"]):
+    if set(model.parameters()).isdisjoint(parameters_of(optimizer)):
         return None
     if not callable(closure := kwargs.get("closure", args[1] if len(args) > 1 else None)):
         add_gradient(model, is_step=True)

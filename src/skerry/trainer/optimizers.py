@@ -97,7 +97,7 @@ class OptimizerWatch:
                 self.constraints.bounds.end_batch()
 
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call | None:
-        parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+        parameters = parameters_of(optimizer)
         is_ours = optimizer in self._named or not self._weights.isdisjoint(parameters)
         if not (self._in_batch and is_ours) or (optimizer not in self._watched and wrapped_by(optimizer)):
             return None
@@ -127,7 +127,7 @@ class OptimizerWatch:
             self.skipped |= not watched.mean.add(copy=True)
             if is_due:
                 watched.mean.release()
-        self.constraints.bounds.before_step(optimizer)
+        self.constraints.bounds.before_step(optimizer, moves=is_due or callable(closure))
         return args, kwargs
 
     def _after(self, optimizer: Optimizer, *_: object) -> None:
@@ -135,11 +135,24 @@ class OptimizerWatch:
             return
         self._stepping.pop()
         if not self._stepping:
+            self.constraints.bounds.after_step()
             hidden = self._watched[optimizer].hidden
             while hidden:
                 parameter, gradient = hidden.popitem()
                 parameter.grad = gradient
             self.constraints.measure()
+
+
+def parameters_of(optimizer: Optimizer) -> list[Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def nest_of(optimizer: Optimizer) -> list[Optimizer]:
+    """It, and all that it wraps."""
+    found = [optimizer]
+    for each in found:
+        found.extend(inner for inner in wrapped_by(each) if inner not in found)
+    return found
 
 
 def wrapped_by(optimizer: Optimizer) -> list[Optimizer]:

@@ -15,7 +15,7 @@ from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimize
 from skerry.data.devices import tolerated
 from skerry.data.nested import leaves
 from skerry.tasks.undo import random_state_kept
-from skerry.trainer.optimizers import wrapped_by
+from skerry.trainer.optimizers import nest_of, parameters_of
 
 
 def overwrites(optimizer: Optimizer) -> bool:
@@ -23,7 +23,7 @@ def overwrites(optimizer: Optimizer) -> bool:
 
     Only copies of it step, and no hook hears of that.
     """
-    if all(type(each).step.__module__.startswith("torch.optim.") for each in _nest(optimizer)):
+    if all(type(each).step.__module__.startswith("torch.optim.") for each in nest_of(optimizer)):
         return False
     with tolerated(), random_state_kept(), _without_global_hooks():
         above, below = (_step_from_afar(optimizer, side) for side in (1, -1))
@@ -32,19 +32,11 @@ def overwrites(optimizer: Optimizer) -> bool:
     return False
 
 
-def _nest(optimizer: Optimizer) -> list[Optimizer]:
-    """It, and all that it wraps."""
-    found = [optimizer]
-    for each in found:
-        found.extend(inner for inner in wrapped_by(each) if inner not in found)
-    return found
-
-
 def _step_from_afar(optimizer: Optimizer, side: int) -> list[Tensor]:
     """The weights of a copy, after a step from far away at a rate of 0 and with gradients of 0."""
     twin = _twin(optimizer)
-    weights = [weight for group in twin.param_groups for weight in group["params"] if weight.requires_grad]
-    for group in (group for each in _nest(twin) for group in each.param_groups):
+    weights = [weight for weight in parameters_of(twin) if weight.requires_grad]
+    for group in (group for each in nest_of(twin) for group in each.param_groups):
         group.update({"lr": 0.0} if "lr" in group else {})
     for weight in weights:
         weight.data.add_(side * (1 + weight.data.abs()))
@@ -55,7 +47,7 @@ def _step_from_afar(optimizer: Optimizer, side: int) -> list[Tensor]:
 
 def _twin(optimizer: Optimizer) -> Optimizer:
     """With weights of its own. `deepcopy` would drop an optimizer's attributes, and copy all that those lead to."""
-    twins = {each: object.__new__(type(each)) for each in _nest(optimizer)}
+    twins = {each: object.__new__(type(each)) for each in nest_of(optimizer)}
     held: dict[Optimizer, dict[str, object]] = {
         each: {name: {} if name.endswith("_hooks") else value for name, value in vars(each).items() if name != "step"}
         for each in twins

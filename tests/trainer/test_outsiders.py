@@ -1,0 +1,79 @@
+"""What a loop trains outside of its model outlives a restart, or is refused."""
+
+import pytest
+import torch
+from torch import nn
+
+import skerry
+from skerry.errors import BadInput
+from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.trainee import Trainee
+from tests.trainer import task
+from tests.trainer.lone_site import LoneSite
+from tests.trainer.test_checkpoint_contents import loader
+
+
+class Copying:
+    def __init__(self, module):
+        self.module, self.load_state_dict = module, module.load_state_dict
+
+    def state_dict(self):
+        return {name: each.clone() for name, each in self.module.state_dict().items()}
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    return LoneSite(tmp_path, monkeypatch, task.__file__, steps=400)
+
+
+def train(site, stop_at, name=lambda critic, optimizer: {}, *, is_joint=False, is_passing=False):
+    """Returns the critic's weights at the first batch and after the last."""
+    torch.manual_seed(0)
+    site.stop_at, model, critic, seen = stop_at, task.build_model(), nn.Linear(1, 1), []
+    optimizer = torch.optim.Adam([*model.parameters(), *(critic.parameters() if is_joint else ())])
+    other = torch.optim.Adam(critic.parameters())
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300, extra=name(critic, other)) as run:
+        for features, labels in run.batches(loader()):
+            if is_passing:
+                other = torch.optim.Adam((critic := nn.Linear(1, 1)).parameters())
+            seen.append(critic.weight.item())
+            (nn.functional.cross_entropy(model(features), labels) + critic.weight.sum()).backward()
+            for each in [optimizer] if is_joint else [optimizer, other, other]:
+                each.step()
+    return seen[0], critic.weight.item()
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        {"name": lambda critic, _: {"critic": critic}},
+        {"name": lambda critic, _: {"critic": Copying(critic)}},
+        {"name": lambda _, optimizer: {"other": optimizer}},
+        {"is_joint": True},
+    ],
+    ids=["named", "in a state of its own", "by its optimizer", "in the model's optimizer"],
+)
+def test_a_critic_goes_on_after_a_restart(site, how):
+    first, last = train(site, 10, **how)
+    assert train(site, 20, **how)[0] == last != first
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_one_that_no_checkpoint_holds_is_refused_with_what_to_add(site, is_restart):
+    if is_restart:
+        train(site, 1)
+    with pytest.raises(BadInput, match=r"in no checkpoint.*extra="):
+        train(site, 10)
+
+
+def test_one_that_lasts_for_a_batch_is_not(site):
+    train(site, 10, is_passing=True)
+    assert site.statuses[-1].problem is None
+
+
+def test_a_run_that_an_earlier_release_began_goes_on_and_says_so(site, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(Trainee, "_extra_state", lambda _: {})
+        train(site, 1)
+    train(site, 10)
+    assert "in no checkpoint" in site.statuses[-1].problem
