@@ -14,6 +14,7 @@ from simulator.fleet import Event
 from simulator.plans import HOUR_S, Setting
 from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
+from simulator.whole import seeds as whole_seeds
 from skerry.fleet.cells import CELL_SIZE
 from skerry.fleet.units import parse_duration, parse_rate, parse_share
 
@@ -23,8 +24,10 @@ def _parse_seeds(text: str) -> range:
     return range(int(first), int(end))
 
 
-def _run(seed: int, small: bool, finish: bool, churn: bool) -> tuple[Outcome, list[Event]]:
-    return weather.run_seed(seed) if churn else run_seed(seed, small=small, finish=finish)
+def _run(seed: int, small: bool, finish: bool, churn: bool, whole: bool) -> tuple[Outcome, list[Event]]:
+    if churn:
+        return weather.run_seed(seed, whole=whole)
+    return (whole_seeds.run_seed if whole else run_seed)(seed, small=small, finish=finish)
 
 
 def _outcome(seed: int, *kinds: bool) -> Outcome:
@@ -41,6 +44,7 @@ def _outcome(seed: int, *kinds: bool) -> Outcome:
 @click.option("--small", is_flag=True, help="Give nine models in ten 200,000 parameters, and not a million.")
 @click.option("--finish", is_flag=True, help="Order each run to finish early, and strike around that moment.")
 @click.option("--churn", is_flag=True, help="Instead, sites come and go for ever, and the fleet must seal in time.")
+@click.option("--whole", is_flag=True, help="Align with whole passes, and aim most faults at their visits.")
 @click.pass_context
 def main(
     context: click.Context,
@@ -51,21 +55,21 @@ def main(
     small: bool,
     finish: bool,
     churn: bool,
+    whole: bool,
 ) -> None:
     """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
     if context.invoked_subcommand:
         return
     if seed is not None:
-        outcome, history = _run(seed, small, finish, churn)
-        click.echo(
-            "\n".join(map(str, [*(history if trace else ()), outcome.setting, outcome.broken or outcome.ending]))
-        )
+        outcome, history = _run(seed, small, finish, churn, whole)
+        lines = [*(history if trace else ()), outcome.setting, *outcome.summary, outcome.broken or outcome.ending]
+        click.echo("\n".join(map(str, lines)))
         context.exit(bool(outcome.broken))
     endings: Counter[str] = Counter()
     faults: Counter[str] = Counter()
     cut_short: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs) as pool:
-        for run in as_completed([pool.submit(_outcome, seed, small, finish, churn) for seed in seeds]):
+        for run in as_completed([pool.submit(_outcome, seed, small, finish, churn, whole) for seed in seeds]):
             outcome = run.result()
             endings[outcome.ending] += 1
             faults += outcome.faults
@@ -108,15 +112,24 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--offline", type=parse_share, default="15%")
 @click.option("--spell", type=parse_duration, default="5min", help="The mean.")
 @click.option("--lead", type=parse_duration, default="1h", help="How long before the cutoff the churn begins.")
+@click.option("--kind", type=click.Choice(["link", "pause", "power"]), default="link")
+@click.option("--away", type=parse_duration, nargs=2, help="When after the cutoff a third leaves, and for how long.")
+@click.option("--slow", type=parse_share, default="0%", help="Their arithmetic takes ten times as long.")
+@click.option("--whole", is_flag=True, help="Align with whole passes.")
+@click.option("--laps", type=int, help="The most, of whole passes.")
+@click.option("--parts", type=int, help="By default as many as a model of that size has.")
+@click.option("--cell-size", default=CELL_SIZE)
 @click.option("--seed", default=0)
+@click.option("--trace", type=click.Path(path_type=Path), help="Write every site's events to this file.")
 @click.pass_context
-def churn_at_scale(
-    context: click.Context, sites: int, parameters: int, offline: float, spell: float, lead: float, seed: int
-) -> None:
+def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed: int, **given: Any) -> None:
     """One run of 72 hours under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
-    setting = Setting(sites, parameters=parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
+    setting = Setting(sites, given["cell_size"], parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
+    setting = replace(setting, laps=given["laps"] if given["whole"] else 0)
     plan = replace(setting, rate_bytes_s=parameters / 200, round_trip_s=1.2, packet_overhead_bytes=80).plan()
-    broken = weather.measure(plan, weather.Weather(spell, offline, from_s=plan.cutoff_s - lead), seed, click.echo)
+    from_s = plan.cutoff_s - given["lead"]
+    sky = weather.Weather(given["spell"], given["offline"], given["kind"], from_s, given["away"], given["slow"])
+    broken = weather.measure(plan, sky, seed, click.echo, given["parts"], given["trace"])
     click.echo(broken or "in time")
     context.exit(bool(broken))
 

@@ -71,7 +71,7 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
             case Begin(tag, turn, correction, state):
                 assert learner.has_average.is_set()
                 before, shapers = passes_in(correction) if correction else 0, sites_in(state, 0, b"")
-                offer = Offer(tag)
+                offer, base = Offer(tag), name_of(index_of(correction)).hex() if correction else None
             case Totals(totals, _, lineage, missed):
                 heard = [sites_in([total], offer.passes, offer.lineage) for total in totals]
                 assert missed == [slice for slice, sites in enumerate(heard) if not sites >> site & 1]
@@ -82,7 +82,7 @@ async def follow(port: TrainerPort, plan: Plan, site: int, learner: StandInLearn
                 correction = stand_in_correction(plan, offer.lineage, passes, quirk_of(site), is_last=turn.is_closing)
                 losses = 1, learner.loss(before) if before else 1, learner.loss(before + offer.passes)
                 state = [] if turn.is_closing else [encode(0, b"", shapers, state_bytes)]
-                emit("handed_over", digest=name_of(index_of(correction)).hex(), shapers=shapers)
+                emit("handed_over", digest=name_of(index_of(correction)).hex(), shapers=shapers, base_digest=base)
                 report = TurnReport(offer.passes, 1, *losses)
                 offer = replace(offer, addends=None, report=report, handover=(correction, state))
                 continue

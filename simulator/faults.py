@@ -147,6 +147,13 @@ class Trouble:
         link.speed = speed
         return lambda: setattr(link, "speed", 1.0)
 
+    def slow_arithmetic(self, site: int, slowness: float) -> Heal:
+        """In whole passes. It counts as no harm."""
+        machine = self.fleet.machines[site]
+        self.fleet.history.append(Event(self.fleet.now_s, site, "FAULT slow arithmetic", {"sites": [site]}))
+        machine.slowness = slowness
+        return lambda: setattr(machine, "slowness", 1.0)
+
     def slow_processors(self, sites: Iterable[int], call_s: float) -> Heal:
         """Slowness that sites share must get none excluded, so it counts as no harm. A callback really takes 30 µs."""
         fleet, slowed = self.fleet, set(sites)

@@ -26,6 +26,8 @@ from simulator.stand_ins import (
     true_length,
 )
 from simulator.transport import SimulatedTransport
+from simulator.whole.annals import Annals, part_sizes
+from simulator.whole.desk import StandInDesk
 from skerry.daemon.gossip_relay import GossipRelay
 from skerry.daemon.host import Host
 from skerry.daemon.site import Site
@@ -72,6 +74,7 @@ class Machine:
     trainer_broken: bool = False
     trainer_start_s: float = 0.0  # how long after its daemon a trainer is ready to align
     trainer_behind: bool = False  # for good, so that it gossips until its meter says no
+    slowness: float = 1.0  # of its arithmetic in whole passes
     incarnation: "Incarnation | None" = None  # while a process runs
     failure: str | None = None  # why its last process gave up
     final: Final | None = None
@@ -94,6 +97,9 @@ class Incarnation:
         layout, freeze_s = fleet.codec.layout, random.uniform(*FREEZE_S)
         learner = StandInLearner(
             layout, machine.site, steps, freeze_s, self.control_db, self._publish, lambda n: fleet.loss(n)
+        )
+        learner.make_desk = lambda: StandInDesk(
+            fleet.plan, machine.site, fleet.annals, self.control_db, learner, lambda: machine.slowness
         )
         host = Host(
             self.transport,
@@ -175,8 +181,9 @@ async def _offload(work: Callable[[], T]) -> T:
 
 
 class Fleet:
-    def __init__(self, plan: Plan, seed: int, codec: SizeOnlyCodec) -> None:
+    def __init__(self, plan: Plan, seed: int, codec: SizeOnlyCodec, parts: int | None = None) -> None:
         self.plan, self.codec = plan, codec
+        self.annals = Annals(part_sizes(plan.layout.size, parts))
         self.topology = Topology(plan.cells)
         self.cutoff_s = plan.cutoff_s  # the earliest that the observer has ordered
         self.random = Random(seed)
@@ -247,15 +254,18 @@ class Fleet:
 
 
 @contextmanager
-def simulate(plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec) -> Iterator[Fleet]:
+def simulate(
+    plan: Plan, seed: int, codec_type: type[SizeOnlyCodec] = TinyCodec, parts: int | None = None
+) -> Iterator[Fleet]:
     """A fleet whose sites all start within the first seconds of the run."""
-    fleet = Fleet(plan, seed, codec_type(plan))
+    fleet = Fleet(plan, seed, codec_type(plan), parts)
     with (
         mock.patch("skerry.merge.merge.Codec.of", lambda _: fleet.codec),
         mock.patch("skerry.merge.align.rounds.add", aligner.add_terms),
         mock.patch("skerry.merge.align.rounds.len", true_length, create=True),
         mock.patch("skerry.merge.merge.correction.apply", apply_correction),
         mock.patch("skerry.merge.keeping.sender.len", true_length, create=True),  # these price what they send
+        mock.patch("skerry.merge.visits.stage.len", true_length, create=True),
         mock.patch("skerry.merge.chunks.len", true_length, create=True),
         mock.patch("skerry.formats.chunks.len", true_length, create=True),
     ):

@@ -18,6 +18,7 @@ from simulator.network import Noise
 from simulator.orders import draw_orders
 from simulator.plans import HOUR_S, Setting
 from simulator.stand_ins import Loss
+from simulator.summary import summary
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.planning.forecast import forecast
 
@@ -48,6 +49,14 @@ class Outcome:
     faults: Counter[str]
     cut_short: str | None  # why aligning was
     fingerprint: str  # of the whole history
+    summary: tuple[str, ...]
+
+    @staticmethod
+    def of(seed: int, setting: Setting, fleet: Fleet, ending: str, broken: Broken | None) -> "Outcome":
+        faults = Counter(event.name.removeprefix("FAULT ") for event in fleet.history if "FAULT" in event.name)
+        cut_short = fleet.finals[0].manifest.cut_short if fleet.finals else None
+        fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
+        return Outcome(seed, setting, ending, broken, faults, cut_short, fingerprint, tuple(summary(fleet)))
 
 
 def draw_setting(random: Random, *, small: bool = False) -> Setting:
@@ -135,6 +144,9 @@ class Storm:
         self._over = True
         while self._unhealed:
             self._fleet.run_for(self._window_s)
+
+    def check_cost(self) -> None:
+        """Of the faults, once the fleet has finished."""
 
     def _schedule(self, kind: Callable[[int], Heal]) -> None:
         fleet, random = self._fleet, self._random
@@ -324,8 +336,11 @@ class Storm:
 
 
 def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
+    return unexcused(*run_once(seed, small, finish=finish))
+
+
+def unexcused(outcome: Outcome, history: list[Event]) -> tuple[Outcome, list[Event]]:
     """No number of restarts excuses a run that ends out of budget."""
-    outcome, history = run_once(seed, small, finish=finish)
     if outcome.ending == OUT_OF_BUDGET:
         outcome = replace(outcome, ending="broken", broken=Broken(f"progress: {OUT_OF_BUDGET}"))
     return outcome, history
@@ -339,24 +354,25 @@ def run_once(seed: int, small: bool, spare_models: float = 0, *, finish: bool = 
         fleet.loss = draw_loss(Random(f"losses {seed}"))
         if finish:
             draw_orders(fleet, Random(f"orders {seed}"))
-        checks, storm = Checks(fleet), Storm(fleet, random)
-        broken, ending = None, "broken"
-        try:
-            storm.run()
-            fleet.finish(SETTLING_S)
-            fleet.run_for(HOUR_S)
+        return judge(seed, setting, fleet, Checks(fleet), Storm(fleet, random))
+
+
+def judge(seed: int, setting: Setting, fleet: Fleet, checks: Checks, storm: Storm) -> tuple[Outcome, list[Event]]:
+    broken, ending = None, "broken"
+    try:
+        storm.run()
+        fleet.finish(SETTLING_S)
+        fleet.run_for(HOUR_S)
+        checks.safety(storm.trouble.harmed)
+        verdict = checks.progress()
+        if verdict == "finished":
+            checks.survivors_are_saved(SETTLING_S)
             checks.safety(storm.trouble.harmed)
-            verdict = checks.progress()
-            if verdict == "finished":
-                checks.survivors_are_saved(SETTLING_S)
-                checks.safety(storm.trouble.harmed)
-                checks.seal.came_in_time()
-            ending = verdict
-        except Broken as error:
-            broken = error.with_traceback(None)
-        except Livelock as error:
-            broken = Broken(f"progress: {error}")
-        faults = Counter(event.name.removeprefix("FAULT ") for event in fleet.history if "FAULT" in event.name)
-        cut_short = fleet.finals[0].manifest.cut_short if fleet.finals else None
-        fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
-        return Outcome(seed, setting, ending, broken, faults, cut_short, fingerprint), fleet.history
+            checks.seal.came_in_time()
+            storm.check_cost()
+        ending = verdict
+    except Broken as error:
+        broken = error.with_traceback(None)
+    except Livelock as error:
+        broken = Broken(f"progress: {error}")
+    return Outcome.of(seed, setting, fleet, ending, broken), fleet.history

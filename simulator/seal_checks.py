@@ -1,12 +1,17 @@
 """What the final model means: the average, plus one decided correction that a quorum held and that beat the average."""
 
+from functools import reduce
+from operator import or_
+
 import msgspec
 import numpy as np
 
 from simulator.broken import require
 from simulator.disk import Platter
 from simulator.fleet import Event, Fleet
+from simulator.plans import planned_passes
 from simulator.stand_ins import CHUNKS, apply_correction, passes_in
+from simulator.whole.checks import check_steps, sealed_states
 from skerry.fleet.cells import majority
 from skerry.formats.chunks import chunks_series, index_of, name_of
 from skerry.formats.manifest import SEAL_SLOT, Manifest, Seal
@@ -58,6 +63,7 @@ class SealChecks:
             self._was_judged(manifest)
             self._lists_who_shaped_it(manifest)
             self._names_what_cut_it_short(manifest)
+            check_steps(fleet, manifest, is_undisturbed=self._is_undisturbed())
 
     def came_in_time(self) -> None:
         """A stall must not pass for an honest lack of bytes. Retries back off, so a long outage may echo."""
@@ -93,19 +99,21 @@ class SealChecks:
             require(len(proposers) <= 1 + len(fleet.plan.cells), f"seal: without faults, {proposers} proposed")
 
     def _lists_who_shaped_it(self, manifest: Manifest) -> None:
-        """A trainer's stand-in knows whose gradients are in the model that it hands over."""
+        """The stand-ins know whose gradients are in a model. After whole passes, lost steps' members are listed too."""
         sites = self._fleet.plan.sites
         for correction in manifest.corrections:
             made = [each for each in self._fleet.events("handed_over") if each.fields["digest"] == correction.id]
             listed = sum(1 << index for index, site in enumerate(sites) if site.name in correction.shaped_by)
-            require(made, "shaped: no trainer made the sealed correction")
-            require(all(each.fields["shapers"] == listed for each in made), f"shaped: not by {correction.shaped_by}")
+            states = sealed_states(self._fleet, manifest)
+            require(made or states, "shaped: no trainer made the sealed correction")
+            for shapers in [each.fields["shapers"] for each in made] or [0]:
+                real = reduce(or_, (state.members for state in states), shapers)
+                excused = listed if states and not self._is_undisturbed() else 0
+                require(real | excused == listed, f"shaped: by {real:b}, and not by {correction.shaped_by}")
 
     def _names_what_cut_it_short(self, manifest: Manifest) -> None:
         """The stand-ins never stop gaining, so only a fault, an order or a model that loses leaves passes out."""
-        fleet, schedule = self._fleet, self._fleet.plan.align
-        assert schedule
-        planned = schedule.sums.passes(len(fleet.plan.cells))
+        fleet, planned = self._fleet, planned_passes(self._fleet.plan)
         require(not (manifest.cut_short and self._is_undisturbed()), f"aligning: without faults, {manifest.cut_short}")
         if not manifest.cut_short and fleet.loss(10**6) < 1:
             passes = passes_in(self._chunks) if self._chunks else 0

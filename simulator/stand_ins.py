@@ -20,6 +20,7 @@ from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
 from skerry.merge.learner import Gossiped, NothingToContribute, Trained
+from skerry.merge.visits.desk import Desk
 from skerry.planning.gossip import MESSAGES
 from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec
@@ -160,6 +161,8 @@ class StandInLearner:
     The last that it froze is its checkpoint, which shares the fate of `disk`.
     """
 
+    make_desk: Callable[[], Desk]
+
     def __init__(
         self, layout: Layout, site: int, steps: int, freeze_s: float, disk: Disk, publish: Publish, loss: Loss
     ) -> None:
@@ -176,6 +179,9 @@ class StandInLearner:
     @property
     def is_trainer_working(self) -> bool:
         return self.has_trainer.is_set()
+
+    def desk(self) -> Desk:
+        return self.make_desk()
 
     async def start_trainer(self, delay_s: float) -> None:
         """A broken one never gets that far."""

@@ -1,30 +1,31 @@
 """Churn that never stops. The fleet must seal in time with most of its passes, though nothing ever heals for good."""
 
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Literal
-
-from blake3 import blake3
 
 from simulator.broken import Broken, require
 from simulator.checks import Checks
 from simulator.faults import Heal, Trouble
 from simulator.fleet import Event, Fleet, simulate
 from simulator.loop import Livelock
-from simulator.plans import HOUR_S, Setting
+from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.scenario import Outcome
-from skerry.budget.meter import Purpose
+from simulator.summary import summary
+from simulator.whole.checks import mean_steps
 from skerry.formats.plan import Plan
-from skerry.planning.forecast import forecast
 
 Kind = Literal["link", "pause", "power"]
 PASSES_SHARE = 0.8  # of the planned ones
 LATENESS = 2.0  # in durations of the run: a small cell often lacks its quorum, and the plan leaves no time for that
 LEAD_SPELLS = 8  # before the cutoff, when the churn begins
 FINISHING_SPELLS = 30  # after the seal, by which every site has been there for long enough to fetch it
+STEPS = "manifest", "averaged", "visits_over", "turn_over", "aligned", "sealed", "finished"
+TOLD_VISITS = 20  # one in so many
+SLOWNESS = 10
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,10 @@ class Weather:
     share: float = 0.15  # of the time
     kind: Kind = "link"
     from_s: float = 10.0
+    away_s: tuple[float, float] | None = (
+        None  # from when after the cutoff a third of the sites are offline, and how long
+    )
+    slow_share: float = 0.0  # of the sites, whose processors are ten times slower
 
     def begin(self, trouble: Trouble, random: Random) -> None:
         faults: dict[Kind, Callable[[int], Heal]] = {
@@ -40,7 +45,20 @@ class Weather:
             "pause": trouble.pause,
             "power": partial(trouble.crash, power_loss=True),
         }
-        trouble.fleet.timeline.at(self.from_s, trouble.churn, faults[self.kind], self.share, self.spell_s, random)
+        fleet, timeline = trouble.fleet, trouble.fleet.timeline
+        if self.share:
+            timeline.at(self.from_s, trouble.churn, faults[self.kind], self.share, self.spell_s, random)
+        for machine in random.sample(fleet.machines, round(self.slow_share * len(fleet.machines))):
+            trouble.slow_arithmetic(machine.site, SLOWNESS)
+        if self.away_s:
+            by_region = sorted(
+                range(len(fleet.machines)), key=lambda site: (fleet.plan.sites[site].region, random.random())
+            )
+            third, (after_s, lasts_s) = by_region[: len(by_region) // 3], self.away_s
+            for site in third:
+                timeline.at(
+                    fleet.cutoff_s + after_s, lambda site=site: timeline.after(lasts_s, faults[self.kind](site))
+                )
 
 
 def demand_progress(fleet: Fleet, weather: Weather, by_s: float, passes_share: float = PASSES_SHARE) -> None:
@@ -48,9 +66,11 @@ def demand_progress(fleet: Fleet, weather: Weather, by_s: float, passes_share: f
     plan = fleet.plan
     assert plan.align
     require(fleet.run_until(lambda: fleet.finals, by_s - fleet.now_s), f"progress: no final model by {by_s:.0f} s")
-    manifest, planned = fleet.finals[0].manifest, plan.align.sums.passes(len(plan.cells))
+    manifest, planned = fleet.finals[0].manifest, planned_passes(plan)
     passes = sum(correction.passes for correction in manifest.corrections)
     require(passes >= passes_share * planned, f"progress: {passes} of {planned} passes; {manifest.cut_short}")
+    steps = mean_steps(fleet, manifest) + plan.align.sums.closing_passes if plan.align.visits else passes
+    require(steps >= passes_share * planned, f"progress: {steps:.1f} steps in {passes} passes, of {planned}")
     within_s = FINISHING_SPELLS * max(weather.spell_s, plan.link.patience_s) + plan.align.duration_s
     fleet.run_until(lambda: all(machine.final for machine in fleet.machines), within_s)
     late = [machine.site for machine in fleet.machines if not machine.final]
@@ -76,19 +96,17 @@ def draw(random: Random) -> tuple[Setting, Weather]:
     return setting, Weather(random.choice([10, 30, 60, 300]), kind=random.choice(kinds))
 
 
-def run_seed(seed: int) -> tuple[Outcome, list[Event]]:
+def run_seed(seed: int, *, whole: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(f"weather {seed}")
     setting, weather = draw(random)
+    if whole:
+        setting = replace(setting, laps=random.choice([8, 12]), closes=random.random() < 0.3)
     plan = setting.plan()
     spell_s = max(weather.spell_s, 60) if weather.kind == "power" else weather.spell_s  # restarts forfeit bytes
     weather = replace(weather, spell_s=spell_s, from_s=plan.cutoff_s - LEAD_SPELLS * spell_s)
-    with simulate(plan, seed) as fleet:
+    with simulate(plan, seed, parts=random.randint(1, 12) if whole else None) as fleet:
         broken = endure(fleet, weather, random, LATENESS * plan.duration_s)
-        faults = Counter(event.name.removeprefix("FAULT ") for event in fleet.history if "FAULT" in event.name)
-        cut_short = fleet.finals[0].manifest.cut_short if fleet.finals else None
-        fingerprint = blake3(repr(fleet.history).encode()).hexdigest(length=8)
-        ending = "broken" if broken else "finished"
-        return Outcome(seed, setting, ending, broken, faults, cut_short, fingerprint), fleet.history
+        return Outcome.of(seed, setting, fleet, "broken" if broken else "finished", broken), fleet.history
 
 
 def endure(fleet: Fleet, weather: Weather, random: Random, by_s: float) -> Broken | None:
@@ -108,30 +126,30 @@ def endure(fleet: Fleet, weather: Weather, random: Random, by_s: float) -> Broke
     return None
 
 
-def measure(plan: Plan, weather: Weather, seed: int, tell: Callable[[str], None]) -> Broken | None:
+def measure(
+    plan: Plan,
+    weather: Weather,
+    seed: int,
+    tell: Callable[[str], None],
+    parts: int | None = None,
+    trace: Path | None = None,
+) -> Broken | None:
     """One run, which must end by the plan's deadline. Tells when the first site got to each step."""
-    with simulate(plan, seed) as fleet:
+    with simulate(plan, seed, parts=parts) as fleet:
         fleet.network.whole_gossip = True
         seen: set[tuple[str, object]] = set()
 
         def watch(_: object, event: Event) -> None:
-            is_step = event.name in ("manifest", "averaged", "turn_over", "aligned", "sealed", "finished")
+            is_step = event.name in STEPS or (event.name == "visit" and event.fields["number"] % TOLD_VISITS == 1)
             if is_step and (step := (event.name, event.fields.get("number"))) not in seen:
                 seen.add(step)
                 counts = (f"{key} {value}" for key, value in event.fields.items() if isinstance(value, int))
                 tell(f"{event.time_s / HOUR_S:6.2f} h {event.name} {', '.join(counts)}")
 
         fleet.watchers.append(watch)
-        broken = endure(fleet, weather, Random(seed), plan.duration_s)
-        if plan.align and (finals := fleet.finals):
-            passes = sum(correction.passes for correction in finals[0].manifest.corrections)
-            planned = plan.align.sums.passes(len(plan.cells))
-            tell(f"{passes} of {planned} passes; cut short: {finals[0].manifest.cut_short}")
-            tell(
-                f"{fleet.now_s / HOUR_S:6.2f} h {sum(bool(each.final) for each in fleet.machines)} sites have finished"
-            )
-        sent: Counter[Purpose] = sum(fleet.network.sent_bytes, Counter())
-        planned_bytes, sites = forecast(plan).bytes_by_purpose, len(plan.sites)
-        for name, amount in ((purpose.name.lower(), amount) for purpose, amount in sorted(sent.items())):
-            tell(f"{name:>9}: {amount / sites / 1e6:.2f} MB a site (forecast {planned_bytes.get(name, 0) / 1e6:.2f})")
-        return broken
+        try:
+            return endure(fleet, weather, Random(seed), plan.duration_s)
+        finally:
+            tell("\n".join(summary(fleet)))
+            if trace:
+                trace.write_text("".join(f"{event}\n" for event in fleet.history))

@@ -1,0 +1,80 @@
+"""What every state and view of whole passes is really made of. Messages carry only names, which are looked up here."""
+
+import zlib
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from skerry.formats.visits import Lineage
+
+PART_WEIGHTS = 512 * 512
+
+
+class Steering(NamedTuple):
+    serial: int = 0  # in the whole fleet
+    visits: int = 0  # that led to it
+    progress: float = 0.0
+    share: float = 0.0
+
+
+class PartState(NamedTuple):
+    """Counts are over all the steps that led to it."""
+
+    part: int
+    steps: int = 0
+    members: int = 0  # a bit for each
+    gradients: int = 0
+    stale: int = 0  # of those, taken at the view of another state than they stepped
+    most_behind: int = 0  # in steps, of such a view
+    restarts: int = 0  # of its optimizer
+    steering: Steering = Steering()  # of its last step
+
+
+class View(NamedTuple):
+    before: Lineage
+    state: int  # that its last change followed
+
+
+class Annals:
+    def __init__(self, sizes: list[int]) -> None:
+        self.sizes = sizes  # of the parts
+        self.states = [PartState(part) for part in range(len(sizes))]  # a state's name is its place
+        self.corrections: dict[str, list[PartState]] = {}
+        self.steerings = 0
+        self._views = {(part, Lineage()): View(Lineage(), part) for part in range(len(sizes))}
+
+    def view(self, part: int, lineage: Lineage) -> View:
+        return self._views[part, lineage]
+
+    def followed(self, part: int, lineage: Lineage, state: int) -> Lineage:
+        after = Lineage(lineage.changes + 1, zlib.crc32(state.to_bytes(8), lineage.mark))
+        self._views[part, after] = View(lineage, state)
+        return after
+
+    def stepped(self, state: int, taken_at: Mapping[int, int], steering: Steering) -> int:
+        """`taken_at` has the state that each member's view had followed."""
+        old = self.states[state]
+        assert steering.serial != old.steering.serial, "a part took two steps in one visit"
+        behind = [abs(old.steps - self.states[each].steps) for each in taken_at.values() if each != state]
+        return self._add(
+            old._replace(
+                steps=old.steps + 1,
+                members=old.members | sum(1 << site for site in taken_at),
+                gradients=old.gradients + len(taken_at),
+                stale=old.stale + len(behind),
+                most_behind=max([old.most_behind, *behind]),
+                steering=steering,
+            )
+        )
+
+    def restarted(self, state: int) -> int:
+        return self._add(self.states[state]._replace(restarts=self.states[state].restarts + 1))
+
+    def _add(self, state: PartState) -> int:
+        self.states.append(state)
+        return len(self.states) - 1
+
+
+def part_sizes(weights: int, parts: int | None) -> list[int]:
+    """As in a real model, the last is small."""
+    shares = [*[4] * (parts - 1 if parts else round(weights / PART_WEIGHTS)), 1]
+    return [weights * share // sum(shares) for share in shares]

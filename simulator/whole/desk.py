@@ -1,0 +1,177 @@
+"""A stand-in for a site's `Desk`. Its messages weigh what the plan says, and its work takes time."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import msgspec
+
+from simulator.stand_ins import StandInLearner, padded, stand_in_correction, unpadded
+from simulator.whole.annals import Annals, Steering
+from skerry.formats.chunks import index_of, name_of
+from skerry.formats.plan import Plan
+from skerry.formats.visits import CHANGES_KEPT, Lineage
+from skerry.merge.visits.desk import Told
+from skerry.storage.disk import Disk
+
+VIEWS = "views"
+READING_BYTES, STEERING_BYTES = 100, 200
+SAVING_S = 2.0  # from a change until it is written
+LEAST_SLEEP_S = 0.02
+# Seconds of one core for each weight
+FOLLOW_S, APPLY_S, STEP_S, READ_GRADIENT_S, CORRECTION_S = 60e-9, 15e-9, 300e-9, 5e-9, 200e-9
+ROW_S, CODE_GRADIENT_S = 0.3e-9, 40e-9
+
+
+class Held(NamedTuple):
+    lineage: Lineage = Lineage()
+    kept: int = 0  # its last changes, which the site can pass on
+
+
+class StandInDesk:
+    def __init__(
+        self, plan: Plan, site: int, annals: Annals, disk: Disk, learner: StandInLearner, slowness: Callable[[], float]
+    ) -> None:
+        """Its views share the fate of `disk`."""
+        assert plan.align and plan.align.visits
+        self._plan, self._visits, self._site, self._annals = plan, plan.align.visits, site, annals
+        self._disk, self._learner, self._slowness = disk, learner, slowness
+        self._shares = [size / plan.layout.size for size in annals.sizes]
+        self._views: list[Held] = []  # while it is open
+        self._lineages: list[Lineage] | None = None
+        self._saving: asyncio.Task[None] | None = None
+        self._core, self._owed_s = asyncio.Lock(), 0.0
+
+    async def open(self) -> Sequence[int]:
+        assert self._learner.has_average.is_set() and not self._views
+        (saved,) = await self._disk.get([VIEWS])
+        self._views = msgspec.msgpack.decode(saved, type=list[Held]) if saved else [Held()] * len(self._shares)
+        self._lineages = [each.lineage for each in self._views]
+        return self._annals.sizes
+
+    def close(self) -> None:
+        self._views, self._lineages = [], None
+        self._saving = asyncio.create_task(self._save())
+
+    def lineages(self) -> Sequence[Lineage] | None:
+        return self._lineages and list(self._lineages)
+
+    def reading(self) -> bytes | None:
+        return _message(READING_BYTES, "reading", self._site) if self._views and self._learner.may_align else None
+
+    async def steer(self, steering: bytes, readings: Mapping[int, bytes], progress: float, share: float) -> bytes:
+        assert readings and 0 <= progress <= 1 and 0 <= share <= 1, (progress, share)
+        for site, reading in readings.items():
+            _read(reading, "reading", site)
+        await asyncio.sleep(0)
+        self._annals.steerings += 1
+        after = Steering(self._annals.steerings, _steering(steering).visits + 1, progress, share)
+        return _message(STEERING_BYTES, "steering", 0, *after)
+
+    def told(self, steering: bytes) -> Told:
+        visits = _steering(steering).visits
+        return Told(average_loss=1.0, loss=self._learner.loss(visits - 1)) if visits > 1 else Told()
+
+    async def follow(self, part: int, state: bytes) -> None:
+        name = _state(part, state)
+        await self._work(part, FOLLOW_S)
+        lineage, kept = self._views[part]
+        self._hold(part, self._annals.followed(part, lineage, name), kept + 1)
+
+    async def update_since(self, part: int, lineage: Lineage) -> bytes:
+        own, kept = self._views[part]
+        earlier, change_bytes = own, self._visits.change_bytes * self._shares[part]
+        for changes in range(kept + 1):
+            if earlier == lineage:
+                return _message(changes * change_bytes, "update", part, lineage, own)
+            earlier = self._annals.view(part, earlier).before
+        await self._work(part, FOLLOW_S)
+        return _message(min(own.changes, CHANGES_KEPT + 1) * change_bytes, "update", part, None, own)
+
+    async def apply(self, part: int, update: bytes) -> None:
+        since, after = _read(update, "update", part)
+        await self._work(part, APPLY_S * (after[0] - since[0] if since else CHANGES_KEPT))
+        own, kept = self._views[part]
+        if since and Lineage(*since) != own:
+            raise ValueError(f"an update for {since}, and not for {own}")
+        self._hold(part, Lineage(*after), kept + after[0] - since[0] if since else 0)
+
+    async def gradients(self, steering: bytes, within_s: float, size: float) -> Sequence[bytes] | None:
+        assert 0 < size <= 1
+        serial, weights = _steering(steering).serial, self._plan.layout.size * self._slowness()
+        if self.reading() is None:
+            return None
+        taken_at = [self._annals.view(part, held.lineage).state for part, held in enumerate(self._views)]
+        rows_s = self._learner.gradient_s + ROW_S * self._visits.rows * weights
+        await asyncio.sleep(min(within_s, rows_s) + CODE_GRADIENT_S * weights)
+        size_bytes = size * self._visits.gradient_bytes
+        return [
+            _message(size_bytes * self._shares[part], "gradient", part, self._site, serial, state)
+            for part, state in enumerate(taken_at)
+        ]
+
+    async def step(self, part: int, state: bytes, gradients: Mapping[int, bytes], steering: bytes) -> bytes:
+        name, steered, taken_at = _state(part, state), _steering(steering), {}
+        for site, gradient in gradients.items():
+            sender, serial, taken_at[site] = _read(gradient, "gradient", part)
+            assert (sender, serial) == (site, steered.serial), "a gradient of another site, or of another visit"
+        await self._work(part, STEP_S + READ_GRADIENT_S * len(gradients))
+        return self._sent(part, self._annals.stepped(name, taken_at, steered)) if taken_at else state
+
+    async def state_of_view(self, part: int) -> bytes:
+        await self._work(part, FOLLOW_S)
+        return self._sent(part, self._annals.restarted(self._annals.view(part, self._views[part].lineage).state))
+
+    async def correction(self, states: Sequence[bytes]) -> list[bytes] | None:
+        assert len(states) == len(self._shares)
+        names = [_state(part, state) for part, state in enumerate(states)]
+        for part in range(len(states)):
+            await self._work(part, CORRECTION_S)
+        made = [self._annals.states[name] for name in names]
+        steps = sum(share * each.steps for share, each in zip(self._shares, made, strict=True))
+        chunks = stand_in_correction(self._plan, name_of(msgspec.msgpack.encode(names)), round(steps))
+        self._annals.corrections[name_of(index_of(chunks)).hex()] = made
+        return chunks
+
+    def _sent(self, part: int, state: int) -> bytes:
+        return _message(self._visits.state_bytes * self._shares[part], "state", part, state)
+
+    def _hold(self, part: int, lineage: Lineage, kept: int) -> None:
+        assert self._lineages
+        self._views[part], self._lineages[part] = Held(lineage, min(CHANGES_KEPT, kept)), lineage
+        self._saving = self._saving or asyncio.create_task(self._save())
+
+    async def _save(self) -> None:
+        await asyncio.sleep(SAVING_S if self._views else 0)
+        self._saving = None
+        with suppress(OSError):
+            await self._disk.put({VIEWS: msgspec.msgpack.encode(self._views) if self._views else b""})
+
+    async def _work(self, part: int, each_s: float) -> None:
+        """One job at a time. Short ones are paid for together, which is faster to simulate."""
+        self._owed_s += each_s * self._annals.sizes[part] * self._slowness()
+        if self._owed_s >= LEAST_SLEEP_S:
+            owed_s, self._owed_s = self._owed_s, 0.0
+            async with self._core:
+                await asyncio.sleep(owed_s)
+        assert self._views, "a call to a desk that is not open"
+
+
+def _message(size_bytes: float, kind: str, subject: int, *body: object) -> bytes:
+    return padded(msgspec.msgpack.encode((kind, subject, *body)), size_bytes)
+
+
+def _read(message: bytes, kind: str, subject: int) -> list[Any]:
+    fields: list[Any] = msgspec.msgpack.decode(unpadded(message))
+    if fields[:2] != [kind, subject]:
+        raise ValueError(f"{fields[:2]} is not the {kind} of {subject}")
+    return fields[2:]
+
+
+def _state(part: int, message: bytes) -> int:
+    return int(_read(message, "state", part)[0]) if message else part
+
+
+def _steering(message: bytes) -> Steering:
+    return Steering(*_read(message, "steering", 0)) if message else Steering()
