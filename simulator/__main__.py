@@ -116,7 +116,7 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 @click.option("--away", type=parse_duration, nargs=2, help="When after the cutoff a third leaves, and for how long.")
 @click.option("--slow", type=parse_share, default="0%", help="Their arithmetic takes ten times as long.")
 @click.option("--whole", is_flag=True, help="Align with whole passes.")
-@click.option("--laps", type=int, help="The most, of whole passes.")
+@click.option("--passes", type=int, help="The most that a site takes part in.")
 @click.option("--parts", type=int, help="By default as many as a model of that size has.")
 @click.option("--cell-size", default=CELL_SIZE)
 @click.option("--seed", default=0)
@@ -125,7 +125,7 @@ def timing(killed: float, slow: float, seed: int, trace: Path | None, **setting:
 def churn_at_scale(context: click.Context, /, sites: int, parameters: int, seed: int, **given: Any) -> None:
     """One run of 72 hours under churn. Exit status 1 unless it seals in time, with 80% of its passes."""
     setting = Setting(sites, given["cell_size"], parameters, duration_s=72 * HOUR_S, steps=4, passes=None, coarse=True)
-    setting = replace(setting, laps=given["laps"] if given["whole"] else 0)
+    setting = replace(setting, passes=given["passes"], turns="whole" if given["whole"] else "sketch")
     plan = replace(setting, rate_bytes_s=parameters / 200, round_trip_s=1.2, packet_overhead_bytes=80).plan()
     from_s = plan.cutoff_s - given["lead"]
     sky = weather.Weather(given["spell"], given["offline"], given["kind"], from_s, given["away"], given["slow"])

@@ -183,7 +183,7 @@ async def _offload(work: Callable[[], T]) -> T:
 class Fleet:
     def __init__(self, plan: Plan, seed: int, codec: SizeOnlyCodec, parts: int | None = None) -> None:
         self.plan, self.codec = plan, codec
-        self.annals = Annals(part_sizes(plan.layout.size, parts))
+        self.annals = Annals(part_sizes(plan, parts))
         self.topology = Topology(plan.cells)
         self.cutoff_s = plan.cutoff_s  # the earliest that the observer has ordered
         self.random = Random(seed)

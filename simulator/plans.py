@@ -6,10 +6,9 @@ from typing import Literal
 from msgspec.structs import replace
 
 from skerry.fleet.cells import CELL_SIZE, Topology
-from skerry.fleet.config import Precision
+from skerry.fleet.config import Precision, Turns
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.plan import Plan, SitePlan
-from skerry.formats.visits import VisitPlan
 from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest, Split
 
@@ -38,14 +37,11 @@ class Setting:
     coarse: bool = False  # the fewest pieces, in large batches: the same bytes in far fewer messages
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
     billing: Literal["sent", "both"] = "sent"
-    laps: int | None = 0  # the most, of whole passes; 0 takes sketched turns, and None leaves them to the planner
-    closes: bool = False  # whole passes are followed by sketched ones of all sites
+    turns: Turns = "sketch"
 
     def plan(self) -> Plan:
         plan = self._planned()
         assert plan.align or self.passes == 0, "the planner left aligning out"
-        if self.laps != 0:
-            plan = _with_visits(plan, self.laps, self.closes)
         if self.coarse:
             pieces, batch_bytes = Topology(plan.cells).piece_count(1), plan.merge.contribution_bytes // COARSE_BATCHES
             plan = replace(plan, merge=replace(plan.merge, pieces=pieces, batch_bytes=batch_bytes))
@@ -76,6 +72,7 @@ class Setting:
                 steps=self.steps,
                 precision=self.precision,
                 align=self.passes != 0,
+                turns=self.turns,
                 most_passes=self.passes,
                 split=Split(width=self.width, few_sites=1, few_turns=2, fewest_turns=2),  # small fleets take turns too
                 cell_size=self.cell_size,
@@ -87,21 +84,4 @@ class Setting:
 
 def planned_passes(plan: Plan) -> int:
     assert plan.align
-    cells = len(plan.cells)
-    return plan.align.sums.passes(cells) + (plan.align.visits.laps * cells if plan.align.visits else 0)
-
-
-def _with_visits(plan: Plan, most_laps: int | None, closes: bool) -> Plan:
-    align, weights, members = plan.align, plan.layout.size, len(plan.cells[0])
-    assert align
-    change, gradient, state = (round(bits * weights / 8) for bits in (1.5, 0.6, 10))
-    visit_bytes = round(1.12 * (change + gradient + state / members)) + 1200 * members
-    closing_passes = 8 * closes
-    closing_bytes = closes * round(1.2 * (closing_passes * align.pass_bytes + align.sums.handover_bytes))
-    laps = min(most_laps or 1000, int(0.95 * (align.allowance_bytes - closing_bytes) / visit_bytes))
-    visit_s = 1.4 * visit_bytes / plan.sites[0].up_bytes_s + 12 * plan.link.round_trip_s + 2e-7 * weights
-    duration_s = max(align.duration_s, 1.2 * laps * len(plan.cells) * visit_s)
-    visits = VisitPlan(laps, change, gradient, state, visit_bytes, closing_bytes, visit_s, visit_s / 4, duration_s, 256)
-    sums = replace(align.sums, laps=0, turn_passes=0, closing_passes=closing_passes, width=len(plan.cells))
-    expected_s = laps * len(plan.cells) * visit_s + closing_passes * align.closing_pass_s + 2 * align.handover_s
-    return replace(plan, align=replace(align, sums=sums, visits=visits, expected_s=expected_s, duration_s=duration_s))
+    return plan.align.passes(len(plan.cells))

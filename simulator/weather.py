@@ -100,7 +100,9 @@ def run_seed(seed: int, *, whole: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(f"weather {seed}")
     setting, weather = draw(random)
     if whole:
-        setting = replace(setting, laps=random.choice([8, 12]), closes=random.random() < 0.3)
+        setting = replace(
+            setting, turns="whole", sites=setting.sites + setting.cell_size, passes=random.choice([8, 12])
+        )
     plan = setting.plan()
     spell_s = max(weather.spell_s, 60) if weather.kind == "power" else weather.spell_s  # restarts forfeit bytes
     weather = replace(weather, spell_s=spell_s, from_s=plan.cutoff_s - LEAD_SPELLS * spell_s)

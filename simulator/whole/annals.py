@@ -4,9 +4,8 @@ import zlib
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from skerry.formats.plan import Plan
 from skerry.formats.visits import Lineage
-
-PART_WEIGHTS = 512 * 512
 
 
 class Steering(NamedTuple):
@@ -74,7 +73,10 @@ class Annals:
         return len(self.states) - 1
 
 
-def part_sizes(weights: int, parts: int | None) -> list[int]:
+def part_sizes(plan: Plan, parts: int | None) -> list[int]:
     """As in a real model, the last is small."""
-    shares = [*[4] * (parts - 1 if parts else round(weights / PART_WEIGHTS)), 1]
+    if not (plan.align and plan.align.visits):
+        return []
+    weights, side = plan.layout.size, plan.align.visits.settings.side
+    shares = [*[4] * (parts - 1 if parts else round(weights / side**2)), 1]
     return [weights * share // sum(shares) for share in shares]

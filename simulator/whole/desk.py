@@ -37,6 +37,7 @@ class StandInDesk:
         assert plan.align and plan.align.visits
         self._plan, self._visits, self._site, self._annals = plan, plan.align.visits, site, annals
         self._disk, self._learner, self._slowness = disk, learner, slowness
+        self._is_last = not plan.align.sums.closing_passes
         self._shares = [size / plan.layout.size for size in annals.sizes]
         self._views: list[Held] = []  # while it is open
         self._lineages: list[Lineage] | None = None
@@ -130,7 +131,9 @@ class StandInDesk:
             await self._work(part, CORRECTION_S)
         made = [self._annals.states[name] for name in names]
         steps = sum(share * each.steps for share, each in zip(self._shares, made, strict=True))
-        chunks = stand_in_correction(self._plan, name_of(msgspec.msgpack.encode(names)), round(steps))
+        chunks = stand_in_correction(
+            self._plan, name_of(msgspec.msgpack.encode(names)), round(steps), is_last=self._is_last
+        )
         self._annals.corrections[name_of(index_of(chunks)).hex()] = made
         return chunks
 

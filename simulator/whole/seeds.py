@@ -18,7 +18,7 @@ BRIEF_SHARE, PASSES_SHARE = 0.1, 0.8  # faults that last this share of the visit
 
 
 def draw_setting(random: Random, *, small: bool = False) -> Setting:
-    cells = random.choice([1, 2, 2, 3, 3, 3, 4, 5])
+    cells = random.choice([2, 2, 3, 3, 3, 4, 5])
     cell_size = random.choice([4, 4, 5] if cells > 2 else [4, 5, 6, 8])
     return Setting(
         sites=cells * cell_size + random.randrange(3),
@@ -30,9 +30,8 @@ def draw_setting(random: Random, *, small: bool = False) -> Setting:
         duration_s=3 * HOUR_S,
         linger_s=2 * SETTLING_S,
         steps=8,
-        passes=16,
-        laps=random.choice([4, 4, 6, 8, None]),
-        closes=random.random() < 0.3,
+        passes=random.choice([4, 4, 6, 8, None]),
+        turns="whole",
     )
 
 
