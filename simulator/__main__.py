@@ -9,12 +9,11 @@ from typing import Any
 
 import click
 
-from simulator import weather
+from simulator import visit_faults, weather
 from simulator.fleet import Event
 from simulator.plans import HOUR_S, Setting
 from simulator.scenario import Outcome, run_seed
 from simulator.timing import measure
-from simulator.whole import seeds as whole_seeds
 from skerry.fleet.cells import CELL_SIZE
 from skerry.fleet.units import parse_duration, parse_rate, parse_share
 
@@ -27,7 +26,7 @@ def _parse_seeds(text: str) -> range:
 def _run(seed: int, small: bool, finish: bool, churn: bool, whole: bool) -> tuple[Outcome, list[Event]]:
     if churn:
         return weather.run_seed(seed, whole=whole)
-    return (whole_seeds.run_seed if whole else run_seed)(seed, small=small, finish=finish)
+    return (visit_faults.run_seed if whole else run_seed)(seed, small=small, finish=finish)
 
 
 def _outcome(seed: int, *kinds: bool) -> Outcome:

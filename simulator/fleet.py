@@ -13,6 +13,8 @@ from typing import Any, NamedTuple, TypeVar
 from unittest import mock
 
 from simulator import aligner
+from simulator.annals import Annals, part_sizes
+from simulator.desk import StandInDesk
 from simulator.disk import Platter, SimulatedDisk
 from simulator.loop import Process, Timeline
 from simulator.network import Link, Network
@@ -26,8 +28,6 @@ from simulator.stand_ins import (
     true_length,
 )
 from simulator.transport import SimulatedTransport
-from simulator.whole.annals import Annals, part_sizes
-from simulator.whole.desk import StandInDesk
 from skerry.daemon.gossip_relay import GossipRelay
 from skerry.daemon.host import Host
 from skerry.daemon.site import Site

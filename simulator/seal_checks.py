@@ -11,7 +11,7 @@ from simulator.disk import Platter
 from simulator.fleet import Event, Fleet
 from simulator.plans import planned_passes
 from simulator.stand_ins import CHUNKS, apply_correction, passes_in
-from simulator.whole.checks import check_steps, sealed_states
+from simulator.visit_checks import check_steps, sealed_states
 from skerry.fleet.cells import majority
 from skerry.formats.chunks import chunks_series, index_of, name_of
 from skerry.formats.manifest import SEAL_SLOT, Manifest, Seal

@@ -7,7 +7,7 @@ from statistics import median
 
 from simulator.fleet import Fleet
 from simulator.plans import HOUR_S, planned_passes
-from simulator.whole.checks import mean_steps, sealed_states
+from simulator.visit_checks import mean_steps, sealed_states
 from skerry.budget.meter import Purpose
 from skerry.formats.visits import VisitPlan
 from skerry.planning.forecast import forecast

@@ -15,7 +15,7 @@ from simulator.loop import Livelock
 from simulator.plans import HOUR_S, Setting, planned_passes
 from simulator.scenario import Outcome
 from simulator.summary import summary
-from simulator.whole.checks import mean_steps
+from simulator.visit_checks import mean_steps
 from skerry.formats.plan import Plan
 
 Kind = Literal["link", "pause", "power"]

@@ -1,8 +1,8 @@
 """Holds what a manifest says of whole passes against what the sealed states are made of."""
 
+from simulator.annals import PartState
 from simulator.broken import require
 from simulator.fleet import Fleet
-from simulator.whole.annals import PartState
 from skerry.formats.manifest import Manifest
 
 LEAST_STEPS, SPARE_STEPS = 0.7, 2  # of the passes that a manifest states

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from simulator.annals import Annals, Steering
 from simulator.stand_ins import StandInLearner, padded, stand_in_correction, unpadded
-from simulator.whole.annals import Annals, Steering
 from skerry.formats.chunks import index_of, name_of
 from skerry.formats.plan import Plan
 from skerry.formats.visits import CHANGES_KEPT, Lineage
