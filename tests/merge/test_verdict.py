@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.score import Metric
 from skerry.formats.tally import Tally
-from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
+from skerry.formats.traces import OwnScores
+from skerry.formats.withheld import Paired, Scored, Withheld
 from skerry.merge.seal.verdict import UNCOVERED, UNSCORED, Standing, verdict
 from tests.merge.verdicts import improves, judged
 
@@ -137,20 +138,19 @@ def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen
 
 
 @pytest.mark.parametrize(
-    ("away", "weight", "traced", "scores", "ships"),
+    ("away", "weight", "traced", "own", "ships"),
     [
-        pytest.param(2, 0, ROWS, [0.4] * 4, True, id="they only gossiped"),
-        pytest.param(2, ROWS, 0, [0.4] * 4, False, id="they are in the average"),
-        pytest.param(1, 0, 2 * ROWS, [0.4] * 4, False, id="it outweighs every judge"),
-        pytest.param(2, 0, ROWS, [0.85] + [0.25] * 3, False, id="the average serves one judge well"),
-        pytest.param(2, 0, ROWS, [0.4] * 3, False, id="one judge has no score of its own"),
+        pytest.param(2, 0, ROWS, 40, True, id="they only gossiped"),
+        pytest.param(2, ROWS, 0, 100, False, id="they are in the average, and have no score"),
+        pytest.param(1, 0, 2 * ROWS, 80, False, id="it outweighs every judge, and the model leans to it"),
+        pytest.param(2, 0, ROWS, 85, False, id="their rows are easy"),
+        pytest.param(2, 0, ROWS, 100, False, id="they have no score"),
     ],
 )
-def test_a_site_that_only_gossiped_can_lose_no_more_than_the_average_gives_a_judge(away, weight, traced, scores, ships):
-    by_site = tuple(SiteError(site, 600, 0.32, 1 - score) for site, score in enumerate(scores))
-    heldout = replace(recalls([600] * 4, 0.4, 0.68, 4), by_site=by_site)
+def test_an_absent_site_can_lose_what_its_own_model_got_right(away, weight, traced, own, ships):
+    heldout = recalls([600] * 4, 0.4, 0.68, 4)
     sums = recalls([60] * 4, 0.5, 0.95, 4, wanted=Tally("classes", [[1] * 4] * 2), heldout=heldout)
-    found = verdict(sums, None, fleet(4, away, weight=weight, rows=traced, traced=traced))
+    found = verdict(sums, None, fleet(4, away, weight=weight, rows=traced, traced=traced, own_scores=OwnScores(100, own)))
     assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
 
 

@@ -1,9 +1,10 @@
-"""Where the seal's bound on absent sites is too loose, and where it is too tight, on made-up sums."""
+"""What the seal makes of an absent site's own scores, on made-up sums."""
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.formats.tally import Tally
+from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import SiteError
 from skerry.merge.seal.verdict import verdict
 from tests.merge.test_verdict import BALANCED, ROWS, fleet, recalls
@@ -19,19 +20,29 @@ def on_heldout_rows(judges, average, final):
     return recalls([60] * 8, average, final, judges, wanted=Tally("classes", [EVEN] * 2), heldout=heldout)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to fall from the best judge's accuracy")
-def test_no_loss_ships_when_an_excluded_site_is_easier_than_every_judge():
+@pytest.mark.parametrize("own", [OwnScores(99, 99), OwnScores()], ids=["it says so", "it says nothing"])
+def test_no_loss_ships_when_an_excluded_site_is_easier_than_every_judge(own):
     """As on four real nodes, where it fell from 99 to 0, and all four sites together from 63 to 56."""
-    assert not verdict(on_heldout_rows(3, 0.51, 0.76), None, fleet(3, 1, EVEN, EVEN, **ONLY_GOSSIPED)).ships
+    sites = fleet(3, 1, EVEN, EVEN, own_scores=own, **ONLY_GOSSIPED)
+    assert not verdict(on_heldout_rows(3, 0.51, 0.76), None, sites).ships
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sum shows that the absent would not fall from 100")
 @pytest.mark.parametrize(
     ("chosen", "standing"),
     [pytest.param(BALANCED, ONLY_GOSSIPED, id="another headline"), pytest.param(None, {}, id="contributors")],
 )
 def test_a_clear_gain_ships_though_a_third_of_the_weight_is_cut_off(chosen, standing):
-    assert verdict(on_heldout_rows(4, 0.4, 0.68), chosen, fleet(4, 2, EVEN, EVEN, **standing)).ships
+    sites = fleet(4, 2, EVEN, EVEN, own_scores=OwnScores(100, 45), **standing)
+    assert verdict(on_heldout_rows(4, 0.4, 0.68), chosen, sites).ships
+
+
+@pytest.mark.parametrize(("own", "ships"), [(OwnScores(45, 100), True), (OwnScores(100, 45), False)])
+def test_a_gain_on_withheld_rows_is_set_against_a_score_on_such_rows(own, ships):
+    assert verdict(recalls([500] * 8, 0.4, 0.68, 4), None, fleet(4, 2, EVEN, EVEN, own_scores=own)).ships == ships
+
+
+def test_a_site_with_a_poor_model_of_its_own_can_still_lose_what_the_average_gives_the_judges():
+    assert not verdict(on_heldout_rows(3, 0.8, 0.9), None, fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(15, 15))).ships
 
 
 @pytest.mark.parametrize(("final", "is_clear"), [(0.76, False), (0.95, True)])

@@ -15,7 +15,7 @@ from simulator.stand_ins import StandInLearner, weight_of
 from skerry.daemon.learner import FolderLearner
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
-from skerry.formats.traces import Meeting
+from skerry.formats.traces import Meeting, OwnScores
 from skerry.merge.learner import Gossiped
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.trainer.class_counter import ClassCounter
@@ -82,6 +82,24 @@ def test_the_class_of_an_absent_site_is_guarded_among_many_classes(monkeypatch, 
     with aligning(SITES, cell_size=SITES) as (fleet, trouble):
         run_to_pass(fleet, 2, site=5)
         trouble.crash(7)
+        contributors(fleet)
+    assert bool(fleet.finals[0].manifest.corrections) == ships
+
+
+@pytest.mark.parametrize(("own", "ships"), [(40, True), (99, False)])
+def test_a_contribution_tells_the_seal_how_much_its_site_can_lose(monkeypatch, own, ships):
+    def trained(self, steps, original=StandInLearner._trained):
+        return dataclasses.replace(original(self, steps), own_scores=OwnScores(own))
+
+    async def score(self, correction, *, adjusts, original=StandInLearner.score):
+        sums, share = await original(self, correction, adjusts=adjusts), weight_of(4) / sum(map(weight_of, range(4)))
+        return with_recalls(sums, sums.weight * np.array([0.5, 0.5]), 0.3 + 0.6 * share, 0.3)
+
+    monkeypatch.setattr(StandInLearner, "_trained", trained)
+    monkeypatch.setattr(StandInLearner, "score", score)
+    with aligning(5) as (fleet, trouble):
+        run_to_pass(fleet, 2, site=1)
+        trouble.crash(4)
         contributors(fleet)
     assert bool(fleet.finals[0].manifest.corrections) == ships
 

@@ -9,7 +9,7 @@ from skerry.daemon.checkpoints import Checkpoint, Checkpoints, Label
 from skerry.daemon.learner import FolderLearner
 from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
-from skerry.formats.traces import Meeting
+from skerry.formats.traces import Meeting, OwnScores
 from skerry.merge.decide import UNREACHABLE
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.planning.gossip import partner
@@ -41,10 +41,11 @@ def test_the_daemon_learns_the_weight_of_peers_by_how_late_they_were_met(tmp_pat
     for first, number in ((0, 4), (late - 2, late)):  # with an outage in between
         peer = trainee(partner(plan, number, 0), 10_000)
         peer.classes.see((torch.ones(1), torch.tensor([number % 7])))
+        peer.own_scores = lambda: OwnScores(70, 40)
         train(ours, first, number)
         train(peer, 0, 4)
         exchange(ours.mixer, peer.mixer, number)
-        met[partner(plan, number, 0)] = Meeting(10_000, ours.mixer.age, peer.classes.shares)
+        met[partner(plan, number, 0)] = Meeting(10_000, ours.mixer.age, peer.classes.shares, OwnScores(70, 40))
     restarted = trainee(0, 100)
     restarted.resume(early := ours.capture(0.9))
     assert early.label.progress == 0.9, "by which a salvage weighs the notes of an earlier release"

@@ -31,7 +31,7 @@ from skerry.fleet.state_owner import read_owners
 from skerry.formats.documents import Versioned
 from skerry.formats.events import Emit, unheard
 from skerry.formats.manifest import Correction
-from skerry.formats.traces import Meeting
+from skerry.formats.traces import Meeting, OwnScores
 from skerry.storage.files import make_folder, remove, unused_name
 from skerry.tensors.files import write_tensors
 from skerry.tensors.state import State
@@ -62,6 +62,7 @@ class Label(Struct, frozen=True, kw_only=True):
     progress: float = 1.0  # the share of the planned training time that had passed
     classes: bytes = b""  # their shares of the rows that have trained
     left_out: int = 0  # rows whose targets are outside `target_range`
+    own_scores: OwnScores | None = None
     version: int = CHECKPOINT_VERSION
 
 

@@ -180,6 +180,7 @@ class FolderLearner:
             correction,
             label.classes,
             label.left_out,
+            label.own_scores,
         )
 
 

@@ -12,6 +12,7 @@ from skerry.formats.align import Candidate
 from skerry.formats.canonical import canonical_json
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import Scorecard, WithheldScores
+from skerry.formats.traces import OwnScores
 
 MANIFEST_VERSION = 3
 METADATA_KEY = "skerry"
@@ -44,6 +45,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     correction: Correction | None = None  # in version 2, one that the site had added by itself
     classes: bytes = b""  # see `formats.class_shares`; empty where they are unknown
     left_out: int = 0
+    own_scores: OwnScores | None = None
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):

@@ -3,12 +3,20 @@
 from msgspec import Struct
 
 
+class OwnScores(Struct, frozen=True, array_like=True):
+    """The most that a site's own model has got right of its own rows, in points. It cannot have taught the fleet more."""
+
+    withheld: int = 100
+    heldout: int = 100
+
+
 class Meeting(Struct, frozen=True, array_like=True):
     """A site's last exchange of gossip with a peer."""
 
     rows: int  # the peer's
     age: float  # the share of the planned training that had gone into the model by then
     classes: bytes = b""  # the peer's: see `formats.class_shares`
+    own_scores: OwnScores | None = None  # the peer's
 
     def weight(self, final_age: float = 1.0) -> float:
         """A peer that is last met early has given little, and later steps wear that away."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
 from skerry.formats.manifest import Correction, Manifest
-from skerry.formats.traces import Meeting
+from skerry.formats.traces import Meeting, OwnScores
 from skerry.formats.withheld import Withheld
 from skerry.tensors.state import State
 
@@ -26,6 +26,7 @@ class Trained:
     correction: Correction | None = None  # which `state` includes, if a trainer of format 2 wrote it
     classes: bytes = b""  # their shares of its rows
     left_out: int = 0  # rows whose targets are outside `target_range`
+    own_scores: OwnScores | None = None
 
 
 @dataclass(frozen=True)

@@ -46,6 +46,7 @@ from skerry.trainer.inbox import Inbox
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.intake import Intake
 from skerry.trainer.optimizers import OptimizerWatch
+from skerry.trainer.own_score import OwnScore
 from skerry.trainer.pace import Pace
 from skerry.trainer.recording import Recording
 from skerry.trainer.reporter import Reporter
@@ -76,6 +77,8 @@ class Run(Recording):
         self._effort = Effort(bundle.plan, trainee.rows)
         super().__init__(bundle.plan, trainee, Reporter(bundle.plan, trainee, self._checkpointer, link))
         self._source = GradientSource(bundle, trainee, self.intake, self._reporter, self._optimizers, loss)
+        self._own_score = OwnScore(bundle, trainee.model)
+        trainee.own_scores = lambda: self._own_score.at(trainee.steps, trainee.mixer.age)
         self._passes: Generator[Any, None, None] | None = None
         self._pass_batches, self._pid = 0, os.getpid()
         self._buffers = BufferUndo(trainee.model, [each.name for each in bundle.plan.layout.tensors if each.changes])
@@ -156,6 +159,7 @@ class Run(Recording):
     def take_task(self, gradients: TaskGradients | None) -> None:
         """For `skerry node`, whose loop needs no watching."""
         self._source.take_task(gradients)
+        self._own_score.take_task(gradients)
         self._optimizers.constraints.weights = []
 
     def await_rows(self, count: Callable[[], int]) -> bool:
@@ -343,6 +347,7 @@ class Run(Recording):
                 self._link.emit("started_over", from_steps=self.steps)
                 self._go_back_to(None)
             self._follow_mixer()
+            self._own_score.look(self.progress, self._trainee.steps, self._trainee.mixer.age)
         if time.monotonic() >= self._check_at_s:
             self._ensure_sound()
 

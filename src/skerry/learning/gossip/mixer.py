@@ -20,6 +20,7 @@ from torch import nn
 
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
+from skerry.formats.traces import OwnScores
 from skerry.learning import coding
 from skerry.learning.coding import BadTurn, decode
 from skerry.learning.core import Core
@@ -59,6 +60,7 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     classes: bytes = b""  # the site's own, for a seal from which it may be missing
     stride: Stride = Stride()
     gradients: bytes = b""  # the reading of its gauge
+    own_scores: OwnScores | None = None  # for the seal, like `classes`
 
 
 class Tally(Struct):
@@ -118,6 +120,7 @@ class Mixer:
         self.on_mix: Callable[[int, Greeting], None] = lambda round, peer: None
         self.pass_suspicion: str | None = None  # for the trainer to set, from its aligner
         self.classes: Callable[[], bytes] = bytes
+        self.own_scores: Callable[[], OwnScores | None] = lambda: None
 
     @property
     def age(self) -> float:
@@ -290,12 +293,13 @@ class Mixer:
         tally.mean_rows += (peer.rows - tally.mean_rows) / (tally.exchanges + 1)
 
     def _greeting(self, round: int | None = None, part: int | None = None) -> Greeting:
-        """Only the greeting of a round carries the shared statistics, and the site's classes."""
+        """Only the greeting of a round carries the shared statistics, and the site's classes and scores."""
         statistics, classes = [], b"" if round is None else self.classes()
         if round is not None:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
         greeting = Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
+        greeting = replace(greeting, own_scores=None if round is None else self.own_scores())
         return replace(greeting, stride=self.strides.own, gradients=self._gauge.encode() if self._gauge else b"")
 
     def _compare(self, peer: Greeting) -> bool:

@@ -17,7 +17,7 @@ from skerry.cell.context import Context
 from skerry.cell.voter import Voter
 from skerry.fleet.cells import majority
 from skerry.formats.align import Candidate, Outcome
-from skerry.formats.manifest import SEAL_SLOT, Seal
+from skerry.formats.manifest import SEAL_SLOT, Record, Seal
 from skerry.formats.messages import Accept, Assess, Assessment, Ballot, Learn, Prepare, Relay, Relayed, Survey
 from skerry.merge.seal.canvass import RELAYS_TRIED, NoQuorum, added, canvass, newest, summed_sites
 from skerry.merge.seal.value import Findings
@@ -46,12 +46,12 @@ class Proposer:
         context: Context,
         voter: Voter,
         weights: list[int],
-        classes: Mapping[int, bytes],
+        records: Mapping[int, Record],
         is_hurried: Callable[[int], bool],
     ) -> None:
         """`weights` has each site's in the average. `is_hurried` is told how many sites' scores are on their way."""
         self._context, self._voter, self._weights, self._is_hurried = context, voter, weights, is_hurried
-        self._total_weight, self._classes = sum(weights), classes
+        self._total_weight, self._records = sum(weights), records
         assert context.plan.align
         self._schedule, self._round = context.plan.align, 0
         self._verdict: Seal | None = None  # kept, so that a second attempt is over before a rival can spoil it
@@ -127,7 +127,7 @@ class Proposer:
         return found.seal(_passes(outcome), outcome.is_falling, trouble or outcome.cut_short)
 
     def _findings(self, candidate: Candidate | None, assessment: Assessment) -> Findings:
-        return Findings(self._context, self._weights, self._classes, candidate, assessment)
+        return Findings(self._context, self._weights, self._records, candidate, assessment)
 
     async def _judge(self, candidate: Candidate | None) -> Findings | None:
         """None if no quorum can get its bytes. The average is scored only for the record, so little waits for that."""

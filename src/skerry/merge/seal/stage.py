@@ -49,7 +49,7 @@ class Sealing:
         self._context, self._voter, self._store, self._is_ordered = context, voter, store, is_ordered
         self._assessor, self._relayer = assessor, Relayer(context)
         self._proposer: Proposer | None = None
-        self._classes: dict[int, bytes] = {}
+        self._records: dict[int, Record] = {}
         self._busy_until = -math.inf  # somebody else's attempt may last that long without a word
         self.began_at: float | None = None
 
@@ -67,7 +67,7 @@ class Sealing:
         context = self._context
         records = {each.site: each for each in decisions if isinstance(each, Record)}
         weights = [records[site].weight if site in records else 0 for site in range(len(context.plan.sites))]
-        self._classes = {site: each.classes for site, each in records.items()}
+        self._records = records
         self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
         await race(self._take_part(None if is_over else align, weights), self._learn())
@@ -163,7 +163,7 @@ class Sealing:
         self.began_at = now()
         context.emit("sealing")
         self._proposer = Proposer(
-            context, self._voter, weights, self._classes, partial(self._is_hurried, self._is_ordered(), self.began_at)
+            context, self._voter, weights, self._records, partial(self._is_hurried, self._is_ordered(), self.began_at)
         )
         order = proposers(context.plan)
         gaps = gaps_before(order.index(context.me))

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from skerry.cell.context import Context
 from skerry.formats.align import Candidate
-from skerry.formats.manifest import Seal
+from skerry.formats.manifest import Record, Seal
 from skerry.formats.messages import Assessment
 from skerry.formats.reporting import pooled_report, scorecard
-from skerry.formats.traces import Trace, Traces
+from skerry.formats.traces import OwnScores, Trace, Traces
 from skerry.formats.withheld import Withheld
 from skerry.merge.seal.verdict import Standing, verdict
 
@@ -30,17 +30,17 @@ def scorecard_bytes(context: Context) -> int:
 
 
 class Findings:
-    """`weights` has each site's in the average, and `classes` those sites' shares of each class."""
+    """`weights` has each site's in the average, and `records` those sites' contributions."""
 
     def __init__(
         self,
         context: Context,
         weights: list[int],
-        classes: Mapping[int, bytes],
+        records: Mapping[int, Record],
         candidate: Candidate | None,
         assessment: Assessment,
     ) -> None:
-        self._context, self._weights, self._classes = context, weights, classes
+        self._context, self._weights, self._records = context, weights, records
         self.candidate, self.assessment = candidate, assessment
         self.sums, self._traces = assessment.withheld or Withheld(), assessment.traces or Traces()
         self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
@@ -70,8 +70,10 @@ class Findings:
         for site in sorted({*range(len(sites)), *traced}):
             weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, f"gone {site}")
             met = self._traces.sites.get(site, Trace()).met
-            classes, rows = (met.classes, met.rows) if met else (self._classes.get(site, b""), 0)
-            yield Standing(weight, site in self._scorers, site in finishers, classes, region, rows, traced.get(site, 0))
+            standing = Standing(weight, site in self._scorers, site in finishers, region=region)
+            if said := met or self._records.get(site):
+                standing = standing._replace(classes=said.classes, own_scores=said.own_scores or OwnScores())
+            yield standing._replace(rows=met.rows if met else 0, traced=traced.get(site, 0))
 
     def _absent(self, *, is_corrected: bool) -> tuple[tuple[int | str, int], ...] | None:
         """For the next run's seal. What a site taught the parent is handed on until a gain has outweighed it."""

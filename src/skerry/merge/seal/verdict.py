@@ -9,10 +9,9 @@ way, and a paired test on errors and loss decides.
 **Could the sites that nobody heard lose more than that?** Passes unlearn what only an absent site knows, and no sum of
 the others can show it. So the gain has to cover a bound, both for the absent sites' readings and for their classes:
 
-- Readings. Such a site may fall from a perfect score to nothing, but only if no judge is like it. If a few sites go
+- Readings. Such a site may lose all that it has taught the fleet, but only if no judge is like it. If a few sites go
   missing at random, the chance of that is about LONE_SITES / judges. The more are away, the less random that is, so it
-  is at least their share of the weight. For a whole region it is 1. A site that only gossiped may fall from less: see
-  `_heights`.
+  is at least their share of the weight. For a whole region it is 1. It has taught no more than its own model got right.
 - Classes. Its rows of a class lose what the judges' rows of that class lose. One more row is counted as lost as far as
   the absent hold more of that class than the judges, so a class that they alone have is lost in full.
 
@@ -31,6 +30,7 @@ from skerry.formats.class_shares import decode_shares
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
 from skerry.formats.tally import CLEARLY, Floats
+from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import Paired, Withheld
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
@@ -58,6 +58,7 @@ class Standing(NamedTuple):
     region: str = ""
     rows: int = 0  # these two are of a site outside the average,
     traced: int = 0  # and this is the weight with which its gossip or the parent has shaped that
+    own_scores: OwnScores = OwnScores()
 
 
 class Verdict(NamedTuple):
@@ -84,12 +85,11 @@ def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) ->
     witness = heldout if heldout and _is_suspect(sums) else sums
     unheard = [not each.has_scored for each in sites]
     unseen = [not (each.has_scored or each.has_finished) for each in sites]
-    heights = _heights(witness, chosen, sites) if witness is heldout else 1.0
-    margins = _readings_margin(witness, chosen, sites, unseen, heights), _classes_margin(witness, chosen, sites, unseen)
+    stakes = _stakes(witness, chosen, sites, are_heldout=witness is heldout)
+    margins = _readings_margin(witness, chosen, sites, unseen, stakes), _classes_margin(witness, chosen, sites, unseen)
     is_covered = min(margins) >= 0
     is_open = _readings_margin(witness, chosen, sites, unheard, either_way=True) < 0 or (gains and not is_covered)
     ships = gains and is_covered
-    is_clear = is_clear and _readings_margin(witness, chosen, sites, unseen) >= 0  # nobody has measured the heights
     return Verdict(ships, UNCOVERED if gains and not ships else None, ships and is_clear, is_open and any(unheard))
 
 
@@ -176,19 +176,15 @@ def _is_suspect(sums: Withheld) -> bool:
     return bool(sums.wanted or not sums.final or (sums.sampled_rows and not sums.vote.rows))
 
 
-def _heights(heldout: Withheld, chosen: Metric | None, sites: Sequence[Standing]) -> Floats | float:
-    """The accuracy that the average may have at each site, as a share. No site can lose more.
-
-    An average may lean to one of its own models. But a site that only gossiped has none in it, so it is taken to be
-    served no better than the best-served judge, or by as much more as it outweighs the heaviest.
+def _stakes(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], *, are_heldout: bool) -> Floats | float:
+    """The share of a perfect score that each site can lose. The average may serve it better than its own model did,
+    through what others have taught. So it stakes no less than the average gives the judges.
     """
-    judges, tally = [each.weight for each in sites if each.has_scored], heldout.average and heldout.average.tally
-    is_accuracy = tally and tally.kind == "classes" and heldout.headline(chosen).name == "accuracy"
-    if not is_accuracy or heldout.own_weight or len(heldout.by_site) < len(judges):
+    name = sums.headline(chosen).name
+    if name not in ("accuracy", _BALANCED.name) or sums.own_weight:
         return 1.0
-    best = 1 - min(each.average_error for each in heldout.by_site)
-    leans = np.array([max(1, each.traced / max(judges)) for each in sites])
-    return np.where([each.rows and not each.weight for each in sites], np.minimum(1, best * leans), 1.0)
+    own = [each.own_scores.heldout if are_heldout else each.own_scores.withheld for each in sites]
+    return np.array(own, np.float64).clip(sums.scores(sums.average)[name], 100) / 100
 
 
 def _readings_margin(
@@ -196,7 +192,7 @@ def _readings_margin(
     chosen: Metric | None,
     sites: Sequence[Standing],
     away: Sequence[bool],
-    heights: Floats | float = 1.0,
+    stakes: Floats | float = 1.0,
     *,
     either_way: bool = False,
 ) -> float:
@@ -209,9 +205,9 @@ def _readings_margin(
     )
     is_apart = [each.region not in seen and sizes[each.region] > LONE_SITES for each in sites]
     lone = max(shares.sum(), LONE_SITES / max(LONE_SITES, sum(each.has_scored for each in sites)))
-    gain, stake, slight = _gain(sums, chosen, counts_rare=shares.sum() <= USUALLY_AWAY)
+    gain, most, slight = _gain(sums, chosen, counts_rare=shares.sum() <= USUALLY_AWAY)
     gain = abs(gain) if either_way else max(0.0, gain)
-    return float((1 - shares.sum()) * gain + slight - stake * (heights * shares) @ np.where(is_apart, 1, lone))
+    return float((1 - shares.sum()) * gain + slight - most * (stakes * shares) @ np.where(is_apart, 1, lone))
 
 
 def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], away: Sequence[bool]) -> float:

@@ -1,0 +1,113 @@
+"""How much of its own judging rows a site's own model gets right, for a seal from which the site may be missing.
+
+A private copy of the model is scored, so the user's model, its hooks and whatever it notes of a pass stay as they are.
+"""
+
+import math
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cached_property, reduce
+from itertools import islice
+from operator import add
+from typing import Any
+
+import numpy as np
+import torch
+from torch import nn
+from torch.utils.data import IterableDataset, Subset
+
+from skerry.data.batches import Data, in_order, row_count
+from skerry.data.nested import rows_in
+from skerry.fleet.bundle import Bundle
+from skerry.formats.score import Metric
+from skerry.formats.tally import CLEARLY, Tally
+from skerry.formats.traces import OwnScores
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.tasks.loading import Task
+from skerry.tasks.model import load_tensors, tensors_of
+from skerry.tasks.scoring import BATCH_ROWS, evaluating, predictions, tally_of
+from skerry.tasks.undo import random_state_kept
+from skerry.trainer.initial import site_task
+from skerry.trainer.private_model import private_model
+from skerry.trainer.scoring import SPOTCHECK_SHARE, SPOTCHECKS, site_info
+
+MOST_ROWS = 1024
+
+
+def most_points(tally: Tally, rows: int, chosen: Metric | None) -> float:
+    """The accuracy or the balanced one, or the higher if the plan names neither, with two standard errors added."""
+    right, labels = np.array(tally.sums)
+    shares = labels[labels > 0] / labels.sum()
+    recalls, counts = right[labels > 0] / labels[labels > 0], rows * shares
+    overall, unsure = (rows * shares @ recalls + 2) / (rows + 4), (counts * recalls + 2) / (counts + 4)
+    bounds = {
+        "accuracy": shares @ recalls + CLEARLY * math.sqrt(overall * (1 - overall) / rows),
+        "balanced_accuracy": recalls.mean() + CLEARLY * math.sqrt((unsure * (1 - unsure) / counts).sum()) / len(counts),
+    }
+    return 100 * float(bounds.get(chosen.name if chosen else "", max(bounds.values())))
+
+
+class OwnScore:
+    """A loop's withheld rows must pass through the loop, so it has a score only on those of `site_heldout`."""
+
+    def __init__(self, bundle: Bundle, model: nn.Module) -> None:
+        self._withheld: Data | None = None
+        self._bundle, self._model = bundle, model
+        self._next_progress, self._not_before_s = 0.0 if bundle.plan.align else math.inf, 0.0
+        self._best, self._last = np.zeros((2, 2))
+        self._steps, self._age = 0, 0.0  # at the last look
+
+    def take_task(self, gradients: TaskGradients | None) -> None:
+        if gradients:
+            self._task, self._withheld = gradients.task, None if gradients.is_stream else gradients.judging_rows
+
+    def look(self, progress: float, steps: int, age: float) -> None:
+        """Between steps. It does nothing unless a look is due."""
+        if progress < self._next_progress or time.monotonic() < self._not_before_s:
+            return
+        began_cpu_s, self._last = time.thread_time(), np.full(2, 100.0)
+        with suppress(Exception), random_state_kept(), torch.compiler.set_stance("force_eager"):
+            if any(self._batches) and (copy := private_model(self._bundle, self._task, self._model)) is not None:
+                load_tensors(copy, tensors_of(self._model))
+                self._last = np.array([self._points(copy, batches) for batches in self._batches])
+        self._best, self._steps, self._age = np.maximum(self._best, self._last), steps, age
+        self._next_progress = progress + 1 / SPOTCHECKS if self._best.min() < 100 else math.inf
+        self._not_before_s = time.monotonic() + (time.thread_time() - began_cpu_s) / SPOTCHECK_SHARE
+
+    def at(self, steps: int, age: float) -> OwnScores | None:
+        """The best so far. Since the last look, the score may have grown as fast as the training has."""
+        if not (self._steps and self._age):
+            return None
+        points = np.maximum(self._best, self._last * max(steps / self._steps, age / self._age))
+        return OwnScores(*(min(100, math.ceil(each)) for each in points)) if points.min() <= 99 else None
+
+    @cached_property
+    def _task(self) -> Task:
+        return site_task(self._bundle)
+
+    @cached_property
+    def _rows(self) -> list[Data | None]:
+        """The fleet's `heldout()` changes no decision."""
+        task = self._task
+        return [self._withheld, task.site_heldout(site_info(self._bundle)) if task.has_site_heldout else None]
+
+    @cached_property
+    def _batches(self) -> list[list[Any]]:
+        found = ([] if data is None else list(_spread(data)) for data in self._rows)
+        return [each if self._bundle.plan.training.hides(sum(map(rows_in, each))) else [] for each in found]
+
+    def _points(self, model: nn.Module, batches: list[Any]) -> float:
+        with evaluating(model), torch.autocast("cpu", enabled=False):
+            objective = self._task.objective(model, next(each for each in reversed(self._rows) if each is not None))
+            guesses = predictions(objective, model, batches) if objective.kind == "classes" else []
+        if not guesses:
+            return 100.0
+        tally = reduce(add, (tally_of("classes", *each) for each in guesses))
+        return most_points(tally, sum(map(rows_in, batches)), self._bundle.plan.training.metric)
+
+
+def _spread(data: Data) -> Iterable[Any]:
+    if (count := row_count(data)) > MOST_ROWS and not isinstance(data, IterableDataset):
+        data = Subset(data, [place * count // MOST_ROWS for place in range(MOST_ROWS)])
+    return islice(in_order(data, BATCH_ROWS), MOST_ROWS // BATCH_ROWS)
