@@ -189,12 +189,10 @@ def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_listed_as_unjudged_
     assert (unjudged.classes, unjudged.sites) == (("2",), ("site-7",))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not tell a site's classes")
 def test_the_class_of_a_site_that_is_down_for_a_whole_run_is_guarded(monkeypatch):
     assert not sealed_with_the_owner_down(monkeypatch).corrections
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal counts no site that is off the roster")
 def test_the_next_run_guards_the_class_that_a_retired_site_has_put_into_its_parent(monkeypatch):
     """The parent had a sixth site, of equal weight, and no other has its class."""
     average = SimpleNamespace(corrections=(), absent={}, cut_short=None)

@@ -153,20 +153,18 @@ def test_the_next_run_guards_a_site_that_a_salvage_went_without(monkeypatch, los
     assert weights["north"] == 500 and not weights.keys() & {"never ran", "site-0"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a seal, sites agree on no such weights")
 def test_the_next_run_guards_a_site_that_gossiped_in_a_run_that_did_not_align(monkeypatch):
     manifest = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
     assert "site-0" in weights_in(manifest)
 
 
 def test_a_site_that_only_gossiped_in_a_run_that_did_not_align_is_named_as_unjudged_in_the_next(monkeypatch):
-    """Without a seal, sites agree on nothing that tells it from one that never ran."""
     last = sealed_without_site_0(monkeypatch, lambda site: Gossiped(met_at(1, {0: 500}), 1), passes=0)
-    assert last == sealed_without_site_0(monkeypatch, passes=0)
+    assert "site-0" not in weights_in(sealed_without_site_0(monkeypatch, passes=0)), "unlike one that never ran"
     manifest = sealed_without_site_0(
         monkeypatch, inherited={int(name[5:]): each for name, each in weights_in(last).items()}
     )
-    assert manifest.scorecard.unjudged.sites == ("site-0",)
+    assert manifest.cut_short == UNCOVERED and manifest.scorecard.unjudged.sites == ("site-0",)
 
 
 def test_the_next_run_guards_a_site_that_is_down_until_it_is_retired(monkeypatch):

@@ -18,7 +18,7 @@ from skerry.formats.status import Waiting
 from skerry.formats.traces import Meeting
 from skerry.formats.withheld import Withheld
 from skerry.merge.decide import UNREACHABLE
-from skerry.merge.learner import Gossiped, NothingToContribute, Trained
+from skerry.merge.learner import RETIRED, Gossiped, NothingToContribute, Trained
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.tensors.files import read_manifest, write_state
 from skerry.tensors.state import State
@@ -100,7 +100,8 @@ class FolderLearner:
             if manifest := await asyncio.to_thread(read_manifest, path) if path else None:
                 listed = weights_in(manifest)
         names = [site.name for site in self._bundle.plan.sites] + await asyncio.to_thread(self._left_out)
-        return {index: listed[name] for index, name in enumerate(names) if name in listed}
+        weights = {index: listed.pop(name) for index, name in enumerate(names) if name in listed}
+        return weights | ({RETIRED: sum(listed.values())} if listed else {})
 
     def _left_out(self) -> list[str]:
         """The sites of the stuck run that a salvage goes without, if this site has kept that run's plan."""

@@ -51,6 +51,7 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
     site: int
     reason: str
+    traced: int = 0  # in a run without a seal: the weight with which its gossip has shaped the average
 
 
 Decision = Record | Exclusion
@@ -154,6 +155,7 @@ def average_manifest(
     names = [site.name for site in plan.sites]
     records = [decision for decision in decisions if isinstance(decision, Record)]
     records = [replace(r, correction=None) if r.correction == STILL_TO_ALIGN else r for r in records]
+    traced = {names[d.site]: d.traced for d in decisions if isinstance(d, Exclusion) and d.traced}
     return Manifest(
         stage="average",
         run=plan.name,
@@ -177,6 +179,7 @@ def average_manifest(
         ),
         corrections=tuple(each for each, _ in Counter(r.correction for r in records if r.correction).most_common()),
         excluded=tuple(Excluded(names[d.site], d.reason) for d in decisions if isinstance(d, Exclusion)),
+        absent=traced if traced and plan.version >= MANIFEST_VERSION else None,
     ).sealed()
 
 
@@ -202,7 +205,7 @@ def final_manifest(
         is_falling=seal.is_falling,
         withheld=seal.withheld,
         judged_weight=seal.judged_weight,
-        absent=None if seal.absent is None else absent,
+        absent=average.absent if seal.absent is None else absent,
         untaught=seal.untaught,
         scorecard=Scorecard.unpacked(seal.scorecard),
     ).sealed()

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 
 class OwnScores(Struct, frozen=True, array_like=True):
-    """The most that a site's own model has got right of its own rows, in points. It cannot have taught the fleet more."""
+    """The most that a site's own model has got right of its own rows, in points. It has taught no more."""
 
     withheld: int = 100
     heldout: int = 100
@@ -39,11 +39,12 @@ class Traces(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     sites: dict[int, Trace] = {}  # those that a salvage goes without come after the plan's
     ages: dict[float, int] = {}  # how much of the average's weight has models of each age
+    retired: int = 0  # like `Trace.inherited`, of all sites that are off the roster
 
     def __add__(self, other: "Traces") -> "Traces":
         sites = self.sites | {site: self.sites.get(site, each) | each for site, each in other.sites.items()}
         ages = self.ages | {age: self.ages.get(age, 0) + weight for age, weight in other.ages.items()}
-        return Traces(sites, ages)
+        return Traces(sites, ages, max(self.retired, other.retired))
 
     @property
     def age(self) -> float:

@@ -122,6 +122,7 @@ class Withheld(Struct, frozen=True, array_like=True):
     vote: Vote = Vote()
     heldout: "Withheld | None" = None  # the same sums for the rows of `site_heldout`
     with_parent: "Withheld | None" = None  # in place of `parent`: the sums of the sites that have one, if some do not
+    made: Tally | None = None  # for classes that a site has no judging rows of: see `learning.align.made_judging`
 
     def __add__(self, other: "Withheld") -> "Withheld":
         ours, theirs = self, other
@@ -148,12 +149,13 @@ class Withheld(Struct, frozen=True, array_like=True):
             ours.vote + theirs.vote,
             _either(ours.heldout, theirs.heldout),
             _either(ours.beside_parent, theirs.beside_parent) if is_partial else None,
+            _either(self.made, other.made),
         )
 
     @property
     def beside_parent(self) -> "Withheld | None":
         """The sums of the sites that have scored the parent too."""
-        return replace(self, by_site=(), heldout=None) if self.parent else self.with_parent
+        return replace(self, by_site=(), heldout=None, made=None) if self.parent else self.with_parent
 
     @property
     def has_judged(self) -> bool:

@@ -45,7 +45,8 @@ class Commit:
         self._voter, self._member, self._clock, self._piece_store = voter, member, clock, piece_store
         self.copies = Copies(context, piece_store, voter, offload)
         self.store = Store(context, piece_store, voter, member, self.copies, learner, codec, offload)
-        self.decide = Decide(context, voter, member, self.copies, control_db, self.store.is_stuck)
+        self._learner, self._traced = learner, dict[int, int]()
+        self.decide = Decide(context, voter, member, self.copies, control_db, self.store.is_stuck, self._traced)
         self.sum = Sum(context, piece_store, self.copies, codec, offload)
         self.spread = Spread(context, piece_store, self.decide, self.sum)
         self.server = Server(context, piece_store, voter, self.copies, self._fetcher, self.decide.learn_from)
@@ -154,7 +155,16 @@ class Commit:
         if self._clock.elapsed_s() > self._clock.cutoff_s + context.patience_s:
             context.peers.hand_off_work(late=True)  # others have taken over our work, and are further along with it
         context.tasks.spawn(self.sum.take_over())
+        if context.plan.gossip.rounds and not context.plan.align:
+            context.tasks.spawn(self._recall_gossip())
         await self.decide.keep_time()
+
+    async def _recall_gossip(self) -> None:
+        """With no seal to tell the next run what an excluded site has put into the model, its exclusion does."""
+        await asyncio.sleep(self._context.plan.merge.grace_s / 2)
+        if self.decide.undecided():
+            gossiped = await self._learner.gossiped(max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s)
+            self._traced |= {site: round(met.weight(gossiped.age or 1)) for site, met in gossiped.met.items()}
 
     async def _call_roll(self) -> None:
         """Whenever pieces stop arriving. Sites that found each death only when it mattered would wait in series."""

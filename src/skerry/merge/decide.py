@@ -14,7 +14,7 @@ only a site that says itself that the fault is its own. The second leaves a soun
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -50,9 +50,13 @@ class Decide:
         copies: Copies,
         control_db: Disk,
         is_stuck: Callable[[], bool],
+        traced: Mapping[int, int],
     ) -> None:
-        """`is_stuck` says whether this site has failed to get its contribution onto its disk."""
-        self._control_db, self._is_stuck = control_db, is_stuck
+        """`is_stuck` says whether this site has failed to get its contribution onto its disk.
+
+        `traced` has what an `Exclusion` records of each site, as far as that is known by then.
+        """
+        self._control_db, self._is_stuck, self._traced = control_db, is_stuck, traced
         self._context, self._voter, self._member, self._copies = context, voter, member, copies
         self._began_at = self._ticked_at = float("inf")
         self._waited_s = 0.0  # since the cell last had a quorum
@@ -161,10 +165,13 @@ class Decide:
             if reason or ((own_word := await self._ask(site, site)) and own_word.at_fault):
                 opinions = await self._ask_members(site)
                 if reason and sum(opinion.overdue for opinion in opinions) >= quorum and not _can_be_saved(opinions):
-                    await self._member.propose(Exclusion(site, reason))
+                    await self._exclude(site, reason)
                 if any(opinion.at_fault for opinion in opinions) and sum(o.pressed for o in opinions) >= quorum:
-                    await self._member.propose(Exclusion(site, TOO_LATE))
+                    await self._exclude(site, TOO_LATE)
             await self._until_news(site, reason, retries.delay_s())
+
+    async def _exclude(self, site: int, reason: str) -> None:
+        await self._member.propose(Exclusion(site, reason, self._traced.get(site, 0)))
 
     async def _until_news(self, site: int, reason: str | None, timeout_s: float) -> None:
         await until(lambda: not reason and self._why_overdue(site), self._ticked, timeout_s=timeout_s)

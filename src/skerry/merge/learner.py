@@ -11,6 +11,8 @@ from skerry.tensors.state import State
 
 T = TypeVar("T")
 
+RETIRED = -1  # stands for all sites of the parent that are off the roster
+
 
 class Offload(Protocol):
     def __call__(self, work: Callable[[], T], /) -> Awaitable[T]:
@@ -69,7 +71,10 @@ class Learner(Protocol):
         """As far as the site's disk says. At most this `share` of the planned training can have taken place."""
 
     async def inherited(self) -> dict[int, int]:
-        """The sites' weights in the model that the run started from, if this site has that file. As in `Gossiped`."""
+        """The sites' weights in the model that the run started from, if this site has that file.
+
+        They are numbered as in `Gossiped`, or are `RETIRED`.
+        """
 
     async def initial(self) -> State:
         """The weights that every site started from."""

@@ -12,7 +12,7 @@ from skerry.formats.messages import Assess, Assessment, Survey
 from skerry.formats.traces import Trace, Traces
 from skerry.formats.withheld import Withheld
 from skerry.merge.chunks import Chunks
-from skerry.merge.learner import Gossiped, Learner
+from skerry.merge.learner import RETIRED, Gossiped, Learner
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.waiting import Signal, change, now, until
 
@@ -118,7 +118,8 @@ class Assessor:
 
     async def _find_traces(self) -> Traces:
         """What other sites have put into the average: through gossip, or through the model that the run began with."""
-        plan, weights, parent = self._context.plan, self._weights, await self._learner.inherited()
+        plan, weights, parent = self._context.plan, self._weights, dict(await self._learner.inherited())
+        retired = parent.pop(RETIRED, 0)
         stayed = {site: each for site, each in parent.items() if site < len(weights) and weights[site]}
         growth = sum(weights[site] for site in stayed) / sum(stayed.values()) if stayed else 1
         gossiped = Gossiped()
@@ -132,7 +133,7 @@ class Assessor:
             if site >= len(weights) or not weights[site]
         }
         ages = {float(f"{gossiped.age:.2g}"): self.weight} if gossiped.age and self.weight else {}  # few, once pooled
-        return Traces(sites, ages)
+        return Traces(sites, ages, round(growth * retired))
 
     async def _get_and_score(self, candidate: Candidate | None) -> None:
         await until(lambda: self.weight is not None, self.changed)

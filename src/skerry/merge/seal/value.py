@@ -46,7 +46,7 @@ class Findings:
         self._scorers = {*(assessment.scorers or assessment.stand_ins)}  # training rows count only if all sites' are
         self.weight = sum(weights[site] for site in self._scorers)
         self.declined = assessment.declined + sum(weights[site] for site in {*assessment.stand_ins} - self._scorers)
-        self.verdict = verdict(self.sums, context.plan.training.metric, list(self._standings()))
+        self.verdict = verdict(self.sums, context.plan.training.metric, list(self._standings()), self._traces.retired)
 
     def seal(self, passes: int, is_falling: bool, cut_short: str | None) -> Seal:
         plan, shipped = self._context.plan, self.candidate if self.verdict.ships else None

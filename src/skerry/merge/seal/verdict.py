@@ -15,6 +15,9 @@ the others can show it. So the gain has to cover a bound, both for the absent si
 - Classes. Its rows of a class lose what the judges' rows of that class lose. One more row is counted as lost as far as
   the absent hold more of that class than the judges, so a class that they alone have is lost in full.
 
+It must also cover the parent's classes that no judge has, whether their sites are down or retired or they did not
+occur. Each counts as one class among all, and loses what made rows of it lose.
+
 A plain worst case would refuse every gain under 5 points with 5% of the sites dead. This bound asks nothing then, and
 33 points where one site of four is missing.
 """
@@ -25,22 +28,26 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from skerry.formats.class_shares import decode_shares
 from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.score import IN_POINTS, Metric
+from skerry.formats.setbacks import CLASS_POINTS
 from skerry.formats.tally import CLEARLY, Floats
 from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import Paired, Withheld
 
 UNSCORED = "sites with half of the weight or more did not score its last model"
 UNCOVERED = "sites missed its last passes and did not score it, and they could lose more than the others gain"
+FORGETS = "its last model may have lost a class that its parent knew, and that no site could judge"
 
 TRAILING = -1.0  # standard errors by which the headline may fall, whatever the loss says
 DOUBT, MOST_DOUBT = 16.0, 3.0  # in standard errors, and the first for one row: see journal/proving-a-gain.md
 MIX_DOUBT = 12.0  # likewise for one site, if it is scored on classes that its rows lack
 MIX_POINTS = 10.0  # by which a site's own classes are taken to flatter a model's accuracy
 LACKING = 0.25  # of a class's share of other rows, under which a few rows do not stand for it
+LEARNED = 0.25  # of the rows that were moved towards a class. If fewer get there, the parent does not know it
 LONE_SITES = 4  # among no more, each may be alone in what it knows
 USUALLY_AWAY = 0.1  # of the weight. If more is, most of the rare faults may be there
 FORGOTTEN_LOSS = 2.0  # times the average's: what forgetting adds to a site's loss, where no score says more
@@ -76,8 +83,8 @@ class _Recalls(NamedTuple):
     variances: Floats
 
 
-def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) -> Verdict:
-    """`sums` are those of the sites that have scored, and `chosen` is the plan's metric."""
+def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], retired: int = 0) -> Verdict:
+    """`sums` are those of the sites that have scored, `chosen` is the plan's metric, and `retired` a weight."""
     if 2 * sum(each.weight for each in sites if each.has_scored) <= sum(each.weight for each in sites):
         return Verdict(False, UNSCORED, is_open=True)
     heldout = sums.heldout if sums.heldout and _may_judge(sums.heldout, sums) else None
@@ -87,10 +94,10 @@ def verdict(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing]) ->
     unseen = [not (each.has_scored or each.has_finished) for each in sites]
     stakes = _stakes(witness, chosen, sites, are_heldout=witness is heldout)
     margins = _readings_margin(witness, chosen, sites, unseen, stakes), _classes_margin(witness, chosen, sites, unseen)
-    is_covered = min(margins) >= 0
+    is_covered, is_kept = min(margins) >= 0, _parents_margin(sums, witness, chosen, sites, retired) >= 0
     is_open = _readings_margin(witness, chosen, sites, unheard, either_way=True) < 0 or (gains and not is_covered)
-    ships = gains and is_covered
-    return Verdict(ships, UNCOVERED if gains and not ships else None, ships and is_clear, is_open and any(unheard))
+    ships, trouble = gains and is_covered and is_kept, FORGETS if is_covered else UNCOVERED
+    return Verdict(ships, trouble if gains and not ships else None, ships and is_clear, is_open and any(unheard))
 
 
 def _gains(sums: Withheld, heldout: Withheld | None, chosen: Metric | None) -> tuple[bool, bool]:
@@ -233,6 +240,30 @@ def _classes_margin(sums: Withheld, chosen: Metric | None, sites: Sequence[Stand
     if average.kind == "flags":  # fewer false alarms are a gain too
         judges = max(judges, 2 * sums.lead_over(sums.average, _BALANCED).total * there.sum() / (there + gone).sum())
     return max(0.0, judges) + absent + SLIGHT_POINTS
+
+
+def _parents_margin(
+    sums: Withheld, witness: Withheld, chosen: Metric | None, sites: Sequence[Standing], retired: int
+) -> float:
+    """By how much the judges' gain exceeds what is lost of the parent's classes that they lack.
+
+    Where no site could make rows, such classes are lost in full, and are those of the sites that only the parent knows.
+    """
+    if not (counted := (replace(sums, heldout=None) + (sums.heldout or Withheld())).class_rows):
+        return 0.0
+    is_known = np.array(counted.sums[0]) > 0
+    for site in (each for each in sites if each.has_scored or each.has_finished):
+        is_known |= decode_shares(site.classes, len(is_known), surely=True) > 0
+    if sums.made and len(sums.made.sums[0]) == len(is_known):
+        more, made, tried = np.array(sums.made.sums)[:, ~is_known]
+        is_learned = made > LEARNED * tried
+        falls = (-more[is_learned] / made[is_learned] - CLASS_POINTS / 100).clip(0)
+        share = falls.sum() / max(1, is_known.sum() + is_learned.sum())
+    else:
+        untold = retired + sum(each.traced for each in sites if not (each.rows or each.has_scored or each.has_finished))
+        share = untold / (retired + sum(each.weight or each.traced for each in sites)) * (not is_known.all())
+    gain, most, slight = _gain(witness, chosen, counts_rare=True)
+    return float((1 - share) * max(0.0, gain) + slight - most * share)
 
 
 def _gain(sums: Withheld, chosen: Metric | None, *, counts_rare: bool) -> tuple[float, float, float]:
