@@ -18,6 +18,7 @@ from experiments.forgetting import months
 from skerry.data.batches import in_order
 from skerry.learning.align.made_judging import made_tally
 from skerry.learning.retention import keeper
+from skerry.learning.retention.twin import Inputs
 from skerry.learning.simulate import aligning
 from skerry.merge.seal.verdict import Verdict
 from skerry.tasks.loading import FleetInfo, SiteInfo
@@ -32,17 +33,21 @@ def compare(setup, weights):
     for name, each in weights.items():
         load_tensors(model := copy.deepcopy(setup.initial), each)
         found = score(setup.task, model, setup.task.heldout(FleetInfo(sites, 0)))
-        states[name], recalls[name] = state_of(model), np.array(found.get("recall") or found["flag_recall"], float)[GONE]
+        states[name], recalls[name] = (
+            state_of(model),
+            np.array(found.get("recall") or found["flag_recall"], float)[GONE],
+        )
     data = [setup.task.site_data(SiteInfo(site, sites, "", "", 0)) for site in range(sites)]
     line = f"  true {recalls['average'].round()} {(recalls['final'] - recalls['average']).round()}"
     for maker in ("parent", "average"):
+        made_by = states | {"parent": states[maker]}
         tallies = (
-            made_tally(copy.deepcopy(setup.initial), states | {"parent": states[maker]}, batch, GONE, site)
+            made_tally(copy.deepcopy(setup.initial), made_by, batch, Inputs((batch[:1], {}), count), GONE, site)
             for site, rows in enumerate(data)
-            if len((batch := next(in_order(rows, 64)))[0]) > 8
+            if (count := len((batch := next(in_order(rows, 64)))[0])) > 8
         )
-        more, made = np.array(reduce(add, tallies).sums)[:, GONE]
-        line += f"; from the {maker} {(100 * more / made.clip(1)).round()} of {made}"
+        more, made, tried = np.array(reduce(add, tallies).sums)[:, GONE]
+        line += f"; from the {maker} {(100 * more / made.clip(1)).round()} of {made} in {tried}"
     print(line, flush=True)
 
 

@@ -150,7 +150,9 @@ def test_an_average_that_is_poor_for_the_judges_may_still_be_good_for_the_unseen
 def test_an_absent_site_can_lose_what_its_own_model_got_right(away, weight, traced, own, ships):
     heldout = recalls([600] * 4, 0.4, 0.68, 4)
     sums = recalls([60] * 4, 0.5, 0.95, 4, wanted=Tally("classes", [[1] * 4] * 2), heldout=heldout)
-    found = verdict(sums, None, fleet(4, away, weight=weight, rows=traced, traced=traced, own_scores=OwnScores(100, own)))
+    found = verdict(
+        sums, None, fleet(4, away, weight=weight, rows=traced, traced=traced, own_scores=OwnScores(100, own))
+    )
     assert (found.ships, found.trouble) == (ships, None if ships else UNCOVERED)
 
 

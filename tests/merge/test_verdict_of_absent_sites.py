@@ -1,4 +1,4 @@
-"""What the seal makes of an absent site's own scores, on made-up sums."""
+"""What the seal makes of an absent site's own scores, and of classes that only the parent knows, on made-up sums."""
 
 import pytest
 from msgspec.structs import replace
@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from skerry.formats.tally import Tally
 from skerry.formats.traces import OwnScores
 from skerry.formats.withheld import SiteError
-from skerry.merge.seal.verdict import verdict
+from skerry.merge.seal.verdict import FORGETS, verdict
 from tests.merge.test_verdict import BALANCED, ROWS, fleet, recalls
 
 ONLY_GOSSIPED = {"weight": 0, "rows": ROWS, "traced": ROWS}
@@ -43,6 +43,23 @@ def test_a_gain_on_withheld_rows_is_set_against_a_score_on_such_rows(own, ships)
 
 def test_a_site_with_a_poor_model_of_its_own_can_still_lose_what_the_average_gives_the_judges():
     assert not verdict(on_heldout_rows(3, 0.8, 0.9), None, fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(15, 15))).ships
+
+
+@pytest.mark.parametrize(
+    ("made", "gain", "retired", "ships"),
+    [
+        pytest.param((-98, 100, 128), 0.03, 0, False, id="it is lost"),
+        pytest.param((-98, 100, 128), 0.3, 0, True, id="the others gain more"),
+        pytest.param((-4, 100, 128), 0.01, ROWS, True, id="it is kept"),
+        pytest.param((-3, 3, 128), 0.01, ROWS, True, id="it is a spare output"),
+        pytest.param(None, 0.03, ROWS, False, id="no rows can be made"),
+        pytest.param(None, 0.03, 0, True, id="none can be made, and no site has gone"),
+    ],
+)
+def test_made_rows_show_whether_a_class_that_nobody_has_is_kept(made, gain, retired, ships):
+    tally = made and Tally("classes", [[0] * 8 + [each] for each in made])
+    found = verdict(recalls([1000] * 8 + [0], 0.6, 0.6 + gain, 4, made=tally), None, fleet(4, 0, EVEN), retired)
+    assert (found.ships, found.trouble) == (ships, None if ships else FORGETS)
 
 
 @pytest.mark.parametrize(("final", "is_clear"), [(0.76, False), (0.95, True)])

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from simulator.plans import REGIONS
 from simulator.stand_ins import StandInLearner, weight_of
-from skerry.daemon.learner import FolderLearner
+from skerry.daemon.learner import FolderLearner, weights_in
 from skerry.formats.class_shares import encode_shares
 from skerry.formats.tally import Tally
 from skerry.formats.traces import Meeting, OwnScores
@@ -126,9 +126,18 @@ def test_the_class_of_an_excluded_site_is_guarded(monkeypatch, owner, age, ships
     assert manifest.absent == {"site-7": round(weight_of(7) * age**2)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the share of its readings is handed on")
-def test_the_next_run_is_told_of_all_rows_of_an_early_leavers_own_class(monkeypatch):
-    assert sealed_without_site_7(monkeypatch, 7, 0.1).absent == {"site-7": weight_of(7)}
+@pytest.mark.parametrize(("lost", "ships"), [(32, False), (0, True)])
+def test_the_next_run_guards_an_early_leavers_own_class(monkeypatch, lost, ships):
+    """Hardly any of its weight is handed on."""
+    with monkeypatch.context() as first:
+        weights = weights_in(sealed_without_site_7(first, 7, 0.1))
+
+    async def score(self, correction, *, adjusts, original=StandInLearner.score):
+        made = Tally("classes", [[0, 0, -lost], [0, 0, 32], [0, 0, 32]])
+        return replace(await original(self, correction, adjusts=adjusts), made=made)
+
+    monkeypatch.setattr(StandInLearner, "score", score)
+    assert bool(sealed_with_the_owner_down(monkeypatch, lambda site: weights[f"site-{site}"]).corrections) == ships
 
 
 def sealed_without_an_early_leaver(monkeypatch, sites, its_mix, mix, recalls):
@@ -172,7 +181,7 @@ def test_a_few_rows_of_an_early_leavers_own_class_do_not_put_its_other_classes_a
     assert manifest.corrections, manifest.cut_short
 
 
-def sealed_with_the_owner_down(monkeypatch):
+def sealed_with_the_owner_down(monkeypatch, weight_of=weight_of):
     async def inherited(self):
         return {site: weight_of(site) for site in range(SITES)}
 

@@ -37,19 +37,21 @@ def lone_site(folder, monkeypatch, hook="site_heldout", heldout_rows=1000, **mor
     (task := folder / "task.py").write_text(TASK.format(hook=hook, heldout_rows=heldout_rows))
     monkeypatch.setattr("skerry.trainer.own_score.SPOTCHECK_SHARE", float("inf"))
     site = LoneSite(folder, monkeypatch, task, steps=320, **more)
-    site.stop_at = 310
+    site.stop_at = 270
     return site
 
 
 def test_a_checkpoint_has_the_models_scores_on_both_kinds_of_rows(tmp_path, monkeypatch):
-    assert not run_job("train", (site := lone_site(tmp_path, monkeypatch)).bundle)
+    site = lone_site(tmp_path, monkeypatch)
+    assert not run_job("train", site.bundle)
     scores = site.last().label.own_scores
     assert 68 < scores.withheld < 90 and 38 < scores.heldout < 50
 
 
 @pytest.mark.parametrize("rows", [{"hook": "heldout"}, {"heldout_rows": 40}])
 def test_the_fleets_rows_and_too_few_of_its_own_give_no_score(tmp_path, monkeypatch, rows):
-    assert not run_job("train", (site := lone_site(tmp_path, monkeypatch, **rows)).bundle)
+    site = lone_site(tmp_path, monkeypatch, **rows)
+    assert not run_job("train", site.bundle)
     assert site.last().label.own_scores.heldout == 100
 
 

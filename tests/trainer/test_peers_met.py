@@ -11,6 +11,7 @@ from skerry.formats.events import unheard
 from skerry.formats.manifest import Contributor, Correction, Excluded, average_manifest
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.merge.decide import UNREACHABLE
+from skerry.merge.learner import RETIRED
 from skerry.merge.seal.verdict import UNCOVERED
 from skerry.planning.gossip import partner
 from skerry.tensors.files import write_state
@@ -77,7 +78,9 @@ def test_the_daemon_reads_the_weights_of_the_parent_by_name(tmp_path, monkeypatc
 
     def weights(**sealed):
         write_state(path, plan.layout, initial_weights(bundle), replace(manifest, **sealed).sealed())
-        return asyncio.run(learner.inherited())
+        inherited = asyncio.run(learner.inherited())
+        assert inherited.pop(RETIRED) == 8 + sealed.get("absent", {}).get("left out", 0)
+        return inherited
 
     shaped = Correction("", 1, 1, None, None, (plan.sites[1].name,))
     assert weights(cut_short=UNCOVERED) == weights(corrections=(shaped,)) == {0: 9, 1: 8, 2: 7}

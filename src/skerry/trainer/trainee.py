@@ -15,7 +15,7 @@ from skerry.daemon.checkpoints import Checkpoint, Label
 from skerry.errors import BadInput
 from skerry.fleet.cells import Topology, majority
 from skerry.formats.plan import Plan
-from skerry.formats.traces import Meeting
+from skerry.formats.traces import Meeting, OwnScores
 from skerry.learning.gossip.mixer import Greeting, Mixer
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.shocks import Shocks
@@ -82,6 +82,7 @@ class Trainee:
         self._devices = _devices(model)
         self._before_update: Position | None = None
         self.habits: Stateful | None = None  # what has been seen of the user's loop
+        self.own_scores: Callable[[], OwnScores | None] = lambda: None
         self.has_frozen = False  # it has resumed from the checkpoint that was made at the cutoff
         self._loop_state: dict[str, Any] | None = None
         self._peers: dict[int, Meeting] = {}
@@ -146,7 +147,7 @@ class Trainee:
             doubted=UNJUDGED if mixer.scales.is_unjudged else None,
         )
         label = replace(label, refused=self.refusal, classes=self.classes.shares, met=dict(self._met))
-        label = replace(label, left_out=self.left_out.rows)
+        label = replace(label, left_out=self.left_out.rows, own_scores=self.own_scores())
         rest = {
             "optimizer": self._optimizer.state_dict(),
             "mixer": None if at_cutoff else mixer.state_dict(),
@@ -254,10 +255,11 @@ class Trainee:
         self.mixer.on_mix = self._meet
         if plan.align:
             self.mixer.classes = lambda: self.classes.shares
+            self.mixer.own_scores = lambda: self.own_scores()
 
     def _meet(self, number: int, greeting: Greeting) -> None:
         if (peer := partner(self._plan, number, self._profile.site)) is not None:
-            self._peers[peer] = Meeting(round(greeting.rows), self.mixer.age, greeting.classes)
+            self._peers[peer] = Meeting(round(greeting.rows), self.mixer.age, greeting.classes, greeting.own_scores)
 
     def _load(self, checkpoint: Checkpoint) -> dict[str, Any]:
         self._peers, self._met = checkpoint.label.peers | self._peers, checkpoint.label.met | self._met

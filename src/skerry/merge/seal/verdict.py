@@ -191,7 +191,7 @@ def _stakes(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], *,
     if name not in ("accuracy", _BALANCED.name) or sums.own_weight:
         return 1.0
     own = [each.own_scores.heldout if are_heldout else each.own_scores.withheld for each in sites]
-    return np.array(own, np.float64).clip(sums.scores(sums.average)[name], 100) / 100
+    return np.array(own, np.float64).clip(float(sums.scores(sums.average)[name]), 100) / 100
 
 
 def _readings_margin(
@@ -253,9 +253,9 @@ def _parents_margin(
         return 0.0
     is_known = np.array(counted.sums[0]) > 0
     for site in (each for each in sites if each.has_scored or each.has_finished):
-        is_known |= decode_shares(site.classes, len(is_known), surely=True) > 0
-    if sums.made and len(sums.made.sums[0]) == len(is_known):
-        more, made, tried = np.array(sums.made.sums)[:, ~is_known]
+        is_known |= decode_shares(site.classes, len(is_known), surely=bool(sums.made)) > 0
+    if sums.made:
+        more, made, tried = np.pad(sums.made.sums, [(0, 0), (0, len(is_known))])[:, np.flatnonzero(~is_known)]
         is_learned = made > LEARNED * tried
         falls = (-more[is_learned] / made[is_learned] - CLASS_POINTS / 100).clip(0)
         share = falls.sum() / max(1, is_known.sum() + is_learned.sum())
