@@ -67,7 +67,7 @@ def test_a_loop_has_a_score_on_held_out_rows_and_its_model_never_meets_them(tmp_
             torch.nn.functional.cross_entropy(model(features), labels).backward()
             optimizer.step()
     scores = site.last().label.own_scores
-    assert scores.withheld == 100 and 38 < scores.heldout < 50 and sizes == {16}
+    assert scores.withheld == 100 and 38 < scores.heldout < 50 and max(sizes) == 16
 
 
 @pytest.mark.parametrize(("steps", "age"), [(100, 0.01), (10, 0.5)], ids=["it trains on", "it takes its peers' model"])

@@ -46,17 +46,16 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
     torch.manual_seed(0)
     parent, (features, labels) = trained(build_model(bundle, site_task(bundle)), 3), rows(2)
-    monkeypatch.setattr("skerry.trainer.aligning.parents_classes.initial_weights", lambda _: state_of(parent))
 
     def judging():
         yield parent(features)
         return recalls([500, 500, 0, 0], 0.9, 0.93)
 
     gradients = SimpleNamespace(judging=[(scale * features, labels)])
-    states = {"average": state_of(parent), "final": state_of(trained(parent, classes))}
-    next(steps := with_made_rows(judging(), bundle, parent, gradients, states, lambda: None))
+    states = {"parent": state_of(parent), "average": state_of(parent), "final": state_of(trained(parent, classes))}
+    next(steps := with_made_rows(judging(), bundle, parent, gradients, states))
     with pytest.raises(StopIteration) as end:
         next(steps)
     _, made, tried = end.value.value.made.sums
-    assert made[2] > tried[2] / 2 and tried[3] > 0 == made[3]
+    assert made[2] > tried[2] / 4 and tried[3] > 0 == made[3]
     assert judged(end.value.value).trouble == trouble

@@ -21,7 +21,7 @@ from skerry.tasks.model import load_state
 from skerry.tensors.state import State
 
 CLASS_ROWS, MOST_SETS = 32, 8
-LONGEST_S = 30.0  # after which it begins no further set
+LONGEST_S = 10.0  # after which it begins no further set
 
 
 def made_tally(
@@ -47,6 +47,7 @@ def made_tally(
     sets = math.ceil(len(classes) * CLASS_ROWS / SET_ROWS) if reading.is_decided(reading.logits(outputs)) else 0
     for _ in range(min(MOST_SETS, sets)):
         wanted = torch.tensor(classes)[torch.randint(len(classes), (SET_ROWS,), generator=random)]
+        load_state(model, states["parent"])
         if not (made := make_rows(twin, reading, real, wanted, random)):
             return None
         final, average, parent = (finds(name, made.rows, wanted) for name in ("final", "average", "parent"))

@@ -15,6 +15,7 @@ from skerry.tasks.objective import Objective
 from skerry.tensors.state import State
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
+from skerry.trainer.aligning.parents_classes import with_made_rows
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.scoring import scores_parent, site_info
 
@@ -38,10 +39,17 @@ def judge(
     states |= {"parent": initial_weights(bundle)} if bundle.plan.parent else {}
     site, training = site_info(bundle), bundle.plan.training
     judging = Judging(site, rows, training, model, states, adjusts, bundle.index, not scores_parent(bundle))
+    steps = _scores(bundle, judging, gradients)
+    if {"parent", "final"} <= states.keys():
+        steps = with_made_rows(steps, bundle, model, gradients, states)
+    return (yield from steps)
+
+
+def _scores(bundle: Bundle, judging: Judging, gradients: Gradients) -> Generator[Any, None, Withheld]:
     if isinstance(gradients, TaskGradients):
         return judging.by_task(gradients)
-    task, objective = None, Objective(None)
+    model, task, objective = judging.model, None, Objective(None)
     with suppress(Exception):
         task = site_task(bundle)
-        objective = task.objective(model, task.site_data(site))
+        objective = task.objective(model, task.site_data(judging.site))
     return (yield from judging.by_loop(gradients, task, objective, partial(loop_guesses, model, gradients, objective)))

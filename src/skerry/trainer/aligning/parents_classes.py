@@ -1,6 +1,6 @@
 """Has a site try a candidate on made rows of the classes that have become scarce, for a task and a loop alike."""
 
-from collections.abc import Callable, Generator, Mapping
+from collections.abc import Generator, Mapping
 from typing import Any
 
 import torch
@@ -19,7 +19,7 @@ from skerry.learning.retention.keeper import census_of
 from skerry.learning.retention.twin import Call, Inputs
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.state import State
-from skerry.trainer.initial import initial_weights, site_task
+from skerry.trainer.initial import site_task
 from skerry.trainer.private_model import private_model
 from skerry.validation.sums import folded
 
@@ -30,7 +30,6 @@ def with_made_rows(
     model: nn.Module,
     gradients: Gradients,
     states: Mapping[str, State],
-    show_life: Callable[[], None],
 ) -> Generator[Any, None, Withheld]:
     """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made."""
     calls: dict[int, Call] = {}  # by their numbers of rows
@@ -53,11 +52,10 @@ def with_made_rows(
         if not lacking:
             return replace(sums, made=Tally("classes", [[0]] * 3))
         if (copy := private_model(bundle, site_task(bundle), model)) is not None:
-            copy.to(next(model.parameters()).device).register_forward_hook(lambda *_: show_life())
+            copy.to(next(model.parameters()).device)
             count = rows_in(batch := next(iter(gradients.judging)))
             size = min((each for each in calls if each >= count), default=0)
             real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
-            states = {**states, "parent": initial_weights(bundle)}
             made = made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index)
             return replace(sums, made=made and folded(made))
     return sums

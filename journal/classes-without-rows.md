@@ -1,0 +1,37 @@
+# The seal checks a class that nobody has on rows made from the parent
+
+**Decision:** in a run with a parent, each site makes rows of the scarce classes that its judging rows lack, and counts how many the average and the candidate find (`learning/align/made_judging.py`).
+Such a class counts as one among all, and the gain must cover what it loses beyond 5 points.
+
+## The problem
+
+[One verdict](one-verdict.md) dropped the guard for the classes of retired and long-down sites, since [training keeps them](forgetting.md). Nothing checked that the passes did.
+
+| Option | |
+| --- | --- |
+| As 0.7.0: such a class is lost in full, with its site's weight | It refuses a gain although the class is kept, as it usually is. It lasts for one run, and misses a fault that merely did not occur. It stays for models of which no rows can be made |
+| Hand each site's classes on in the manifest | The same refusals, and bytes in every vote. Not built |
+| Rows made from the average | They flatter it by up to 7 points, below |
+| **Rows made from the parent** | Within 3 points, unless the class is wholly lost |
+
+## Do made rows tell the truth?
+
+The passes train on rows that are made in the same way, so I expected them to hide a loss. `python -m experiments.seal.made_rows` sets them beside real held-out rows, for two classes that are gone in the second month. Each line is one run:
+
+| Workload | The passes keep the classes | The average's recall | True change | On rows from the parent | From the average |
+| --- | --- | --- | --- | --- | --- |
+| `turbine`, 8 sites | No | 91, 92 | -10, -6 | -13, -7 | -17, -10 |
+| | Yes | | -2, 0 | -2, 0 | -3, -2 |
+| Rare faults, 4 sites | No | 97, 98 | -97, -98 | -99, -100 | -100, -100 |
+| | Yes | | 0, 0 | 0, 0 | -1, -2 |
+| `flags`, 6 sites | No | 81, 84 | -81, -83 | -99, -94 | -100, -95 |
+| | Yes | | -2, +1 | 0, 0 | -7, -3 |
+| `vibration`, 6 sites | No | 91, 69 | -1, -1 | -1, -3 | -1, -1 |
+
+On `gearbox` the passes changed nothing, so that run says nothing. No row reached a class that the parent never had, in about 500 tries. So a spare output costs no gain, and no list of untaught classes is needed.
+Of classes that it knew, half to all of the rows arrived. The bar is a tenth.
+
+## A site that only gossiped, in a run without a seal
+
+Only a seal recorded the weights of sites outside the average. But a cell agrees on each exclusion, so its proposer now adds the weight with which it last met the site, and the manifest lists that under `absent`.
+It is one member's knowledge, so it can be too low. Counting every unreachable site as typical would have let one that never ran cost each later month its gain.
