@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import astuple
 
 from skerry.formats.manifest import Decision, Record
 
@@ -40,6 +41,6 @@ def decode_decisions(piece: bytes) -> list[Decision]:
 
 
 def _fingerprint(decisions: Sequence[Decision]) -> str:
-    """Of a record's first six fields, which are all that the names of sums that earlier releases stored cover."""
-    named = [(0, *msgspec.structs.astuple(each)[:6]) if isinstance(each, Record) else each for each in decisions]
+    """Of only the fields that earlier releases had, since they stored sums by these names."""
+    named = [(0, *astuple(each)[:6]) if isinstance(each, Record) else (1, *astuple(each)[:2]) for each in decisions]
     return blake3(msgspec.msgpack.encode(named)).hexdigest(length=8)

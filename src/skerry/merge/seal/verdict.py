@@ -191,7 +191,8 @@ def _stakes(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], *,
     if name not in ("accuracy", _BALANCED.name) or sums.own_weight:
         return 1.0
     own = [each.own_scores.heldout if are_heldout else each.own_scores.withheld for each in sites]
-    return np.array(own, np.float64).clip(float(sums.scores(sums.average)[name]), 100) / 100
+    stakes: Floats = np.clip(own, sums.scores(sums.average)[name], 100) / 100
+    return stakes
 
 
 def _readings_margin(
