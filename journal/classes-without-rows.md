@@ -1,7 +1,7 @@
 # The seal checks a class that nobody has on rows made from the parent
 
 **Decision:** in a run with a parent, each site makes rows of the scarce classes that its judging rows lack, and counts how many the average and the candidate find (`learning/align/made_judging.py`).
-Such a class counts as one among all, and the gain must cover what it loses beyond 5 points.
+Such a class counts as one among all, and the gain must cover what it loses beyond 5 points and two standard errors. Without those, 2 rows of 13 cost a gain of 3 points.
 
 ## The problem
 

@@ -51,6 +51,7 @@ def test_a_site_with_a_poor_model_of_its_own_can_still_lose_what_the_average_giv
         pytest.param((-98, 100, 128), 0.03, 0, False, id="it is lost"),
         pytest.param((-98, 100, 128), 0.3, 0, True, id="the others gain more"),
         pytest.param((-4, 100, 128), 0.01, ROWS, True, id="it is kept"),
+        pytest.param((-3, 13, 26), 0.01, ROWS, True, id="a few are lost by chance"),
         pytest.param((-3, 3, 128), 0.01, ROWS, True, id="it is a spare output"),
         pytest.param(None, 0.03, ROWS, False, id="no rows can be made"),
         pytest.param(None, 0.03, 0, True, id="none can be made, and no site has gone"),

@@ -20,7 +20,7 @@ from skerry.learning.retention.twin import Inputs, Twin
 from skerry.tasks.model import load_state
 from skerry.tensors.state import State
 
-CLASS_ROWS, MOST_SETS = 32, 8
+CLASS_ROWS, MOST_SETS = 64, 8
 LONGEST_S = 10.0  # after which it begins no further set
 
 

@@ -258,7 +258,8 @@ def _parents_margin(
     if sums.made:
         more, made, tried = np.pad(sums.made.sums, [(0, 0), (0, len(is_known))])[:, np.flatnonzero(~is_known)]
         is_learned = made > LEARNED * tried
-        falls = (-more[is_learned] / made[is_learned] - CLASS_POINTS / 100).clip(0)
+        lost = (-more[is_learned] / made[is_learned]).clip(0)
+        falls = (lost - CLEARLY * np.sqrt(lost * (1 - lost) / made[is_learned]) - CLASS_POINTS / 100).clip(0)
         share = falls.sum() / max(1, is_known.sum() + is_learned.sum())
     else:
         untold = retired + sum(each.traced for each in sites if not (each.rows or each.has_scored or each.has_finished))
