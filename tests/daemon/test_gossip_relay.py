@@ -10,11 +10,13 @@ import pytest
 from skerry.daemon.gossip_relay import MOST_FOLLOWING, GossipRelay
 from skerry.errors import BadInput
 from skerry.formats.gossip import GossipPlan
+from skerry.formats.plan import BudgetPlan
 from skerry.net.transport import Unreachable
 from skerry.planning.gossip import partner
 
 ROUNDS = 24
 PLAN = SimpleNamespace(cells=((0, 1, 2, 3),), seed=1, cutoff_s=100.0, gossip=GossipPlan("sketch", ROUNDS, 1000, 2000))
+PLAN.sites, PLAN.budget = [SimpleNamespace(budget_bytes=10**6)] * 4, BudgetPlan(0, 0, 0, 0, 0)
 
 
 class Site:

@@ -64,3 +64,21 @@ def test_an_absurd_file_gets_a_message(tmp_path, text, message):
     (tmp_path / "fleet.toml").write_text(text)
     with pytest.raises(BadInput, match=message):
         load_fleet(tmp_path)
+
+
+def on_terminals(tmp_path, *cells, sites=None):
+    names(tmp_path, "name,address,terminal,up", cells)
+    run = '[run]\nname = "a"\ntask = "a"\nduration = "1h"\nbudget = "5 models"\n[sites]\nfile = "sites.csv"\n'
+    (tmp_path / "fleet.toml").write_text(f'{run}[link]\nup = "120 kB/s"\ndown = "600 kB/s"\nround_trip = "1s"\n')
+    return [(site.up_bytes_s / 1000, site.down_bytes_s / 1000) for site in load_fleet(tmp_path, sites).sites]
+
+
+def test_sites_on_one_terminal_share_its_rates_even_in_a_sample(tmp_path):
+    cells = "a,", "A,", "a,", "b,", "b,60 kB/s", ",", ",", "c,"
+    assert on_terminals(tmp_path, *cells) == [(40, 200)] * 3 + [(30, 300)] * 2 + [(120, 600)] * 3
+    assert on_terminals(tmp_path, *cells, sites=4) == [(40, 200), (40, 200), (30, 300), (120, 600)]
+
+
+def test_a_terminal_with_two_rates_is_refused(tmp_path):
+    with pytest.raises(BadInput, match=r's0.*s1 share the terminal "a", but differ in "up"'):
+        on_terminals(tmp_path, "a,1 Mbit/s", "a,2 Mbit/s", ",", ",")

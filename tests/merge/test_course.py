@@ -85,6 +85,13 @@ def test_turns_widen_up_to_all_cells_while_cells_forget_what_they_learn():
     assert all(passes_left(PLAN, course, cell) <= PLAN.turn_passes + PLAN.handover_passes for cell in range(CELLS))
 
 
+def test_turns_of_a_thousand_sites_widen_to_four_cells_and_every_cell_has_its_own():
+    course, (*turns, _) = followed(lambda turn: TurnReport(turn.passes, 1000.0, 3.0, 3.1, 1.0, 3.0, 1.0), cells=31)
+    assert max(len(turn.cells) for turn in turns) == 4
+    assert {cell for turn in turns for cell in turn.cells} == set(range(31))
+    assert course.passes > PLAN.passes(31) / 4
+
+
 def test_a_fleet_that_no_longer_gains_takes_one_more_lap_and_leaves_the_rest_unspent():
     def level(turn):
         return TurnReport(turn.passes, 1000.0, 3.0, 1.0, 0.99, *((1.0, 0.99) if turn.number >= CELLS else ()))

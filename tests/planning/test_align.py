@@ -53,7 +53,6 @@ def test_one_slow_site_does_not_set_the_pace_of_the_passes():
     assert mixed.cutoff_s == pytest.approx(plan_for(usual).cutoff_s, abs=HOUR_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the smallest budget sets every site's plan")
 def test_one_poor_site_does_not_set_the_passes_of_the_others():
     usual = northwake()
     poor = SitePlan("poor", "", 300_000_000, 250_000, 250_000)

@@ -72,12 +72,12 @@ def test_gossip_passes_the_merge_when_told_to():
     assert told.bytes_by_purpose["gossip"] > 18 * M
 
 
-def test_the_poorest_and_the_slowest_site_shape_the_plan():
+def test_the_commit_must_suit_the_poorest_and_the_slowest_site():
     plain = request(16)
     sites = (SitePlan("poor", "", 3 * M, 62_500, 62_500), SitePlan("slow", "", 9 * M, 1e6, 31_250), *plain.sites[2:])
-    mixed, poor = forecast(plan_for(dataclasses.replace(plain, sites=sites))), forecast(plan_for(request(16, 3)))
-    assert mixed.sent_bytes == pytest.approx(poor.sent_bytes, rel=0.02)
-    assert mixed.commit_floor_s == pytest.approx(2 * poor.commit_floor_s, rel=0.03)
+    mixed, usual = forecast(plan_for(dataclasses.replace(plain, sites=sites))), forecast(plan_for(plain))
+    assert mixed.sent_bytes == pytest.approx(usual.sent_bytes, rel=0.02)
+    assert mixed.commit_floor_s == pytest.approx(2 * usual.commit_floor_s, rel=0.03)
     with pytest.raises(BadInput, match="the budget of poor"):
         plan_for(dataclasses.replace(plain, sites=sites, precision="lossless"))
 

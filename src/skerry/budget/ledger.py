@@ -29,7 +29,7 @@ _RATIONED = {Purpose.GOSSIP, Purpose.PASSES, Purpose.HANDOVER, Purpose.EARLIER_R
 class Ledger:
     def __init__(self, plan: BudgetPlan, budget_bytes: int, lead_bytes: float = math.inf) -> None:
         """`lead_bytes` is what the site can send while it waits for its next tranche."""
-        self._plan, self._lead_bytes = plan, lead_bytes
+        self._plan, self._lead_bytes = plan.scaled(budget_bytes), lead_bytes
         self._strangers_cap = int(budget_bytes * STRANGERS_SHARE)
         self._control_limit = budget_bytes - plan.untouched_bytes
         self._bulk_limit = self._control_limit - plan.last_reserve_bytes

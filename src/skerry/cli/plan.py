@@ -2,7 +2,7 @@
 
 import dataclasses
 import statistics
-from collections.abc import Callable
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -12,9 +12,9 @@ from skerry.cli.options import budget_option, fleet_argument, json_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.fleet.cells import KEEPERS
 from skerry.fleet.config import Fleet, load_fleet, with_budget
-from skerry.fleet.units import Budget, Price, format_bytes, format_duration
+from skerry.fleet.units import Budget, Price, format_bytes, format_duration, list_names
 from skerry.formats.layout import Layout
-from skerry.formats.plan import Plan, SitePlan
+from skerry.formats.plan import Plan
 from skerry.planning.compute import EPOCHS
 from skerry.planning.forecast import Forecast, forecast
 from skerry.planning.planner import make_plan
@@ -58,6 +58,13 @@ def _bill(plan: Plan, expected: Forecast, price: Price, billing: str) -> tuple[f
     return per_byte * expected.sent_bytes * len(plan.sites), per_byte * most_bytes
 
 
+def _billed_budget_bytes(plan: Plan) -> int:
+    """That the plan is made for."""
+    if usual_bytes := plan.budget.usual_bytes:
+        return (usual_bytes + plan.link.overlay_bytes) * (2 if plan.link.billing == "both" else 1)
+    return min(site.billed_budget_bytes for site in plan.sites)
+
+
 def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, object]:
     bill = None
     if price:
@@ -74,7 +81,7 @@ def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, o
         "cutoff_s": plan.cutoff_s,
         "duration_s": plan.duration_s,
         **dataclasses.asdict(expected),
-        "budget_bytes": min(site.billed_budget_bytes for site in plan.sites),
+        "budget_bytes": _billed_budget_bytes(plan),
         "send_limit_bytes": expected.budget_bytes,
         "billing": plan.link.billing,
         "overlay_bytes": plan.link.overlay_bytes,
@@ -109,7 +116,7 @@ def _bytes_rows(plan: Plan, expected: Forecast) -> list[tuple[str, ...]]:
         row("  held back for restarts, the result and the observer", expected.reserve_bytes, moves=False),
         row("  left unspent", expected.unspent_bytes, moves=False),
         *(row(label, amount_bytes, moves=False) for label, amount_bytes in unmetered.items() if amount_bytes),
-        row("Budget", min(site.billed_budget_bytes for site in plan.sites), moves=False),
+        row("Budget", _billed_budget_bytes(plan), moves=False),
     ]
 
 
@@ -201,13 +208,22 @@ def _notes(fleet: Fleet, plan: Plan, expected: Forecast) -> list[str]:
             "Aligning does not fit, so the final model is the plain average of the sites' own."
             " Raise the budget or the duration."
         )
-    limits: dict[str, Callable[[SitePlan], float]] = {
-        "the smallest budget": lambda site: site.budget_bytes,
-        "the slowest link": lambda site: min(site.up_bytes_s, site.down_bytes_s),
-    }
-    for what, amount in limits.items():
-        least, usual = min(plan.sites, key=amount), statistics.median(map(amount, plan.sites))
-        if amount(least) < usual:
-            share = f"{amount(least) / usual:.0%} of the median site's"
-            notes.append(f"All sites follow one plan, made for {what}: that of {least.name}, at {share}.")
-    return notes
+    return [*notes, *_uneven_notes(plan, expected)]
+
+
+def _uneven_notes(plan: Plan, expected: Forecast) -> Iterator[str]:
+    by_budget = sorted(plan.sites, key=lambda site: site.budget_bytes)
+    if poor := [site.name for site in by_budget if site.budget_bytes < expected.budget_bytes]:
+        yield (
+            f"These have smaller budgets, so they take a smaller part in gossip and aligning, of as little as"
+            f" {plan.budget.share(by_budget[0].budget_bytes):.0%}: {list_names(poor)}."
+        )
+    if (share := expected.budget_bytes / statistics.median(site.budget_bytes for site in by_budget)) < 1:
+        yield (
+            f"The plan is made for {share:.0%} of the median site's budget, since all sites follow one plan, and"
+            f" {by_budget[0].name} has only {format_bytes(by_budget[0].billed_budget_bytes)}."
+        )
+    rates = {site.name: min(site.up_bytes_s, site.down_bytes_s) for site in plan.sites}
+    slowest = min(rates, key=rates.__getitem__)
+    if (share := rates[slowest] / statistics.median(rates.values())) < 1:
+        yield f"T and the commit's times suit the slowest link: that of {slowest}, at {share:.0%} of the median site's."

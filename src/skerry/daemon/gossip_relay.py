@@ -20,7 +20,7 @@ from skerry.formats.messages import Gossip
 from skerry.formats.plan import Plan
 from skerry.net.peers import Peers
 from skerry.net.transport import Unreachable
-from skerry.planning.gossip import MESSAGES, leads, partner, round_progress
+from skerry.planning.gossip import MESSAGES, leads, paced_bytes, partner, round_progress
 from skerry.waiting import Backoff, race
 
 MOST_LEADING = 2  # so that one silent partner does not hold up the schedule
@@ -62,6 +62,7 @@ class GossipRelay:
         self._peers, self._clock, self._meter, self._random = peers, clock, meter, random
         self._neighbours = Topology(plan.cells).neighbours(index)
         self._exchanges = itertools.count()
+        self._paced_bytes = paced_bytes(plan, index)
         self._following: dict[tuple[int, int], int] = {}  # by peer and round, oldest first
 
     async def run(self) -> None:
@@ -153,11 +154,11 @@ class GossipRelay:
         return answer
 
     def _may_gossip(self) -> bool:
-        return (
-            self._trainer.gossips
-            and self._clock.elapsed_s() < self._clock.cutoff_s
-            and self._meter.affords(self._plan.gossip.round_bytes, Purpose.GOSSIP, bulk=True)
-        )
+        """A poor site skips rounds all along, since it would drift if it ran out early."""
+        if not self._trainer.gossips or (left_s := self._clock.cutoff_s - self._clock.elapsed_s()) <= 0:
+            return False
+        later_bytes = int(self._paced_bytes * min(1.0, left_s / self._plan.cutoff_s))
+        return self._meter.affords(self._plan.gossip.round_bytes + later_bytes, Purpose.GOSSIP, bulk=True)
 
     def _end(self, key: tuple[int, int]) -> None:
         if (exchange := self._following.pop(key, None)) is not None:

@@ -12,7 +12,7 @@ from skerry.errors import BadInput
 from skerry.fleet import units
 from skerry.fleet.cells import CELL_SIZE, FEWEST_SITES
 from skerry.fleet.overlay import OverlayTable
-from skerry.fleet.roster import MOST_SITES, Address, Row, Site, parse_address, read_roster
+from skerry.fleet.roster import MOST_SITES, Address, Row, Site, parse_address, read_roster, with_link_shares
 from skerry.fleet.schema import (
     BudgetAmount,
     Bytes,
@@ -197,6 +197,7 @@ def load_fleet(path: Path | str, sites: int | None = None, seed: int | None = No
     if training.init_from:
         training = training.model_copy(update={"init_from": folder / training.init_from.expanduser()})
     listed = _rows(path, file.sites, sites)
+    listed = with_link_shares(folder / (file.sites.file or ""), listed, file.link.up_bytes_s, file.link.down_bytes_s)
     if unknown := sorted(set(training.keep_outliers) - {row.name for row in listed}):
         raise BadInput(f"{path}: training.keep_outliers: the fleet has no site called {unknown[0]}")
     roster = tuple(

@@ -6,6 +6,7 @@ import io
 import logging
 import re
 import unicodedata
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,7 +22,7 @@ from skerry.fleet.units import Budget, format_address, list_names
 log = logging.getLogger(__name__)
 
 MOST_SITES = 5000
-_COLUMNS = ("name", "address", "region", "data", "budget", "up", "down")
+_COLUMNS = ("name", "address", "region", "data", "budget", "up", "down", "terminal")
 
 Address = tuple[str, int]
 
@@ -57,6 +58,7 @@ class Row(Table):
     budget: BudgetAmount | None = None
     up_bytes_s: Rate | None = Field(None, alias="up")
     down_bytes_s: Rate | None = Field(None, alias="down")
+    terminal: str = ""
 
 
 def read_roster(path: Path) -> list[Row]:
@@ -68,6 +70,7 @@ def read_roster(path: Path) -> list[Row]:
             raise BadInput(f"{path}, line {line}: a fleet has at most {MOST_SITES:,} sites; split it")
         region = fields.get("region", "")
         fields["region"] = regions.setdefault(_folded(region), region)
+        fields["terminal"] = _folded(fields.get("terminal", ""))
         row = validate(Row, fields, f"{path}, line {line}")
         # Names that differ only in case would share a folder on some file systems.
         unique = {f'the site "{_folded(row.name)}"': f'the site "{row.name}"'}
@@ -80,6 +83,26 @@ def read_roster(path: Path) -> list[Row]:
     if 0 < len(bare := [row.name for row in rows if not row.address]) < len(rows):  # such as a line of totals
         log.warning("%s: these count as sites, though they have no address: %s.", path, list_names(bare))
     return rows
+
+
+def with_link_shares(path: Path, rows: list[Row], up_bytes_s: float, down_bytes_s: float) -> list[Row]:
+    """Gives every row its rates. Sites on one terminal each pace themselves to an even share of its link."""
+    terminals = defaultdict[str, list[Row]](list)
+    for row in rows:
+        terminals[row.terminal].append(row)
+
+    def share(row: Row, way: str, usual_bytes_s: float) -> float:
+        sharers = terminals[row.terminal] if row.terminal else [row]
+        stated: dict[float, str] = {rate: each.name for each in sharers if (rate := getattr(each, f"{way}_bytes_s"))}
+        if len(stated) > 1:
+            raise BadInput(
+                f'{path}: {list_names([*stated.values()])} share the terminal "{row.terminal}", but differ in "{way}".'
+                " Give each the rate of the whole link"
+            )
+        return next(iter(stated), usual_bytes_s) / len(sharers)
+
+    ways = {"up": up_bytes_s, "down": down_bytes_s}
+    return [row.model_copy(update={f"{way}_bytes_s": share(row, way, ways[way]) for way in ways}) for row in rows]
 
 
 def _folded(text: str) -> str:

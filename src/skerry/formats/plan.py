@@ -4,6 +4,7 @@ from typing import Literal
 
 from blake3 import blake3
 from msgspec import UNSET, Struct, UnsetType, json
+from msgspec.structs import replace
 
 from skerry.formats.align import AlignPlan
 from skerry.formats.gossip import GossipPlan
@@ -112,11 +113,28 @@ class BudgetPlan(Struct, frozen=True):
     align_bytes: int = 0  # out of gossip's reach too; aligning also gets what the commit leaves of its slack
     seal_bytes: int = 0  # below the last reserve, and out of aligning's reach
     wipes_bytes: int | UnsetType = UNSET  # above the margin: for starts and runs of `doctor` that no disk remembers
+    usual_bytes: int | UnsetType = UNSET  # the budget that the plan is made for, if some sites have less
 
     @property
     def untouched_bytes(self) -> int:
         """The top of the budget, which nothing is charged to."""
         return self.margin_bytes + (self.wipes_bytes or 0)
+
+    @property
+    def essential_bytes(self) -> int:
+        """What even the poorest site must hold back, to be in the average and to get the result."""
+        return self.untouched_bytes + self.last_reserve_bytes + self.merge_bytes
+
+    def share(self, budget_bytes: int) -> float:
+        """Of all else, that a site with this budget takes on."""
+        if not self.usual_bytes or budget_bytes >= self.usual_bytes:
+            return 1.0
+        return (budget_bytes - self.essential_bytes) / (self.usual_bytes - self.essential_bytes)
+
+    def scaled(self, budget_bytes: int) -> "BudgetPlan":
+        """For a site with this budget."""
+        names = "observer_bytes", "align_bytes", "seal_bytes"
+        return replace(self, **{name: int(self.share(budget_bytes) * getattr(self, name)) for name in names})
 
 
 class Plan(Struct, frozen=True):

@@ -7,11 +7,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache, partial
 
+import msgspec
+
 from skerry.budget.meter import Purpose
 from skerry.formats.align import FINAL_EXTRA_BITS, AlignPlan, SumSize
 from skerry.formats.layout import Layout
 from skerry.formats.plan import AlignSchedule, SitePlan
+from skerry.formats.visits import last_cells
 from skerry.merge.align.course import LEAST_TURN_PASSES
+from skerry.merge.chunks import HELPERS
+from skerry.merge.visits.course import MOST_SHARE
 from skerry.planning.costs import Costs
 from skerry.planning.passes import sliced, sum_bytes, sum_hops, sum_s
 from skerry.planning.request import PlanRequest
@@ -33,7 +38,7 @@ MOST_LAPS, MOST_CLOSING_SHARE = 6, 0.7
 PASSES_WORTH, WIDTH_WORTH = 1.8, 0.2  # what doubling either gains, against doubling the size of a pass
 LEAST_VISITS, MOST_VISITS = 4, 256  # of each cell
 CALM_SHARE = 0.625  # of their time, that visits are planned to fill: at half the pace, four fifths of them still fit
-SMALLER_BLOCKS_WORTH = 1.15  # in visits
+SMALLER_BLOCKS_WORTH = 1.3  # in visits
 SLOW_SHARE = 0.1  # of the sites: passes do not wait for these
 
 
@@ -73,6 +78,11 @@ class AlignCosts:
     def transfer_s(self, payload_bytes: int, round_trips: int) -> float:
         waiting_s = round_trips * self.costs.round_trip_s + HANDOVER_WORK_S_A_VALUE * self.layout.size
         return self.transfer_bytes(payload_bytes) / self.costs.rate_bytes_s + waiting_s
+
+    @property
+    def sharing_bytes(self) -> int:
+        """What the mean site keeps in case its cell ends the visits, and must share their result."""
+        return self.transfer_bytes(self.final_bytes) * len(last_cells(self.costs.cells)) // self.costs.cells
 
     def visit(self, side: int) -> VisitCosts:
         return VisitCosts(self.layout, self.costs, side)
@@ -143,15 +153,20 @@ def schedule_align(request: PlanRequest, costs: Costs, allowance_bytes: int, mos
 def _schedule_visits(
     request: PlanRequest, align: AlignCosts, allowance_bytes: int, most_s: float
 ) -> AlignSchedule | None:
-    """One member turns the last states into the correction, which every site then passes on once for the seal."""
-    costs, own_s, closing_bytes = align.costs, work_s(align.layout), align.transfer_bytes(align.final_bytes)
+    """One member turns the last states into the correction, which every site then passes on once for the seal.
+
+    That takes what the seal's reserve had for a latecomer. So sites keep enough for a few to serve one together.
+    """
+    costs, own_s, result_bytes = align.costs, work_s(align.layout), align.transfer_bytes(align.final_bytes)
+    closing_bytes = result_bytes // min(HELPERS, max(1, costs.neighbours // 4))
+    kept_bytes = closing_bytes + align.sharing_bytes
     handover_s = align.transfer_s(align.final_bytes, HANDOVER_ROUND_TRIPS)
     seal_s = 2 * handover_s + align.transfer_s(0, SEAL_ROUND_TRIPS + costs.cells)
     state_bytes = round(align.visit(SIDES[0]).payload_bytes.state)
     ending_s = align.transfer_s(state_bytes, HANDOVER_ROUND_TRIPS) + 2 * handover_s + seal_s
 
     def laps_of(visit: VisitCosts) -> int:
-        affordable = (allowance_bytes - closing_bytes) / (visit.pass_bytes + visit.handover_bytes) - 1
+        affordable = (allowance_bytes - kept_bytes) / (visit.pass_bytes + visit.handover_bytes) - 1
         timely = (CALM_SHARE * most_s - ending_s) / (costs.cells * visit.duration_s(own_s))
         return int(min(affordable, timely, request.most_passes or MOST_VISITS))
 
@@ -163,12 +178,11 @@ def _schedule_visits(
     expected_s = laps * costs.cells * visit.duration_s(own_s) + ending_s
     duration_s = min(most_s, max(TIME_SLACK * expected_s, SHORT_RUN_S))
     visits = visit.plan(laps, closing_bytes, own_s, duration_s - ending_s / CALM_SHARE, request.split.visit_rows)
+    visits = msgspec.structs.replace(visits, result_bytes=result_bytes)
     size, pass_bytes = _sized(0, costs, 1)  # of the closing passes, of which there are none
     return AlignSchedule(
         sums=AlignPlan(size, 0, 0, 0, 1, align.correction_bits, align.final_bytes),
-        allowance_bytes=min(
-            allowance_bytes, closing_bytes + round((1 + SPARE_SHARE) * (laps + 2) * visits.visit_bytes)
-        ),
+        allowance_bytes=min(allowance_bytes, kept_bytes + round((MOST_SHARE * laps + 1) * visits.visit_bytes)),
         pass_bytes=pass_bytes,
         duration_s=duration_s,
         expected_s=expected_s,

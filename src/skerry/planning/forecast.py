@@ -23,7 +23,7 @@ class Forecast:
     """Bytes are for one site, as billed."""
 
     model_bytes: int
-    budget_bytes: int  # the smallest
+    budget_bytes: int  # that the plan is made for. A few sites may have less
     bytes_by_purpose: dict[str, int]  # that the mean site sends; it receives as much
     sent_bytes: int
     merge_bytes: int
@@ -31,7 +31,7 @@ class Forecast:
     busiest_merge_bytes: int
     repair_bytes: int  # held back beyond the busiest site's merge
     reserve_bytes: int  # the margin, the last reserve and the observer's allowance
-    unspent_bytes: int  # of the smallest budget: neither planned nor held back
+    unspent_bytes: int  # of that budget: neither planned nor held back
     model_time_s: float  # T: the time to send one model on the slowest uplink
     floor_s: float  # of the whole merge, as is the window
     window_s: float
@@ -62,7 +62,7 @@ def forecast(plan: Plan) -> Forecast:
     gossiped_bytes = gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes)
     upkeep_bytes = costs.upkeep_bytes(gossiped_bytes + merge_bytes, plan.budget.tranche_bytes)
     by_purpose = {Purpose.UPKEEP: upkeep_bytes, Purpose.GOSSIP: gossiped_bytes, **merge, **aligning}
-    budget_bytes = min(site.budget_bytes for site in plan.sites)
+    budget_bytes = plan.budget.usual_bytes or min(site.budget_bytes for site in plan.sites)
     reserve_bytes = plan.budget.untouched_bytes + plan.budget.last_reserve_bytes + plan.budget.observer_bytes
     floor_s = costs.floor_s(sizes, plan.merge.batch_bytes)
     commit_window_s = costs.window_s(floor_s, plan.merge.pieces)

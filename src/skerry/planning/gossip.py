@@ -29,6 +29,7 @@ LEAST_ROUND_BYTES = 4000  # below this, headers and scales take too large a shar
 LEAST_ROUND_S = 0.2  # for the arithmetic, and for waiting on the end of a step
 CORE_BYTES_A_VALUE = 30  # of gossip over the whole run, which carries each weight of the core some 80 times
 ACROSS_EVERY = 3  # in one round out of this many, sites meet their counterparts in another cell
+PACED_SHARE = 0.8  # of a poor site's gossip. The rest is for its start and its upkeep
 CATCH_UP_PARTS = 8  # a site that is behind fetches the model in this many parts, each from any peer
 
 
@@ -87,6 +88,12 @@ def gossip_bytes(gossip: GossipPlan, packet_overhead_bytes: int = 0) -> int:
     """What one site's gossip costs on the wire if it misses no round."""
     each_bytes = gossip.round_bytes * _wire_share(packet_overhead_bytes) + _fixed_bytes(packet_overhead_bytes)
     return math.floor(gossip.rounds * each_bytes)
+
+
+def paced_bytes(plan: Plan, site: int) -> float:
+    """What is released evenly over the training time, for a site that cannot pay for every round."""
+    share = plan.budget.share(plan.sites[site].budget_bytes)
+    return PACED_SHARE * share * gossip_bytes(plan.gossip, plan.link.packet_overhead_bytes) if share < 1 else 0.0
 
 
 def round_progress(gossip: GossipPlan, round: int) -> float:

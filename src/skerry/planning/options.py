@@ -2,7 +2,7 @@
 
 From the top of the budget down: the margin, the last reserve, the seal, the observer, the commit with its slack,
 upkeep, aligning, gossip. Aligning follows the commit, so it is also planned on the slack that the commit should leave.
-All sites follow one plan, so it is made for the smallest budget and the slowest link.
+All sites follow one plan. Its commit suits the slowest link, and a poor or slow site takes a smaller part in the rest.
 """
 
 import math
@@ -44,6 +44,7 @@ class Option:
     spare_bytes: int  # negative if the budget is too small
     least_duration_s: float
     learning_bytes: int  # what the commit and the reserves leave for gossip and aligning
+    upkeep_bytes: int  # of one start, which even a site that sends little pays
 
     @property
     def fits(self) -> bool:
@@ -121,6 +122,7 @@ class Options:
             spare_bytes=spare_bytes,
             least_duration_s=closing_s / (1 - LEAST_TRAINING_SHARE),
             learning_bytes=left_bytes,
+            upkeep_bytes=costs.catch_up_bytes,
         )
 
     def _with_extras(self, budget: BudgetPlan, layout: Layout, sizes: Sizes, free_bytes: int) -> tuple[BudgetPlan, int]:
@@ -242,7 +244,7 @@ class Options:
             steps=request.steps,
             core=request.gossip_core,
             round_trip_s=request.round_trip_s,
-            up_bytes_s=self._costs.rate_bytes_s,
+            up_bytes_s=self._align.costs.rate_bytes_s,
             packet_overhead_bytes=request.packet_overhead_bytes,
         )
 

@@ -20,6 +20,8 @@ from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
+LEAST_SHARE = 0.05  # of gossip and aligning, that the poorest site must be able to take on
+LEAST_ROUNDS = 16  # and of gossip's rounds
 LEAST_ROWS = 48  # that hide one of them from a peer: see journal/small-sites.md
 
 
@@ -35,6 +37,7 @@ def plan_for(request: PlanRequest) -> Plan:
     option = _option(request, min(site.budget_bytes for site in request.sites), _bits(request))
     if not option.fits:
         raise BadInput(_refusal(request, option))
+    option = _for_the_usual_site(request) or option
     if request.align and request.turns == "whole" and not option.plan.align:
         raise BadInput(f'merge.turns: {_whole_problem(request)}, or set turns = "auto"')
     check_buffers_fit(request.layout, option.plan.gossip)
@@ -59,6 +62,27 @@ def plan_for(request: PlanRequest) -> Plan:
 
 def _option(request: PlanRequest, budget_bytes: int, bits: float | None) -> Option:
     return Options(request, sendable_bytes(request, budget_bytes)).at(bits)
+
+
+def _for_the_usual_site(request: PlanRequest) -> Option | None:
+    """More gossip trains a larger core, whose commit costs every site more. So the poorest may allow only less."""
+    poorest_bytes = min(site.budget_bytes for site in request.sites)
+
+    def bearable(budget_bytes: int) -> Option | None:
+        if not (option := _option(request, budget_bytes, _bits(request))).fits:
+            return None
+        budget = msgspec.structs.replace(option.plan.budget, usual_bytes=sendable_bytes(request, budget_bytes))
+        share, rounds = budget.share(sendable_bytes(request, poorest_bytes)), option.plan.gossip.rounds
+        gossip_bytes = share * rounds * option.plan.gossip.round_bytes - (1 - share) * option.upkeep_bytes
+        if share < LEAST_SHARE or (
+            rounds and gossip_bytes < min(LEAST_ROUNDS, rounds / 4) * option.plan.gossip.round_bytes
+        ):
+            return None
+        return dataclasses.replace(option, plan=msgspec.structs.replace(option.plan, budget=budget))
+
+    budgets = range(request.usual_budget_bytes, poorest_bytes, -max(1, request.usual_budget_bytes // 100))
+    too_high = bisect.bisect_left(budgets, True, key=lambda budget_bytes: bool(bearable(budget_bytes)))
+    return next(filter(None, map(bearable, (*budgets[:1], *budgets[too_high:]))), None)
 
 
 def commit_bits(sites: int) -> float:
@@ -94,7 +118,7 @@ def _whole_problem(request: PlanRequest) -> str:
         )
         return f"whole passes go from cell to cell, and these {sites} sites form only one. {remedy}"
     unhurried = dataclasses.replace(request, duration_s=1000 * request.duration_s, align_s=None)
-    if _option(unhurried, min(site.budget_bytes for site in request.sites), _bits(request)).plan.align:
+    if _option(unhurried, request.usual_budget_bytes, _bits(request)).plan.align:
         return f"too few whole passes fit the time. Raise {'merge.align_time' if request.align_s else 'run.duration'}"
     return "the budget pays for too few whole passes. Raise run.budget"
 

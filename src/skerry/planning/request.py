@@ -13,6 +13,7 @@ from skerry.formats.plan import Kind, SitePlan, Withhold
 from skerry.formats.score import Metric
 
 USUAL_BUDGET_MODELS = 5
+POOR_SHARE = 0.2  # of the sites: these may have less than the budget that the plan is made for
 
 
 @dataclass(frozen=True)
@@ -78,6 +79,10 @@ class PlanRequest:
     def cells(self) -> Cells:
         return deal([site.region for site in self.sites], self.cell_size)
 
+    @cached_property
+    def usual_budget_bytes(self) -> int:
+        return sorted(site.budget_bytes for site in self.sites)[int(POOR_SHARE * len(self.sites))]
+
     @property
     def gossip_share(self) -> float:
         return self.split.whole_gossip_share if self.turns == "whole" else self.split.gossip_share
@@ -85,7 +90,7 @@ class PlanRequest:
     @property
     def correction_bits(self) -> float:
         """One more for each doubling of the budget."""
-        models = min(site.budget_bytes for site in self.sites) / self.layout.model_bytes
+        models = self.usual_budget_bytes / self.layout.model_bytes
         return self.split.correction_bits + round(math.log2(min(max(1.0, models / USUAL_BUDGET_MODELS), 8)), 1)
 
 

@@ -21,6 +21,7 @@ LEAST_TURN_PASSES = 4  # a shorter turn is not worth its hand-over
 LONGEST = 2.0  # a turn, in planned ones: more would fit the model to one cell
 FEWEST_COMPARED = 6  # cells, or a whole lap, whose losses can change the shape
 MOST_FORGOTTEN, NOTICED = 2.0, 0.5  # against what is gained, and against the loss
+WIDEST = 4  # cells, to which turns widen in a large fleet: wider ones gained nothing, and use up the passes
 LEAST_GAIN, FALLING = 0.005, 0.1  # of the loss, in a lap
 
 
@@ -127,7 +128,10 @@ def _widened(course: Course, turn: Turn, cells: int) -> Course:
     most_forgotten = max(MOST_FORGOTTEN * course.gained, NOTICED * abs(course.loss or 0.0))
     if course.compared < min(FEWEST_COMPARED, cells - 1) or course.forgotten <= most_forgotten:
         return course
-    return replace(course, width=(2 if course.gained > 0 else 4) * len(turn.cells), compared=0)
+    width = (2 if course.gained > 0 else 4) * len(turn.cells)
+    if cells > 2 * WIDEST:
+        width = max(len(turn.cells), min(width, WIDEST))
+    return replace(course, width=width, compared=0)
 
 
 def _levelled(plan: AlignPlan, course: Course, cells: int) -> Course:

@@ -1,0 +1,34 @@
+"""Fleets whose roster gives one site a smaller budget and a slower link."""
+
+from unittest import mock
+
+import pytest
+
+from simulator.plans import HOUR_S
+from skerry.budget.meter import Purpose
+from skerry.planning.planner import plan_for
+from tests.planning.test_uneven import with_sites
+from tests.simulator.telling import contributors, story
+
+
+def with_a_poor_site(request):
+    site = request.sites[0]
+    rates = {"up_bytes_s": site.up_bytes_s / 4, "down_bytes_s": site.down_bytes_s / 4}
+    return plan_for(with_sites(request, 1, budget_bytes=site.budget_bytes * 2 // 5, **rates))
+
+
+@pytest.mark.parametrize(("sites", "cell_size"), [(8, 8), (24, 8)])
+def test_a_poor_and_slow_site_gossips_to_the_end_and_costs_the_others_no_passes(sites, cell_size):
+    setting = {"cell_size": cell_size, "budget_models": 8, "passes": 48, "duration_s": 6 * HOUR_S, "steps": 512}
+    with mock.patch("simulator.plans.plan_for", with_a_poor_site), story(sites, **setting) as (fleet, _):
+        plan, sent = fleet.plan, fleet.network.sent_bytes
+        assert plan.budget.usual_bytes == plan.sites[1].budget_bytes
+        fleet.network.whole_gossip = True
+        fleet.run_for(0.8 * plan.cutoff_s)
+        early_bytes = sent[0][Purpose.GOSSIP]
+        assert contributors(fleet) == set(range(sites))
+        assert 0 < early_bytes < sent[0][Purpose.GOSSIP] < sent[1][Purpose.GOSSIP] / 2
+        manifest = fleet.finals[0].manifest
+        assert not manifest.cut_short
+        assert manifest.corrections[0].passes >= 0.9 * plan.align.passes(len(plan.cells))
+        assert fleet.events("finished")[-1].time_s < plan.duration_s
