@@ -12,7 +12,7 @@ from simulator.stand_ins import StandInLearner, padded, stand_in_correction, unp
 from skerry.formats.chunks import index_of, name_of
 from skerry.formats.plan import Plan
 from skerry.formats.visits import CHANGES_KEPT, Lineage
-from skerry.merge.visits.desk import Told
+from skerry.merge.desk import Told
 from skerry.storage.disk import Disk
 
 VIEWS = "views"

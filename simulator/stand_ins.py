@@ -19,8 +19,8 @@ from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.withheld import Paired, Scored, SiteError, Withheld
+from skerry.merge.desk import Desk
 from skerry.merge.learner import Gossiped, NothingToContribute, Trained
-from skerry.merge.visits.desk import Desk
 from skerry.planning.gossip import MESSAGES
 from skerry.storage.disk import Disk
 from skerry.tensors.codec import Codec

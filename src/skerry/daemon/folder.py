@@ -22,6 +22,7 @@ class StateFolder:
         self.corrected = path / "corrected"  # of format 2 only: the last checkpoint plus the site's own correction
         self.initial = path / "initial.safetensors"
         self.average = path / "average.safetensors"  # as the sites train it: before its scales are folded in
+        self.views = path / "views"  # of the model, during whole passes
         self.score = path / "score.json"
         self.withheld = path / "withheld.json"  # the final model's sums, where no seal has judged it
         self.rows = path / ROWS_FILE  # which are withheld

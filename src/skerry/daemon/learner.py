@@ -5,6 +5,7 @@ from contextlib import suppress
 from statistics import median_low
 
 from skerry.daemon.checkpoints import FIRST_PAUSE_S, LONGEST_PAUSE_S, Checkpoint, Checkpoints
+from skerry.daemon.desk import SiteDesk
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import TrainerStatus
 from skerry.daemon.trainer_server import ACTIVE, WRITING, TrainerServer
@@ -162,6 +163,9 @@ class FolderLearner:
             return await asyncio.to_thread(file_digest, self._folder.average) == self._average_digest
         except OSError:
             return False
+
+    def desk(self) -> SiteDesk:
+        return SiteDesk(self._bundle.plan, self._folder, self._trainer, lambda: self._average_digest)
 
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
         return await self._trainer.score(correction, adjusts=adjusts)

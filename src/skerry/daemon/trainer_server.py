@@ -18,7 +18,7 @@ from skerry.errors import RunFailed
 from skerry.formats.events import Emit
 from skerry.formats.plan import Plan
 from skerry.formats.withheld import Withheld
-from skerry.merge.align.trainer_port import Offer, TrainerPort
+from skerry.merge.align.trainer_port import Errand, Offer, TrainerPort
 from skerry.waiting import AwakeClock, Signal, until
 
 ACTIVE: tuple[TrainerState, ...] = ("waiting", "fetching_model", "training", "aligning")
@@ -46,6 +46,7 @@ class TrainerServer:
         self.is_idle = False  # the trainer's process has lately used no processor time
         self.align_port: TrainerPort | None = None
         self._exchange: asyncio.Task[None] | None = None  # the trainer's open question to that port
+        self._answered: asyncio.Future[Offer | None] | None = None  # by the trainer's next offer
         self._plan, self._emit, self._on_report = plan, emit, on_report
         self._clock = messages.Clock(math.inf, plan.cutoff_s)
         self._status = replace(last_status, state="absent") if last_status.state in ACTIVE + WRITING else last_status
@@ -68,6 +69,10 @@ class TrainerServer:
     @property
     def attached(self) -> bool:
         return self._trainer is not None
+
+    @property
+    def awaits_order(self) -> bool:
+        return self._exchange is not None and not self._exchange.done()
 
     @property
     def is_lost(self) -> bool:
@@ -145,6 +150,20 @@ class TrainerServer:
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
         return await self.align_port.score(correction, adjusts) if self.align_port else None
 
+    async def ask(self, errand: Errand, number: int) -> Offer | None:
+        """Of the trainer with this number among `visits`, once it is free. None if it leaves. It may take for ever."""
+
+        def has_left() -> bool:
+            return self.visits != number or not self.attached
+
+        await self.wait_for(lambda: self.awaits_order or has_left(), None)
+        if has_left():
+            return None
+        self._end_exchange()
+        self._answered = asyncio.get_running_loop().create_future()
+        self._send(errand)
+        return await self._answered
+
     def drop(self, exchange: int) -> None:
         if self.gossips:
             self._send(messages.Drop(exchange))
@@ -215,8 +234,10 @@ class TrainerServer:
             case Offer() if self.align_port:
                 if message.addends or message.scores:
                     self._first_failed_at_s = math.inf
-                self._end_exchange()
-                self._exchange = asyncio.create_task(self._answer_offer(self.align_port, message))
+                offer = Offer() if self._answered else message
+                self._end_exchange(message)
+                self._exchange = asyncio.create_task(self._answer_offer(self.align_port, offer))
+                self._changed.fire()
 
     def _note_failure(self) -> None:
         self._first_failed_at_s = min(self._first_failed_at_s, self.awake_s())
@@ -224,9 +245,12 @@ class TrainerServer:
     async def _answer_offer(self, port: TrainerPort, offer: Offer) -> None:
         self._send(await port.exchange(offer))
 
-    def _end_exchange(self) -> None:
+    def _end_exchange(self, answer: Offer | None = None) -> None:
         if self._exchange:
             self._exchange.cancel()
+        if self._answered and not self._answered.done():
+            self._answered.set_result(answer)
+        self._exchange = self._answered = None
 
     def _update(self, status: TrainerStatus) -> None:
         before, self._status = self._status, status

@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.traces import Meeting, OwnScores
 from skerry.formats.withheld import Withheld
+from skerry.merge.desk import Desk
 from skerry.tensors.state import State
 
 T = TypeVar("T")
@@ -84,6 +85,9 @@ class Learner(Protocol):
 
     async def is_average_sound(self) -> bool:
         """Whether the trainer would still read what was left for it."""
+
+    def desk(self) -> Desk:
+        """Asked for once, and only if the plan has whole passes."""
 
     async def score(self, correction: list[bytes] | None, *, adjusts: bool) -> Withheld | None:
         """Of the average with this correction, on withheld rows. Waits for a trainer, however often it restarts.

@@ -32,6 +32,10 @@ class ClassShift:
         """Before each round's gradients: gives the aligner the site's evidence, and learns what the fleet decided."""
         aligner.class_mix, self._is_wanted = self._mix, aligner.adjusts
 
+    def evidence(self, rows: int) -> tuple[float, ...]:
+        """What whole passes decide by. Empty if the loss could not be adjusted."""
+        return tuple(self._mix.evidence(rows).tolist()) if self._mix else ()
+
     def adjust(self, is_wanted: bool) -> NDArray[np.int64] | None:
         """Outside the passes. Returns the counts of the classes that the loss is then adjusted towards, if it is."""
         self._is_wanted = is_wanted

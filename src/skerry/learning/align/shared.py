@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 
 from skerry.formats.align import AlignPlan, Turn, TurnReport
+from skerry.formats.layout import Layout
 from skerry.learning.align.batchnorm import NormSurvey
 from skerry.learning.align.descent import Descent
 from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
@@ -39,6 +40,13 @@ PATIENCE = 0.75  # the closing stops once passes do harm, and this share of them
 
 def size_of(tensors: Iterable[Tensor]) -> float:
     return float(torch.nn.utils.get_total_norm([tensor.detach() for tensor in tensors]))
+
+
+def teachers_of(layout: Layout, average: State, initial: State) -> dict[str, str]:
+    """Moving averages of trained tensors, which follow those in the passes."""
+    trained = {tensor.name for tensor in layout.tensors if tensor.trainable and tensor.size}
+    copies = layout.structure.copies if layout.structure else ()
+    return {copy: of for copy, of in copies if of in trained and not np.array_equal(average[copy], initial[copy])}
 
 
 class Handover(NamedTuple):
@@ -87,12 +95,7 @@ class SharedModel:
         self.parameters = {t.name: self._tensors[t.name] for t in self._layout.tensors if t.trainable and t.size}
         self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
         self._norm = Norm(self.parameters.values(), self._masks.values())
-        copies = self._layout.structure.copies if self._layout.structure else ()
-        self._teachers = {  # moving averages of trained tensors, which follow those in the passes
-            copy: of
-            for copy, of in copies
-            if of in self.parameters and not np.array_equal(average[copy], initial[copy])
-        }
+        self._teachers = teachers_of(self._layout, average, initial)
         self.round, self.done, self.weight, self._progress = 0, True, 0.0, 0.0
         self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model)
         self._best: dict[str, Tensor] = {}

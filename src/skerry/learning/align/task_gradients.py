@@ -66,24 +66,33 @@ class TaskGradients:
         self.shift.tell(aligner)
         with suppress(Exception):  # the batches below report what is wrong with the task
             aligner.expect_classes(self.objective.kind in ("classes", "flags"))
-        count = math.ceil(wanted / (self._sampled_rows or self._batch_rows))
-        rows = self._sampled_rows or wanted // count
+        count, rows = self.batching(wanted)
         if self._batches is None or self._rows != rows:
             self._rows, seed = rows, (self._site.seed, self._site.index, aligner.turn.number, aligner.round)
             self._batches = self.sample.others() or shuffled(self.training_rows, rows, seed)
         self._model.zero_grad()
         for _ in range(count):
             try:
-                with torch.enable_grad():
-                    torch.autograd.backward(loss := self._loss(keeper.see(self._model, next(self._batches))))
-                keeper.add_gradient(self._model)
+                loss = self.backward(next(self._batches))
             except Exception as error:
                 self._batches = None  # the error may have ended the iterator
                 return self.on_error(error)
-            if not aligner.add_gradient(self._rows, math.nan if self._sampled_rows else loss.item()):
+            if not aligner.add_gradient(self._rows, loss):
                 self.on_error("its gradient is missing, NaN or infinite")
             if not has_time():
                 return
+
+    def batching(self, rows: int) -> tuple[int, int]:
+        """How many batches hold about that many rows, and the rows of each."""
+        count = math.ceil(rows / (self._sampled_rows or self._batch_rows))
+        return count, self._sampled_rows or rows // count
+
+    def backward(self, batch: Any) -> float:
+        """Adds its gradient to `.grad`. Returns its loss, or NaN if no rows are withheld to compare that with."""
+        with torch.enable_grad():
+            torch.autograd.backward(loss := self._loss(keeper.see(self._model, batch)))
+        keeper.add_gradient(self._model)
+        return math.nan if self._sampled_rows else loss.item()
 
     def withheld_loss(self) -> tuple[float, int]:
         """Summed over the rows that steer the passes, with their number."""

@@ -1,44 +1,83 @@
 """A member's copy of the model, held at the snapshots, and its gradients as blocks."""
 
-from collections.abc import Iterable, Mapping
+import math
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 import torch
-from torch import nn
+from torch import Tensor, nn
 
+from skerry.learning.align.shared import size_of
+from skerry.learning.masks import masks_kept, masks_of
 from skerry.learning.whole.norms import Norms
-from skerry.tasks.model import layout_of, tensors_of
+from skerry.tasks.model import layout_of, tensors_of, to_numpy
+from skerry.tasks.projection import constrain
 from skerry.tensors.addends import Values
-from skerry.whole.blocks import Block, cut
+from skerry.tensors.state import State
+from skerry.whole.blocks import Block
+from skerry.whole.kinds import Kinds
 
-LEAST_VARIANCE, LARGEST_LOGARITHM = 1e-12, 60.0
+LARGEST_LOGARITHM = 60.0
 
 
 class Replica:
-    """`model` holds the base, which must be the same at every site. Frozen weights and other buffers never change."""
+    """`model` holds the base, which must be the same at every site.
 
-    def __init__(self, model: nn.Module, side: int) -> None:
-        self.norms = norms = Norms(model)
-        tensors, statistics = tensors_of(model) | model.state_dict(keep_vars=True), norms.means | norms.variances
-        specs = [spec for spec in layout_of(model).tensors if spec.trainable or spec.name in statistics]
-        self._tensors = {spec.name: tensors[spec.name] for spec in specs}
-        self._arrays = {name: _array(tensor).copy() for name, tensor in self._tensors.items()}
-        for name in norms.variances & self._arrays.keys():
-            self._arrays[name] = _logarithm(self._arrays[name])
+    `teachers` follow the tensors that they are copies of. Other frozen weights and buffers never change.
+    """
+
+    def __init__(self, model: nn.Module, side: int, teachers: Mapping[str, str] | None = None) -> None:
+        self.model, self.norms = model, Norms(model)
+        self._tensors = tensors = tensors_of(model) | model.state_dict(keep_vars=True)
         embeddings = [each.weight for each in model.modules() if isinstance(each, nn.Embedding | nn.EmbeddingBag)]
-        tables = {name for name, tensor in self._tensors.items() if any(tensor is each for each in embeddings)}
-        self.blocks = cut(self._arrays, side, tables, statistics)
+        tables = (name for name, tensor in tensors.items() if any(tensor is each for each in embeddings))
+        self.kinds = Kinds(frozenset(tables), frozenset(self.norms.means), frozenset(self.norms.variances))
+        self._arrays = self.kinds.base(layout_of(model), lambda name: _array(tensors[name]).copy())
+        self.blocks = self.kinds.cut(self._arrays, side)
+        self._teachers = teachers or {}
+        doubles = (tensors[name] for name in self._arrays if tensors[name].dtype == torch.float64)
+        self._exact_masks = [(each, masks_of(each)) for each in doubles]
 
-    def load(self, weights: Iterable[tuple[Block, Values]]) -> None:
-        """Through `.data`, since a user's loop may hold a forward pass open."""
-        names = set()
+    def put(self, weights: Iterable[tuple[Block, Values]]) -> None:
+        """For the next `load`."""
         for block, values in weights:
             block.put(values, self._arrays)
-            names |= {piece.name for piece in block.pieces}
-        for name in names:
-            held, is_variance = torch.from_numpy(self._arrays[name]), name in self.norms.variances
-            self._tensors[name].data.copy_(held.clamp_max(LARGEST_LOGARITHM).exp() if is_variance else held)
+
+    def load(self, weights: Iterable[tuple[Block, Values]] = ()) -> None:
+        """Through `.data`, since a user's loop may hold a forward pass open. The blocks stay free of constraints."""
+        self.put(weights)
+        with masks_kept(self._exact_masks):
+            for name, values in self._arrays.items():
+                held, is_variance = torch.from_numpy(values), name in self.kinds.variances
+                self._tensors[name].data.copy_(held.clamp_max(LARGEST_LOGARITHM).exp() if is_variance else held)
+        with torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
+            constrain(self.model)
+        for copy, original in self._teachers.items():
+            self._tensors[copy].data.copy_(self._tensors[original].data)
         torch.clear_autocast_cache()
+
+    def moved(self) -> State:
+        """The tensors that `load` writes, as the model holds them."""
+        return {name: to_numpy(self._tensors[name].detach()) for name in (*self._arrays, *self._teachers)}
+
+    @torch.no_grad()
+    def add_gradient(self, sums: dict[str, Tensor], rows: int) -> bool:
+        """Empties `.grad` and what `norms` has watched, and adds them for a batch of these rows, if they are sound."""
+        gradients = {}
+        for name in self._arrays:
+            if (gradient := self._tensors[name].grad) is not None:
+                gradients[name], self._tensors[name].grad = gradient.to_dense().float().contiguous(), None
+        statistics = self.norms.take()
+        if not (gradients and math.isfinite(size_of([*gradients.values(), *statistics.values()]))):
+            return False
+        for name, gradient in (gradients | statistics).items():
+            sums[name] = sums[name].add_(gradient, alpha=rows) if name in sums else gradient.mul_(rows)
+        return True
+
+    def as_blocks(self, sums: Mapping[str, Tensor], rows: int) -> Iterator[Values]:
+        """The means, one block at a time."""
+        arrays = {name: _array(each) for name, each in sums.items()}
+        return (block.take(arrays) / np.float32(rows) for block in self.blocks)
 
     def take_gradients(self, batches: int = 1) -> list[Values]:
         """Of each block, as the mean over that many batches. It empties `.grad`, and what `norms` has watched."""
@@ -54,11 +93,3 @@ class Replica:
 
 def _array(tensor: torch.Tensor) -> Values:
     return tensor.detach().to("cpu", torch.float32).contiguous().numpy()
-
-
-def _logarithm(variances: Values) -> Values:
-    """To about 1e-7, by operations that every processor rounds alike, since it is part of the base."""
-    roots = np.maximum(variances, LEAST_VARIANCE).astype(np.float64)
-    for _ in range(16):
-        roots = np.sqrt(roots)
-    return np.asarray((roots - 1 / roots) * 2**15, np.float32)

@@ -78,7 +78,7 @@ class Align:
         self.visits: Visits | None = None
         if schedule.visits:
             around = Surroundings(lambda: self._part.is_closing, self.trainer.may_come, self.batons.look)
-            self.visits = Visits(context, schedule.visits, store, chunks, trainer.desk(), around)  # type: ignore[attr-defined]
+            self.visits = Visits(context, schedule.visits, store, chunks, trainer.desk(), around)
         self.rounds: Rounds | None = None  # of the site's last turn
         self._followed: Baton | None = None
         self._slowness: float | None = None  # of its last passes, against the plan

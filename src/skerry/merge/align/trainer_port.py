@@ -20,6 +20,8 @@ from skerry.merge.align.log import Log
 from skerry.merge.chunks import Chunks
 from skerry.merge.learner import Learner
 from skerry.waiting import AwakeClock, Signal, change, now, until
+from skerry.whole.kinds import Kinds
+from skerry.whole.steering import Reading, Steering
 
 LOOK_EVERY_S = 0.25  # at whether the trainer is still there
 TICK_S = 10.0
@@ -34,11 +36,13 @@ class Offer(Struct, tag=True):
     tag: int | None = None  # of the turn's baton; None while it rests
     passes: int = 0
     lineage: bytes = b""
-    addends: list[bytes] | None = None  # one for each slice
+    addends: list[bytes] | None = None  # one for each slice, or for each part of a whole pass
     done: bool = False  # it sees no gain in more passes
     report: TurnReport | None = None
     handover: tuple[list[bytes], list[bytes]] | None = None  # the correction's chunks, and the optimizer's
     scores: Withheld | None = None
+    kinds: Kinds | None = None
+    reading: Reading | None = None  # None from a trainer that gives no gradients
 
 
 class Begin(Struct, tag=True):
@@ -74,7 +78,28 @@ class Score(Struct, tag=True):
     adjusts: bool
 
 
-Order = Begin | Totals | End | Rest | Score
+class Read(Struct, tag=True):
+    """Tell the `kinds` and the `reading`. This and the next three are the errands of whole passes."""
+
+
+class Load(Struct, tag=True):
+    weights: dict[int, bytes]  # by block, in float32
+
+
+class Pass(Struct, tag=True):
+    """Take a gradient at the weights that were just loaded."""
+
+    steering: Steering
+    within_s: float
+    size: float
+
+
+class Correct(Struct, tag=True):
+    """Hand over the weights that were just loaded."""
+
+
+Errand = Read | Load | Pass | Correct
+Order = Begin | Totals | End | Rest | Score | Errand
 
 
 @dataclass

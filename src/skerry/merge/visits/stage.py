@@ -30,13 +30,13 @@ from skerry.formats.visit_messages import (
 )
 from skerry.formats.visits import VisitPlan, last_cells
 from skerry.merge.chunks import Chunks
+from skerry.merge.desk import Desk, Told
 from skerry.merge.keeping.sender import billed_bytes
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import caller, states
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.closing import Closing
-from skerry.merge.visits.desk import Desk, Told
 from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background, Signal, now, until

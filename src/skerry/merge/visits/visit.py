@@ -13,8 +13,8 @@ from skerry.cell.context import Context
 from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Fetch, Fetched, Roster, Wanted
 from skerry.formats.visits import Lineage, VisitPlan
+from skerry.merge.desk import Desk
 from skerry.merge.visits.calls import Calls, Payloads, held
-from skerry.merge.visits.desk import Desk
 from skerry.merge.visits.states import States
 from skerry.waiting import Background
 

@@ -13,12 +13,13 @@ from skerry.fleet.bundle import Bundle
 from skerry.formats.plan import AlignSchedule
 from skerry.learning.align.aligner import Aligner
 from skerry.linux import release_freed_memory, uncontended_s
-from skerry.merge.align.trainer_port import Begin, End, Offer, Order, Rest, Score, Totals
+from skerry.merge.align.trainer_port import Begin, End, Errand, Load, Offer, Order, Pass, Rest, Score, Totals
 from skerry.tensors import correction
 from skerry.tensors.files import StoredState
 from skerry.tensors.state import State
 from skerry.trainer.aligning.admission import is_admitted
 from skerry.trainer.aligning.judging import Gradients, judge
+from skerry.trainer.aligning.visiting import Visitor
 from skerry.trainer.initial import initial_weights
 from skerry.trainer.trainee import Trainee
 
@@ -39,6 +40,7 @@ class Follower:
         self._bundle, self._trainee, self._exchange, self._report = bundle, trainee, exchange, report
         self._schedule = bundle.plan.align
         self._aligner: Aligner | None = None
+        self._visitor: Visitor | None = None
 
     @property
     def is_due(self) -> bool:
@@ -47,18 +49,20 @@ class Follower:
 
     def follow(self, gradients: Gradients | None) -> Iterator[Any]:
         """Yields the batches of a user's loop. If that leaves early, a second call starts the turn anew."""
-        offer = Offer()
+        offer, self._visitor = Offer(), None
         gradients = gradients if self._bundle.plan.training.hides(self._trainee.rows) else None
         while (schedule := self._schedule) and (order := self._exchange(offer)):
-            if gradients and isinstance(order, Begin | Score) and not is_admitted(self._bundle, self._trainee):
+            is_first = isinstance(order, Begin | Score) or (isinstance(order, Errand) and not self._visitor)
+            if gradients and is_first and not is_admitted(self._bundle, self._trainee):
                 gradients = None
             offer = yield from self._obey(order, offer, schedule, gradients)
+            is_awaited = isinstance(order, Load | Pass)
             del order
-            if offer.tag is None or offer.handover:
+            if (offer.tag is None or offer.handover) and not is_awaited:
                 self._rest()
 
     def finish(self) -> None:
-        self._aligner = self._schedule = None
+        self._aligner = self._visitor = self._schedule = None
 
     def _rest(self) -> None:
         if self._aligner:
@@ -71,6 +75,11 @@ class Follower:
         plan, trainee = self._bundle.plan, self._trainee
         if isinstance(order, Rest):
             return Offer()
+        if isinstance(order, Errand):
+            self._visitor = self._visitor or Visitor(self._bundle, trainee, self._average(), gradients)
+            with trainee.model.register_forward_hook(lambda *_: self._report()):
+                return (yield from self._visitor.obey(order, _timer))
+        self._visitor = None
         if isinstance(order, Score):
             model = average = self._average()
             model = average if order.correction is None else correction.apply(average, order.correction, plan.layout)

@@ -30,6 +30,8 @@ from skerry.trainer.aligning.loop_rows import WithheldBatches
 from skerry.trainer.optimizers import OptimizerWatch
 from skerry.trainer.schedules import Schedules
 from skerry.validation.sample import BatchSample
+from skerry.whole.steering import Loss as SummedLoss
+from skerry.whole.steering import Steering
 
 
 class _Step(NamedTuple):
@@ -63,7 +65,7 @@ class LoopGradients:
         self.doubt = withheld.doubt if isinstance(withheld, WithheldBatches) else ""
         self.is_sampled = isinstance(withheld, BatchSample) or bool(self.doubt)  # so those may have trained
         self._loop, self._model = loop, loop.model
-        self._withheld, self._schedules, self.shift, self._on_error = withheld, schedules, shift, on_error
+        self._withheld, self._schedules, self.shift, self.on_error = withheld, schedules, shift, on_error
         training = self._readable((withheld.others() if isinstance(withheld, BatchSample) else None) or batches)
         self.batches: Iterator[Any] = (keeper.see(loop.model, batch) for batch in training)
         self._losses = LossWatch()
@@ -101,7 +103,7 @@ class LoopGradients:
         while (step := (yield from self._step(self.batches))).batches and not self.absence:
             is_blind = isinstance(self._withheld, BatchSample)
             if not aligner.add_gradient(step.rows, math.nan if is_blind else step.loss / step.batches):
-                self._on_error("its gradient is missing, NaN or infinite")
+                self.on_error("its gradient is missing, NaN or infinite")
             wanted_rows -= step.rows
             if wanted_rows <= 0 or not has_time():
                 break
@@ -110,6 +112,25 @@ class LoopGradients:
                 yield from self.drop_gaps(self._steering)
                 losses = yield from self._withheld_losses(self._steering)
                 aligner.add_withheld_loss(each, sum(losses), len(losses))
+
+    @property
+    def classes(self) -> dict[int, int]:
+        """With the next three, it is a `Source` for whole passes. A loop draws its own rows."""
+        return {}
+
+    def begin_pass(self, steering: Steering, rows: int) -> int:
+        return 0 if self.absence else rows
+
+    def backward(self) -> Generator[Any, None, SummedLoss]:
+        if not (step := (yield from self._step(self.batches))).batches or self.absence:
+            return SummedLoss()
+        is_blind = isinstance(self._withheld, BatchSample)
+        return SummedLoss(math.nan if is_blind else step.rows * step.loss / step.batches, step.rows)
+
+    def steering_loss(self) -> Generator[Any, None, SummedLoss]:
+        yield from self.drop_gaps(self._steering)
+        losses, rows = (yield from self._withheld_losses(self._steering)), sum(map(rows_in, self._steering))
+        return SummedLoss(rows * sum(losses) / len(losses), rows) if losses else SummedLoss()
 
     def score(self, watching: AbstractContextManager[Any] | None = None) -> Generator[Any, None, list[float]]:
         """The loss of each judging batch, with all of a step's given to its first.
@@ -162,7 +183,7 @@ class LoopGradients:
                     torch.autograd.backward(value := loss(self._model, batch))
                 keeper.add_gradient(self._model)
             except Exception as error:
-                self._on_error(error)
+                self.on_error(error)
                 return _Step(0, 0, math.nan)
             return _Step(1, rows_in(batch), value.item())
         return _Step(0, 0, math.nan)
@@ -203,7 +224,7 @@ class LoopGradients:
     def _readable(self, batches: Iterable[Any]) -> Iterator[Any]:
         for batch in batches:
             if isinstance(batch, Exception):
-                self._on_error(batch)
+                self.on_error(batch)
             else:
                 yield batch
 

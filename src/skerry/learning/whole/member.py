@@ -1,0 +1,101 @@
+"""What one site's rows give to whole passes: a gradient for each block, and a reading that steers.
+
+A user's loop may have to compute these, so each is a generator of the batches that the loop must be handed.
+"""
+
+import math
+from collections.abc import Callable, Generator
+from typing import Any, Protocol
+
+from torch import Tensor
+
+from skerry.formats.whole import CodingSettings
+from skerry.learning.align.class_shift import ClassShift
+from skerry.learning.align.modes import set_modes
+from skerry.learning.whole.replica import Replica
+from skerry.whole.gradients import Sender
+from skerry.whole.steering import Loss, Reading, Steering
+
+UNSOUND = "its gradient is missing, NaN or infinite"
+
+
+class Source(Protocol):
+    """A site's task, or its own loop."""
+
+    @property
+    def shift(self) -> ClassShift: ...
+
+    @property
+    def classes(self) -> dict[int, int]:
+        """The rows of each, if it can draw them by their worths."""
+
+    def on_error(self, cause: Exception | str, /) -> None: ...
+
+    def begin_pass(self, steering: Steering, rows: int) -> int:
+        """Returns how many of these rows it can give."""
+
+    def backward(self) -> Generator[Any, None, Loss]:
+        """Leaves a batch's gradient in `.grad`. No rows if it failed, and NaN if its loss cannot show overfitting."""
+
+    def steering_loss(self) -> Generator[Any, None, Loss]: ...
+
+
+class Member:
+    """`rows` is the site's weight. Simulated members may share one `replica`."""
+
+    def __init__(self, replica: Replica, source: Source, coding: CodingSettings, rows: int, least_rows: int) -> None:
+        self._replica, self._source, self._rows, self._least_rows = replica, source, rows, least_rows
+        self._senders = [Sender(block, coding) for block in replica.blocks]
+        self._trained = self._withheld = Loss()
+        self._adjusts, self._averages = False, dict[bool, Loss]()
+
+    def reading(self) -> Reading:
+        evidence, average = self._source.shift.evidence(self._rows), self._averages.get(self._adjusts, Loss())
+        return Reading(self._rows, evidence, self._source.classes, self._trained, self._withheld, average)
+
+    def send(
+        self, steering: Steering, rows: int, has_time: Callable[[], bool] = lambda: True, size: float = 1.0
+    ) -> Generator[Any, None, list[bytes] | None]:
+        """At the replica's weights, on as many of these rows as there is time for, but enough to hide one."""
+        replica, source, self._adjusts = self._replica, self._source, steering.adjusts
+        source.shift.adjust(steering.adjusts)
+        wanted = source.begin_pass(steering, min(self._rows, max(rows, self._least_rows)))
+        least, taken, sums = min(wanted, self._least_rows), Loss(), dict[str, Tensor]()
+        self._trained = self._withheld = Loss()
+        set_modes(replica.model, dropout=True)
+        while wanted > 0 and (taken.rows < least or has_time()):
+            with replica.norms.watched():
+                loss = yield from source.backward()
+            is_sound = replica.add_gradient(sums, loss.rows)
+            if not loss.rows:
+                break
+            wanted -= loss.rows
+            if is_sound:
+                taken = Loss(taken.sum + loss.sum, taken.rows + loss.rows)
+            else:
+                source.on_error(UNSOUND)
+        if not taken.rows or taken.rows < least:
+            return None
+        self._trained = _finite(taken)
+        try:
+            gradients = zip(self._senders, replica.as_blocks(sums, taken.rows), strict=True)
+            return [sender.send(gradient, size=size) for sender, gradient in gradients]
+        except ValueError:
+            source.on_error(UNSOUND)
+            return None
+
+    def score_view(self) -> Generator[Any, None, None]:
+        """After `send`, at the same weights."""
+        self._withheld = _finite((yield from self._source.steering_loss()))
+
+    @property
+    def wants_average(self) -> bool:
+        return bool(self._withheld.rows) and self._adjusts not in self._averages
+
+    def score_average(self) -> Generator[Any, None, None]:
+        """With the replica at its base."""
+        self._averages[self._adjusts] = _finite((yield from self._source.steering_loss()))
+
+
+def _finite(loss: Loss) -> Loss:
+    return loss if math.isfinite(loss.sum) else Loss()

@@ -1,0 +1,79 @@
+"""The batches on which a site with a task takes its whole passes."""
+
+import zlib
+from collections.abc import Generator, Iterator
+from contextlib import suppress
+from functools import cached_property
+from typing import Any
+
+import msgspec
+import torch
+from torch import Tensor, nn
+
+from skerry.data.batches import row_count
+from skerry.data.nested import rows_in
+from skerry.formats.score import Metric
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.whole.rows import batches, labels_of
+from skerry.whole.steering import Loss, Steering
+
+
+class TaskSource:
+    """A `member.Source`. No loop is handed anything, so its generators only return."""
+
+    def __init__(self, gradients: TaskGradients, model: nn.Module, site: int, metric: Metric | None) -> None:
+        self._gradients, self.shift = gradients, gradients.shift
+        self._is_balanced = metric is not None and metric.name == "balanced_accuracy"
+        self._model, self._site = model, site
+        self._batches: Iterator[Any] | None = None
+        self._batch_rows = 0
+
+    @cached_property
+    def classes(self) -> dict[int, int]:
+        counts = [] if self._labels is None else self._labels.bincount().tolist()
+        return {label: rows for label, rows in enumerate(counts) if rows}
+
+    def on_error(self, cause: Exception | str) -> None:
+        self._gradients.on_error(cause)
+
+    def begin_pass(self, steering: Steering, rows: int) -> int:
+        gradients = self._gradients
+        if not (rows := min(rows, row_count(gradients.training_rows))):
+            return 0
+        count, self._batch_rows = gradients.batching(rows)
+        has_worths = self._labels is not None and max(self.classes) < len(steering.worths)
+        if self._batches is None or has_worths:
+            seed = self._site, zlib.crc32(msgspec.msgpack.encode(steering))  # a restart draws other rows
+            chances = torch.tensor(steering.worths)[self._labels] if has_worths else None
+            sampled = gradients.sample.others()
+            self._batches = sampled or batches(gradients.training_rows, self._batch_rows, seed, chances)
+        return count * self._batch_rows
+
+    def backward(self) -> Generator[Any, None, Loss]:
+        yield from ()
+        assert self._batches is not None
+        try:
+            loss = self._gradients.backward(next(self._batches))
+        except Exception as error:
+            self._batches = None  # the error may have ended the iterator
+            self.on_error(error)
+            return Loss()
+        return Loss(loss * self._batch_rows, self._batch_rows)
+
+    def steering_loss(self) -> Generator[Any, None, Loss]:
+        yield from ()
+        gradients = self._gradients
+        self._model.eval()
+        with torch.no_grad():
+            total, count = gradients.withheld_loss()
+        rows = sum(map(rows_in, gradients.sample)) or count
+        return Loss(total / count * rows, rows) if count else Loss()
+
+    @cached_property
+    def _labels(self) -> Tensor | None:
+        """Of the rows that train, if all classes are to count alike. A task's own loss may see to that already."""
+        gradients = self._gradients
+        if self._is_balanced and gradients.task.loss is None and not gradients.is_stream:
+            with suppress(Exception):  # the batches report what is wrong with the rows
+                return labels_of(gradients.training_rows).long() if gradients.objective.kind == "classes" else None
+        return None

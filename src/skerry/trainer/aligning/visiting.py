@@ -1,0 +1,83 @@
+"""A trainer's part in whole passes: it does the errands of its daemon's desk, at weights that the desk gives it."""
+
+from collections.abc import Callable, Generator
+from typing import Any
+
+import numpy as np
+
+from skerry.fleet.bundle import Bundle
+from skerry.learning.align.shared import teachers_of
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.whole.member import Member, Source
+from skerry.learning.whole.replica import Replica
+from skerry.learning.whole.task_source import TaskSource
+from skerry.merge.align.trainer_port import Correct, Errand, Load, Offer, Pass, Read
+from skerry.tasks.model import load_state
+from skerry.tasks.projection import bounded_in_raw_units
+from skerry.tensors import correction
+from skerry.tensors.state import State
+from skerry.trainer.aligning.judging import Gradients
+from skerry.trainer.initial import initial_weights
+from skerry.trainer.trainee import Trainee
+from skerry.whole.parts import joined, parts_of
+
+Timer = Callable[[float], Callable[[], bool]]
+
+
+class Visitor:
+    """Without `gradients` it can still write the correction."""
+
+    def __init__(self, bundle: Bundle, trainee: Trainee, average: State, gradients: Gradients | None) -> None:
+        plan, model = bundle.plan, trainee.model
+        assert plan.align and plan.align.visits
+        self._layout, self._sums, self._plan, self._average = plan.layout, plan.align.sums, plan.align.visits, average
+        settings, training = self._plan.settings, plan.training
+        model.zero_grad()
+        load_state(model, average)
+        self._replica = Replica(model, settings.side, teachers_of(plan.layout, average, initial_weights(bundle)))
+        self._member: Member | None = None
+        if isinstance(gradients, TaskGradients):
+            source: Source | None = TaskSource(gradients, model, bundle.index, training.metric)
+        else:
+            source = None if gradients is None or gradients.absence else gradients
+        if source:
+            self._member = Member(self._replica, source, settings.coding, trainee.rows, training.least_rows)
+        self._is_at_last_pass, self._loaded = False, set[int]()
+
+    def obey(self, errand: Errand, timer: Timer) -> Generator[Any, None, Offer]:
+        replica, member = self._replica, self._member
+        is_unscored, loaded = self._is_at_last_pass, self._loaded
+        self._is_at_last_pass, self._loaded = False, set()
+        is_loaded = len(loaded) == len(replica.blocks)  # a loop that leaves early makes a new visitor
+        match errand:
+            case Load(weights):
+                replica.put((replica.blocks[n], np.frombuffer(each, np.float32)) for n, each in weights.items())
+                self._loaded = loaded | weights.keys()
+            case Pass(steering, within_s, size) if member and is_loaded:
+                replica.load()
+                if messages := (yield from member.send(steering, self._plan.rows, timer(within_s), size)):
+                    self._is_at_last_pass, parts = True, parts_of(replica.blocks, self._plan.settings)
+                    return Offer(addends=[joined(messages[block.number] for block in each.blocks) for each in parts])
+            case Read():
+                if member and is_unscored:
+                    yield from self._score(member)
+                return Offer(kinds=replica.kinds, reading=member.reading() if member else None)
+            case Correct() if is_loaded:
+                return self._corrected()
+        return Offer()
+
+    def _score(self, member: Member) -> Generator[Any, None, None]:
+        yield from member.score_view()
+        if member.wants_average:
+            self._replica.load((block, block.base) for block in self._replica.blocks)
+            yield from member.score_average()
+
+    def _corrected(self) -> Offer:
+        replica, sums = self._replica, self._sums
+        replica.load()
+        average, bits = dict(self._average), sums.correction_bits if sums.closing_passes else sums.final_bits
+        model, bounded = {**average, **replica.moved()}, bounded_in_raw_units(replica.model)
+        try:
+            return Offer(handover=(correction.encode(model, average, self._layout, bits, bounded), []))
+        except ValueError:
+            return Offer()

@@ -1,0 +1,91 @@
+"""A part is a run of blocks that one site owns together. Each of its messages holds one for each block."""
+
+import zlib
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+
+from skerry.formats.whole import WholeSettings
+from skerry.whole import owner
+from skerry.whole.blocks import Block
+from skerry.whole.states import State
+from skerry.whole.steering import Steering
+from skerry.whole.wire import CHECKSUM_BYTES, Damaged
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Part:
+    number: int
+    blocks: Sequence[Block]
+    settings: WholeSettings
+
+    @property
+    def size(self) -> int:
+        return sum(block.size for block in self.blocks)
+
+    def split(self, message: bytes) -> list[bytes]:
+        messages = _decoded(message, list[bytes]) if message else [b""] * len(self.blocks)
+        if len(messages) != len(self.blocks):
+            raise Damaged("it is for another part")
+        return messages
+
+    def states(self, message: bytes) -> list[State]:
+        pairs = zip(self.blocks, self.split(message), strict=True)
+        return [State.read(block, self.settings, each) for block, each in pairs]
+
+    def step(self, state: bytes, gradients: Mapping[int, bytes], steering: Steering) -> bytes:
+        """A block that stands still is not rounded again."""
+        sent, written = dict[int, list[bytes]](), self.split(state)
+        for member, message in gradients.items():
+            with suppress(Damaged):
+                sent[member] = self.split(message)
+        for place, each in enumerate(self.states(state)):
+            steps = each.rule.steps
+            owner.step(each, {member: messages[place] for member, messages in sent.items()}, steering)
+            if each.rule.steps > steps:
+                written[place] = each.write()
+        return joined(written)
+
+
+def parts_of(blocks: Iterable[Block], settings: WholeSettings) -> Iterator[Part]:
+    run, size, number = list[Block](), 0, 0
+    for block in blocks:
+        if run and size + block.size > settings.side**2:
+            yield Part(number, run, settings)
+            run, size, number = [], 0, number + 1
+        run.append(block)
+        size += block.size
+    yield Part(number, run, settings)
+
+
+def joined(messages: Iterable[bytes]) -> bytes:
+    return msgspec.msgpack.encode(list(messages))
+
+
+def wrapped(label: bytes, value: object) -> bytes:
+    """Behind a checksum. As in `wire.pack`, a reader with another label refuses it."""
+    body = msgspec.msgpack.encode(value)
+    return checksum(label, body) + body
+
+
+def unwrapped(label: bytes, message: bytes, kind: type[T]) -> T:
+    body = message[CHECKSUM_BYTES:]
+    if message[:CHECKSUM_BYTES] != checksum(label, body):
+        raise Damaged("the checksum is wrong")
+    return _decoded(body, kind)
+
+
+def checksum(label: bytes, body: bytes) -> bytes:
+    return zlib.crc32(body, zlib.crc32(label)).to_bytes(CHECKSUM_BYTES, "little")
+
+
+def _decoded(message: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(message, type=kind)
+    except msgspec.DecodeError as error:
+        raise Damaged(str(error)) from error
