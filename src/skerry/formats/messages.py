@@ -10,7 +10,7 @@ from skerry.formats.align_messages import AlignRequest
 from skerry.formats.manifest import Decision, Record, Seal
 from skerry.formats.plan import OBSERVER
 from skerry.formats.traces import Traces
-from skerry.formats.visit_messages import Fetch, VisitRequest, Wanted
+from skerry.formats.visit_messages import Fetch, VisitRequest
 from skerry.formats.withheld import Withheld
 
 Count = Annotated[int, Meta(ge=0)]
@@ -294,8 +294,8 @@ class Relayed(Message, frozen=True):
 
 
 def urgency_of(request: "Request") -> Urgency:
-    if isinstance(request, Fetch):  # a whole cell waits for what an owner needs
-        return Urgency.ADDING if request.wanted in (Wanted.STATES, Wanted.VIEWS) else Urgency.SPREADING
+    if isinstance(request, Fetch):
+        return Urgency.ADDING if request.is_urgent else Urgency.SPREADING
     return request.urgency if isinstance(request, Pull) else Urgency.KEEPING
 
 

@@ -106,6 +106,7 @@ class Wanted(IntEnum):
     MADE = 6  # in the last visit: the `Candidate` that the peer has made
     KEPT = 7  # nothing, once the peer has its chunks
     SAFE = 8  # nothing, once the peer knows that enough members have them
+    NEWS = 9  # like `VIEWS`, but only if the peer's are further on
 
 
 class Fetch(Message, frozen=True, tag=54):
@@ -117,6 +118,7 @@ class Fetch(Message, frozen=True, tag=54):
     which: Sites = ()  # parts, or one lot
     lineages: tuple[Lineage, ...] = ()
     hold_s: Annotated[float, Meta(ge=0)] = 0
+    is_urgent: bool = False  # others wait for the asker
 
 
 class Fetched(Message, frozen=True):

@@ -1,7 +1,15 @@
-"""Asking peers for what may not be there yet, and going on once most of it has come."""
+"""Asking peers for what may not be there yet, and going on once most of it has come.
+
+A call takes a whole patience to fail, and more after outages, which look like slow answers. The longer a visit waits,
+the more of its members leave meanwhile. So a peer that is waited for is greeted whenever it has been quiet, and is gone
+if it does not answer as promptly as others do. A wrong guess costs some bytes, or one gradient.
+"""
 
 import asyncio
+import math
+from collections import deque
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -12,19 +20,27 @@ from skerry.formats.messages import Hello, Standing
 from skerry.formats.visit_messages import Fetch, Fetched, Offer
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Unreachable
-from skerry.waiting import Background, now, until
+from skerry.waiting import Background, Backoff, Signal, now, race, until
 
 Payloads = tuple[bytes, ...]
 
 CALL_BYTES = 16384  # more than one without a payload takes
-WITNESSES, MOST_FAILURES = 4, 3
-GRACE_SHARE = 0.5  # of the time that most have taken
+WITNESSES, MOST_FAILURES = 3, 3
+GRACE_SHARE = 0.3  # of the time that most have taken
+GREETINGS_REMEMBERED, PROMPT_GREETINGS = 15, 3
+HOLD_PATIENCES = 2
+GONE_PATIENCES = 2  # for which a peer is not asked again, unless it is heard
 
 
 class Calls:
     def __init__(self, context: Context, tasks: Background) -> None:
-        self._context, self._peers, self._tasks = context, context.peers, tasks
-        self._checking: asyncio.Task[bool] | None = None
+        self._context, self._peers, self._link, self._tasks = context, context.peers, context.plan.link, tasks
+        self._checking: asyncio.Task[float] | None = None
+        self._greeting: dict[int, tuple[float, asyncio.Task[None]]] = {}
+        self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
+        self._greeted = Signal()
+        self._gone_at: dict[int, float] = {}
+        self.back_at = self._timed_at = -math.inf  # when the site's own last outage ended, and its last timed greeting
 
     @property
     def purpose(self) -> Purpose:
@@ -34,60 +50,117 @@ class Calls:
     @property
     def prompt_s(self) -> float:
         """Enough for a peer that is there to be dialled, and to answer."""
-        context = self._context
-        return max((HANDSHAKE_ROUND_TRIPS + 1.5) * context.plan.link.round_trip_s, context.patience_s / 4)
+        usual_s = sorted(self._greetings_s)[-GREETINGS_REMEMBERED // 4]
+        dialling_s = (HANDSHAKE_ROUND_TRIPS + 1.5) * self._link.round_trip_s
+        return max(dialling_s, self._link.patience_s / 3, PROMPT_GREETINGS * usual_s)
 
-    async def fetch(self, peer: int, request: Fetch | Offer, gone: set[int], size_bytes: float = 0) -> Payloads | None:
-        """None if the peer will have none, or is among the `gone`, which it may join. An own outage is waited out."""
-        began, failures = now(), 0
-        while peer not in gone and failures < MOST_FAILURES:
-            hold_s, asked_at = max(self._context.patience_s / 2, (now() - began) / 4), now()
-            asking = replace(request, hold_s=hold_s)
-            try:
-                answer = await self._peers.ask(
-                    peer, asking, Fetched, self.purpose, hold_s=hold_s, expect_bytes=int(size_bytes)
-                )
-            except Unreachable:
-                failures += 1
-                was_reset = now() - asked_at < self._context.plan.link.patience_s and failures < MOST_FAILURES
-                if await self._was_cut_off():
-                    failures -= 1
-                elif not was_reset:
-                    gone.add(peer)
-                continue
-            if not answer.is_coming:
-                return answer.payloads
-        return None
+    async def fetch(self, peer: int, request: Fetch | Offer, size_bytes: float = 0) -> Payloads | None:
+        """None if the peer will have none, or is gone. An outage of the site's own is waited out."""
+        if self._is_gone(peer):
+            return None
+        found: list[Payloads | None] = []
+
+        async def ask() -> None:
+            found.append(await self._ask(peer, request, int(size_bytes)))
+
+        await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
+        return found[0] if found else None
+
+    async def fetch_patiently(self, peer: int, request: Fetch, away_s: float) -> Payloads | None:
+        """From a peer whose work is costly to redo, so it may be away for that long."""
+        began = now()
+        while (found := await self.fetch(peer, request)) is None and self._is_gone(peer):
+            if now() > max(began, self.back_at, self._peers.heard_at(peer, began)) + away_s:
+                break
+            await asyncio.sleep(self.prompt_s)
+        return found
 
     async def most(self, tasks: Mapping[asyncio.Task[Any], float], share: float) -> None:
         """Waits for this share of the tasks, by their weights, and then a little for the others that have any."""
         began, pending = now(), {task for task, weight in tasks.items() if weight and not task.done()}
-        while pending and sum(tasks[task] for task in pending) > (1 - share) * sum(tasks.values()):
+        while pending and math.fsum(tasks[task] for task in pending) > (1 - share) * sum(tasks.values()):
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         if pending:
-            await asyncio.wait(pending, timeout=max(self.prompt_s, GRACE_SHARE * (now() - began)))
+            await asyncio.wait(pending, timeout=max(self.prompt_s, GRACE_SHARE * (now() - max(began, self.back_at))))
 
-    async def _was_cut_off(self) -> bool:
-        """Returns once the site is not."""
+    async def _ask(self, peer: int, request: Fetch | Offer, size_bytes: int) -> Payloads | None:
+        began, failures = now(), 0
+        while failures < MOST_FAILURES:
+            hold_s, asked_at = max(HOLD_PATIENCES * self._context.patience_s, now() - began), now()
+            try:
+                answer = await self._peers.ask(
+                    peer, replace(request, hold_s=hold_s), Fetched, self.purpose, hold_s=hold_s, expect_bytes=size_bytes
+                )
+            except Unreachable:
+                failures += await self._online_since(now()) < asked_at
+            else:
+                if not answer.is_coming:
+                    return answer.payloads
+        self._gone_at[peer] = now()
+        return None
+
+    def _is_gone(self, peer: int) -> bool:
+        lately = now() - GONE_PATIENCES * self._link.patience_s
+        return self._gone_at.get(peer, -math.inf) > max(lately, self._peers.heard_at(peer, lately))
+
+    async def _until_gone(self, peer: int) -> None:
+        """The longer the wait, the rarer the greetings."""
+        began = looked_at = now()
+        while not self._is_gone(peer):
+            quiet_since = max(looked_at, self._peers.heard_at(peer, began))
+            if (left_s := quiet_since + max(self.prompt_s, (quiet_since - began) / 8) - now()) > 0.001:
+                await asyncio.sleep(left_s)
+                continue
+            asked_at, greeting = self._greet(peer)
+            asked_at = max(asked_at, looked_at)
+            await asyncio.wait([greeting], timeout=max(0, asked_at + self.prompt_s - now()))
+            if self._peers.heard_at(peer, began) < asked_at:
+                back_at = await self._online_since(now() - self.prompt_s / 2)
+                if back_at < asked_at - self.prompt_s and self._peers.heard_at(peer, began) < asked_at:
+                    self._gone_at[peer] = now()
+            looked_at = now()
+
+    def _greet(self, peer: int) -> tuple[float, asyncio.Task[None]]:
+        """Unless a greeting is under way. Returns when it was sent."""
+
+        async def greet() -> None:
+            began = now()
+            is_there = await self._peers.try_ask(peer, Hello(self._peers.standing), Standing, self.purpose) is not None
+            if is_there and began > self._timed_at:  # so that an outage, which delays many answers, counts once
+                self._greetings_s.append(now() - began)
+                self._timed_at = now()
+            self._greeted.fire()
+
+        sent_at, greeting = self._greeting.get(peer, (0.0, None))
+        if greeting is None or greeting.done() or sent_at < self.back_at:
+            self._greeting[peer] = now(), self._tasks.spawn(greet())
+        return self._greeting[peer]
+
+    async def _online_since(self, moment: float) -> float:
+        """Waits until a member has been heard after that moment, and returns when the site's last outage ended."""
         if self._checking is None or self._checking.done():
+            if self._has_heard_since(moment):
+                return self.back_at
             self._checking = self._tasks.spawn(self._check())
         return await asyncio.shield(self._checking)
 
-    async def _check(self) -> bool:
+    def _has_heard_since(self, moment: float) -> bool:
+        return any(self._peers.heard_at(site, moment) > moment for site in self._context.members)
+
+    async def _check(self) -> float:
         context, peers, began = self._context, self._peers, now()
-        fellows, waits = [site for site in context.members if site != context.me], context.backoff(1)
-
-        def is_heard() -> bool:
-            return any(peers.heard_at(site, began) > began for site in fellows)
-
+        fellows = [site for site in context.members if site != context.me]
+        waits = Backoff(self.prompt_s, context.random, growth=1.25, stalled_s=16 * self.prompt_s)
+        is_heard = partial(self._has_heard_since, began)
+        witnesses = sorted(fellows, key=lambda site: -peers.heard_at(site, -math.inf))[:WITNESSES]
         while not is_heard():
-            witnesses = sorted(context.random.sample(fellows, len(fellows)), key=peers.is_up)[-WITNESSES:]
-            greetings = (peers.try_ask(site, Hello(peers.standing), Standing, self.purpose) for site in witnesses)
-            pending = set(map(self._tasks.spawn, greetings))
-            while pending and not is_heard():
-                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            await until(is_heard, peers.changed, timeout_s=waits.delay_s())
-        return now() - began > self.prompt_s
+            for site in witnesses:
+                self._greet(site)
+            await until(is_heard, self._greeted, peers.changed, timeout_s=waits.delay_s())
+            witnesses = context.random.sample(fellows, len(witnesses))
+        if now() - began > self.prompt_s:
+            self.back_at = now()
+        return self.back_at
 
 
 async def held(task: asyncio.Future[Payloads | None], hold_s: float) -> Fetched:

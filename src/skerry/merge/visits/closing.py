@@ -12,6 +12,7 @@ from skerry.merge.visits.calls import Payloads, held
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background
 
+AWAY_VISITS = 4  # about as long as making a correction takes
 KEEPING_SHARE = 0.5  # of the members that are there
 
 
@@ -26,11 +27,12 @@ class Closing:
     async def run(self) -> Candidate | None:
         """None if no member could make one."""
         context, calls, visit = self._setting.context, self._setting.calls, self._visit
+        away_s = AWAY_VISITS * visit.roster.baton.course.visit_s
         for site in visit.roster.line[: visit.roster.line.index(context.me)]:
-            if made := await calls.fetch(site, visit.request(Wanted.MADE), visit.gone):
+            if made := await calls.fetch_patiently(site, visit.request(Wanted.MADE), away_s):
                 candidate = msgspec.msgpack.decode(made[0], type=Candidate)
                 keeping = self._tasks.spawn(self._keep(candidate))
-                if await calls.fetch(site, visit.request(Wanted.SAFE), visit.gone) is not None:
+                if await calls.fetch_patiently(site, visit.request(Wanted.SAFE), away_s) is not None:
                     self._made.set_result(made)
                     self._result.set_result(())
                     return candidate
@@ -39,8 +41,8 @@ class Closing:
             self._made.set_result(None)
             return None
         self._made.set_result((msgspec.msgpack.encode(own := msgspec.structs.replace(own, maker=context.me)),))
-        others = (site for site in visit.roster.line if site != context.me and site not in visit.gone)
-        asking = [self._tasks.spawn(calls.fetch(site, visit.request(Wanted.KEPT), visit.gone)) for site in others]
+        others = (site for site in visit.roster.line if site != context.me)
+        asking = [self._tasks.spawn(calls.fetch(site, visit.request(Wanted.KEPT))) for site in others]
         await calls.most(dict.fromkeys(asking, 1), KEEPING_SHARE)
         self._result.set_result(())
         return own
@@ -60,7 +62,7 @@ class Closing:
             return None
         course, parts = roster.baton.course, range(len(setting.sizes))
         try:
-            states = await setting.states_of(roster, parts, self._visit.gone, must=True)
+            states = await setting.states_of(roster, parts, must=True)
             chunks = await setting.desk.correction([states[part] for part in parts])
         except ValueError:
             return None

@@ -118,7 +118,7 @@ class Ring:
             if self.baton.number > after.number:
                 return True
             self._context.emit("visit_offered", number=baton.number, caller=self._context.name(found[0]))
-            if await self._calls.fetch(found[0], Offer(baton), tried) is not None:
+            if await self._calls.fetch(found[0], Offer(baton)) is not None:
                 return True
             tried.add(found[0])
         return False

@@ -45,6 +45,7 @@ CALLING_ROUND_TRIPS = 4  # from one visit's last step to the next one's roster
 BULK = {
     Wanted.STATES: Purpose.HANDOVER,
     Wanted.VIEWS: Purpose.PASSES,
+    Wanted.NEWS: Purpose.PASSES,
     Wanted.UPDATES: Purpose.PASSES,
     Wanted.GRADIENTS: Purpose.PASSES,
 }
@@ -222,7 +223,7 @@ class Visits:
                 return ()
         await visit.until_sent()
         for site in roster.line[: roster.line.index(context.me)]:
-            if await self._calls.fetch(site, visit.request(Wanted.PASSED), visit.gone) is not None:
+            if await self._calls.fetch(site, visit.request(Wanted.PASSED)) is not None:
                 break
         else:
             owners, senders = await visit.steps()
@@ -230,13 +231,14 @@ class Visits:
             holders = states.with_holders(baton, len(roster.views), owners)
             await self.ring.pass_on(replace(baton, course=rules.ended(baton.course, senders, took_s), holders=holders))
         visit.pass_on()
+        self._visit_tasks.spawn(visit.catch_up())
         return ()
 
     async def _fetched(self, request: Fetch) -> Fetched:
         if request.wanted is Wanted.STATES:
             return Fetched(await self._setting.states.get(request.number, request.which))
-        if request.wanted is Wanted.VIEWS:
-            return Fetched(await self._setting.updates_since(request.which, request.lineages))
+        if request.wanted in (Wanted.VIEWS, Wanted.NEWS):
+            return Fetched(await self._setting.updates_since(request.which, request))
         if self._promise[0] == request.number > (self._visit.number if self._visit else 0) and now() < self._promise[2]:
             before, began = self._visit, now()  # so the roster is on its way
             if not await until(lambda: self._visit is not before, self._changed, timeout_s=request.hold_s):

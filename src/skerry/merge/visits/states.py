@@ -12,6 +12,7 @@ from skerry.merge.visits.calls import Calls, Payloads
 from skerry.waiting import Signal, until
 
 SERIES = "part-states"
+DOWNLOADS = 4  # at a time, since an outage loses those under way
 HOLDERS = 4  # that a baton lists for each part
 
 
@@ -46,14 +47,16 @@ class States:
         states = tuple(state for made_in, state in held if made_in >= number)
         return states if len(states) == len(parts) else None
 
-    async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float], gone: set[int]) -> dict[int, bytes]:
+    async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float]) -> dict[int, bytes]:
         """The newest state in reach, of each of those parts that has any."""
         holders = {part: list(baton.holders[part]) if baton.holders else [] for part in sizes_bytes}
         states = {part: b"" for part in sizes_bytes if not holders[part]}
+        downloads = asyncio.Semaphore(DOWNLOADS)
 
         async def ask(parts: Sequence[int], holder: Holder) -> None:
-            request = Fetch(Wanted.STATES, holder.number, which=tuple(parts))
-            found = await self._calls.fetch(holder.site, request, gone, sum(sizes_bytes[part] for part in parts))
+            request = Fetch(Wanted.STATES, holder.number, which=tuple(parts), is_urgent=True)
+            async with downloads:
+                found = await self._calls.fetch(holder.site, request, sum(sizes_bytes[part] for part in parts))
             states.update(zip(parts, found or (), strict=False))
             await ask_next(parts)
 

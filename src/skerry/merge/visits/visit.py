@@ -4,21 +4,27 @@ Every transfer is pulled, along a list of sites. A site that comes to itself in 
 """
 
 import asyncio
+import itertools
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from statistics import median
 
+from msgspec.structs import replace
+
 from skerry.cell.context import Context
+from skerry.fleet.cells import rotated
 from skerry.formats.align import bitmap, marked
 from skerry.formats.visit_messages import Fetch, Fetched, Roster, Wanted
-from skerry.formats.visits import Lineage, VisitPlan
+from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.states import States
-from skerry.waiting import Background
+from skerry.waiting import Background, now
 
 MOST_UPDATES, MOST_GRADIENTS, MOST_STEPS = 0.85, 0.7, 0.85  # the shares that are waited for without limit
+LOST_VISITS = 6  # or a lap, which is what going on from a view loses
+CATCH_UP_LAPS = 0.3  # after a visit of its cell
 LEAST_FRESH = 0.6  # of the model: a gradient at older views would do more harm than good
 
 
@@ -36,26 +42,33 @@ class Setting:
     def share(self, parts: Iterable[int]) -> float:
         return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
 
-    async def states_of(self, roster: Roster, parts: Sequence[int], gone: set[int], *, must: bool) -> dict[int, bytes]:
-        """A view stands in for a state that is out of reach, if it `must` or once that has lasted a lap."""
+    async def states_of(self, roster: Roster, parts: Sequence[int], *, must: bool) -> dict[int, bytes]:
+        """A view stands in for a state that has long been out of reach, or for a while if it `must`."""
         baton, sizes_bytes = roster.baton, {part: self.plan.state_bytes * self.share([part]) for part in parts}
-        states = await self.states.fetch(baton, sizes_bytes, gone)
+        states = await self.states.fetch(baton, sizes_bytes)
+        for _ in range(LOST_VISITS * must):
+            if missing := {part: each for part, each in sizes_bytes.items() if part not in states}:
+                await asyncio.sleep(max(baton.course.visit_s, self.context.patience_s))
+                states |= await self.states.fetch(baton, missing)
         for part in (part for part in parts if part not in states):
-            if must or baton.number - baton.holders[part][0].number > len(self.context.topology.cells):
+            if must or baton.number - baton.holders[part][0].number > max(LOST_VISITS, len(self.context.plan.cells)):
                 self.context.emit("visit_state_lost", number=baton.number, part=part)
                 states[part] = await self.desk.state_of_view(part)
         return states
 
-    async def updates_since(self, parts: Sequence[int], lineages: Sequence[Lineage]) -> Payloads | None:
-        if not self.sizes or self.desk.lineages() is None or max(parts, default=0) >= len(self.sizes):
+    async def updates_since(self, parts: Sequence[int], request: Fetch) -> Payloads | None:
+        if not (self.sizes and (own := self.desk.lineages())) or max(parts, default=0) >= len(own):
             return None
-        return tuple([await self.desk.update_since(*each) for each in zip(parts, lineages, strict=False)])
+        theirs = list(zip(parts, request.lineages, strict=False))
+        if request.wanted is Wanted.NEWS and any(own[part].changes <= each.changes for part, each in theirs):
+            return None
+        return tuple([await self.desk.update_since(*each) for each in theirs])
 
 
 class Visit:
     def __init__(self, setting: Setting, roster: Roster, tasks: Background) -> None:
-        self.roster, self.number, self.gone = roster, roster.baton.number, set[int]()
-        self._setting, self._tasks = setting, tasks
+        self.roster, self.number = roster, roster.baton.number
+        self._setting, self._tasks, self._began = setting, tasks, now()
         self._context, self._plan, self._desk, self._calls = setting.context, setting.plan, setting.desk, setting.calls
         me, is_open = self._context.me, bool(setting.sizes)
         self._is_sender = is_open and me in roster.senders
@@ -80,6 +93,18 @@ class Visit:
         lineages = tuple(own[part] for part in parts) if parts and (own := self._desk.lineages()) else ()
         return Fetch(wanted, self.number, self.roster.caller, tuple(which), lineages)
 
+    async def catch_up(self) -> None:
+        """Runs until the next visit, for which a member with two changes to fetch would be late."""
+        lap_s = len(self._context.plan.cells) * self.roster.baton.course.visit_s
+        missed = [lot for lot, task in self._updates.items() if not task.done() or task.result() is None]
+        for laps in itertools.count():
+            await asyncio.sleep(lap_s * (2 ** (laps // 3) if laps else CATCH_UP_LAPS))
+            for lot in self._updates if laps else missed:
+                each = self.roster.lots[lot]
+                for site in each.owners[::-1] if self._is_sender and self._updates[lot].done() else ():
+                    if await self._copy(site, self.request(Wanted.NEWS, each.parts, each.parts), each.parts):
+                        break
+
     async def until_sent(self) -> None:
         await asyncio.wait([self._updated if self._context.me in self.roster.line[:2] else self._gradients])
 
@@ -89,7 +114,7 @@ class Visit:
 
         async def ask(lot: int) -> None:
             for site in self.roster.lots[lot].owners:
-                if found := await self._calls.fetch(site, self.request(Wanted.STEPPED, [lot]), self.gone):
+                if found := await self._calls.fetch(site, self.request(Wanted.STEPPED, [lot])):
                     owners.update(dict.fromkeys(self.roster.lots[lot].parts, site))
                     return senders.update(marked(found[0]))
 
@@ -114,39 +139,52 @@ class Visit:
             found = Fetched() if self.is_passed else await held(self._gradients, request.hold_s)
             self._unasked -= self._share(lot) if found.payloads else 0
             return Fetched(tuple(found.payloads[part] for part in parts)) if found.payloads else found
+        if request.wanted is Wanted.STEPPED and self.is_passed:
+            return Fetched(())
         if request.wanted is Wanted.STEPPED and lot in self._steps:
             return await held(self._steps[lot], request.hold_s)
         if (found := await held(self._updates[lot], request.hold_s)).payloads is None:
             return found
         if request.wanted is Wanted.STEPPED:
             return Fetched(is_coming=lot in self._steps)
-        return Fetched(await self._setting.updates_since(parts, request.lineages))
+        return Fetched(await self._setting.updates_since(parts, request))
 
     async def _update(self, lot: int) -> Payloads | None:
         """None if the site's views of the lot stay old."""
         me, each = self._context.me, self.roster.lots[lot]
-        for site in (each.relays[me], *each.owners) if me in each.relays else each.owners:
-            with suppress(ValueError):
-                if site == me:
-                    return await self._own(lot)
-                if await self._copy(site, self.request(Wanted.UPDATES, [lot], each.parts), each.parts):
-                    return ()
+        owner, *stand_ins = each.owners
+        route = each.owners if me in each.owners else (each.relays.get(me, owner), owner, *rotated(stand_ins, me + lot))
+        is_urgent = me in each.owners or me in each.relays.values()
+        for site in dict.fromkeys(route):
             if site == me:  # the later owners are waiting for this one
-                break
+                with suppress(ValueError):
+                    return await self._own(lot) if me == owner or self._may_stand_in() else None
+                return None
+            request = replace(self.request(Wanted.UPDATES, [lot], each.parts), is_urgent=is_urgent)
+            if await self._copy(site, request, each.parts):
+                if stand_ins[:1] == [me] and not self.is_passed:
+                    self._steps[lot] = self._tasks.spawn(self._stand_by(lot))
+                return ()
         return None
 
+    def _may_stand_in(self) -> bool:
+        """After an outage of its own, the site would come too late, and only fork its view."""
+        return self._calls.back_at < self._began
+
     async def _copy(self, site: int, request: Fetch, parts: Sequence[int]) -> bool:
-        found = await self._calls.fetch(site, request, self.gone, self._plan.change_bytes * self._setting.share(parts))
-        for part, update in zip(parts, found, strict=True) if found else ():
-            await self._desk.apply(part, update)
-        return bool(found)
+        found = await self._calls.fetch(site, request, self._plan.change_bytes * self._setting.share(parts))
+        with suppress(ValueError):
+            for part, update in zip(parts, found or (), strict=True):
+                await self._desk.apply(part, update)
+            return True
+        return False
 
     async def _own(self, lot: int) -> Payloads | None:
         parts = self.roster.lots[lot].parts
         if self.is_passed or self._desk.lineages() is None:
             return None
-        fetching = self._setting.states_of(self.roster, parts, self.gone, must=False)
-        states, *_ = await asyncio.gather(fetching, *map(self._catch_up, parts))
+        fetching = self._setting.states_of(self.roster, parts, must=False)
+        states, *_ = await asyncio.gather(fetching, *map(self._copy_best, parts))
         if self.is_passed or not states or len(states) < len(parts):
             return None
         for part in parts:
@@ -155,20 +193,30 @@ class Visit:
         self._steps[lot] = self._tasks.spawn(self._step(lot, states))
         return ()
 
-    async def _catch_up(self, part: int) -> None:
+    async def _copy_best(self, part: int) -> None:
         """Or all other members would need a whole view."""
         wanted, sources = self.roster.views[part]
         for site in sources:
-            if (request := self.request(Wanted.VIEWS, [part], [part])).lineages != (wanted,):
-                with suppress(ValueError):
-                    if await self._copy(site, request, [part]):
-                        return
+            request = replace(self.request(Wanted.VIEWS, [part], [part]), is_urgent=True)
+            if request.lineages == (wanted,) or await self._copy(site, request, [part]):
+                return
+
+    async def _stand_by(self, lot: int) -> Payloads | None:
+        """For an owner that leaves after it has sent its change."""
+        each = self.roster.lots[lot]
+        await asyncio.wait([self._updated])
+        if await self._calls.fetch(each.owners[0], self.request(Wanted.STEPPED, [lot])) is not None:
+            return None
+        if not self._may_stand_in():
+            return None
+        states = await self._setting.states_of(self.roster, each.parts, must=False)
+        return await self._step(lot, states) if len(states) == len(each.parts) else None
 
     async def _step(self, lot: int, states: dict[int, bytes]) -> Payloads | None:
         roster, parts, request = self.roster, self.roster.lots[lot].parts, self.request(Wanted.GRADIENTS, [lot])
         size_bytes = self._plan.gradient_bytes * self._share(lot)
         await asyncio.wait([self._updated])
-        tasks = {s: self._tasks.spawn(self._calls.fetch(s, request, self.gone, size_bytes)) for s in roster.senders}
+        tasks = {s: self._tasks.spawn(self._calls.fetch(s, request, size_bytes)) for s in roster.senders}
         try:
             await self._calls.most({task: site not in roster.slow for site, task in tasks.items()}, MOST_GRADIENTS)
         finally:
