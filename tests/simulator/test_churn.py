@@ -97,7 +97,6 @@ def test_a_stuck_turn_ends_though_some_peer_is_always_coming_back():
         assert passes(fleet.finals[0].manifest) >= 10
 
 
-@pytest.mark.xfail(strict=True, reason="upkeep and deciding come out of aligning's bytes, while the reserves lie idle")
 def test_a_small_budget_keeps_its_passes_when_a_third_of_the_sites_are_gone():
     small = {"parameters": 43_000, "budget_models": 10, "rate_bytes_s": 125_000, "round_trip_s": 0.02, "steps": 8}
     with story(32, duration_s=240, passes=None, **small) as (fleet, trouble):

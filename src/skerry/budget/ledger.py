@@ -107,8 +107,8 @@ class Ledger:
     @property
     def align_room(self) -> int:
         """What the site can spend without touching the seal's bytes, the observer's, or those of a commit to come."""
-        commit_bytes = 0 if self._aligning else self._plan.merge_bytes
-        return self.bulk_room - self.seal_bytes - max(0, self._unused(Purpose.OBSERVER)) - commit_bytes
+        room = self.bulk_room - self.seal_bytes - max(0, self._unused(Purpose.OBSERVER))
+        return room + (self._plan.released_bytes or 0) if self._aligning else room - self._plan.merge_bytes
 
     def affords(self, amount: int, purpose: Purpose, *, bulk: bool) -> bool:
         return amount <= self._room(purpose, bulk)

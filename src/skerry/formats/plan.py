@@ -114,6 +114,7 @@ class BudgetPlan(Struct, frozen=True):
     seal_bytes: int = 0  # below the last reserve, and out of aligning's reach
     wipes_bytes: int | UnsetType = UNSET  # above the margin: for starts and runs of `doctor` that no disk remembers
     usual_bytes: int | UnsetType = UNSET  # the budget that the plan is made for, if some sites have less
+    released_bytes: int | UnsetType = UNSET  # of the seal's, for aligning once it has begun. No plan counts on it
 
     @property
     def untouched_bytes(self) -> int:
@@ -133,8 +134,8 @@ class BudgetPlan(Struct, frozen=True):
 
     def scaled(self, budget_bytes: int) -> "BudgetPlan":
         """For a site with this budget."""
-        names = "observer_bytes", "align_bytes", "seal_bytes"
-        return replace(self, **{name: int(self.share(budget_bytes) * getattr(self, name)) for name in names})
+        names = "observer_bytes", "align_bytes", "seal_bytes", "released_bytes"
+        return replace(self, **{name: int(self.share(budget_bytes) * (getattr(self, name) or 0)) for name in names})
 
 
 class Plan(Struct, frozen=True):

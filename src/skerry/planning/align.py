@@ -62,11 +62,15 @@ class AlignCosts:
     def final_bytes(self) -> int:
         return correction_bytes(self.layout, self.correction_bits + FINAL_EXTRA_BITS)
 
-    def seal_bytes(self, average_bytes: int) -> int:
+    def seal_bytes(self, average_bytes: int, *, dialling: bool = True) -> int:
         """Enough to pass on one correction for the seal, or else both files to a latecomer."""
-        dialling_bytes = self.costs.neighbours * self.costs.handshake_bytes
+        dialling_bytes = dialling * self.costs.neighbours * self.costs.handshake_bytes
         latecomer_bytes = self.transfer_bytes(average_bytes + self.final_bytes) + dialling_bytes
         return max(self.transfer_bytes(self.final_bytes) + self.seal_calls_bytes, latecomer_bytes)
+
+    def released_bytes(self, average_bytes: int) -> int:
+        """The part of that which is for handshakes after a reboot. Neighbours that answer can serve a latecomer too."""
+        return self.seal_bytes(average_bytes) - self.seal_bytes(average_bytes, dialling=False)
 
     @property
     def seal_calls_bytes(self) -> int:

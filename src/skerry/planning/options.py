@@ -212,6 +212,7 @@ class Options:
             observer_bytes=max(20_000, self._budget_bytes // 200),
             tranche_bytes=tranche_bytes,
             seal_bytes=self._align.seal_bytes(sizes.total_bytes(costs.sites)) if aligning else 0,
+            released_bytes=self._align.released_bytes(sizes.total_bytes(costs.sites)) if aligning else msgspec.UNSET,
             wipes_bytes=wipes_bytes if wipes_bytes <= MOST_WIPES_SHARE * self._budget_bytes else msgspec.UNSET,
         )
 
