@@ -33,7 +33,9 @@ def sealing(sites=12, cell_size=4, passes=lambda site: (1000,), makers=lambda pa
             return Outcome(tuple(candidates))
 
         waiting = [Waiting("the given time", ())]
-        return mock.Mock(run=run, batons=mock.AsyncMock(), status=lambda: None, waiting=lambda: waiting)
+        return mock.Mock(
+            run=run, open=mock.AsyncMock(), batons=mock.AsyncMock(), status=lambda: None, waiting=lambda: waiting
+        )
 
     with (
         mock.patch("skerry.merge.merge.Align", align),

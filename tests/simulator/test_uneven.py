@@ -17,9 +17,9 @@ def with_a_poor_site(request):
     return plan_for(with_sites(request, 1, budget_bytes=site.budget_bytes * 2 // 5, **rates))
 
 
-@pytest.mark.parametrize(("sites", "cell_size"), [(8, 8), (24, 8)])
-def test_a_poor_and_slow_site_gossips_to_the_end_and_costs_the_others_no_passes(sites, cell_size):
-    setting = {"cell_size": cell_size, "budget_models": 8, "passes": 48, "duration_s": 6 * HOUR_S, "steps": 512}
+@pytest.mark.parametrize(("sites", "turns"), [(8, "none"), (24, "sketch"), (24, "whole")])
+def test_a_poor_and_slow_site_gossips_to_the_end_and_costs_the_others_no_passes(sites, turns):
+    setting = {"cell_size": 8, "turns": turns, "budget_models": 8, "passes": 48, "duration_s": 6 * HOUR_S, "steps": 512}
     with mock.patch("simulator.plans.plan_for", with_a_poor_site), story(sites, **setting) as (fleet, _):
         plan, sent = fleet.plan, fleet.network.sent_bytes
         assert plan.budget.usual_bytes == plan.sites[1].budget_bytes
