@@ -1,5 +1,6 @@
 """Churn that never stops. The fleet must seal in time with most of its passes, though nothing ever heals for good."""
 
+import os
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
@@ -137,11 +138,12 @@ def measure(
     trace: Path | None = None,
 ) -> Broken | None:
     """One run, which must end by the plan's deadline. Tells when the first site got to each step."""
-    with simulate(plan, seed, parts=parts) as fleet:
+    with simulate(plan, seed, parts=parts) as fleet, open(trace or os.devnull, "w") as file:
         fleet.network.whole_gossip = True
         seen: set[tuple[str, object]] = set()
 
         def watch(_: object, event: Event) -> None:
+            print(event, file=file)
             is_step = event.name in STEPS or (event.name == "visit" and event.fields["number"] % TOLD_VISITS == 1)
             if is_step and (step := (event.name, event.fields.get("number"))) not in seen:
                 seen.add(step)
@@ -153,5 +155,6 @@ def measure(
             return endure(fleet, weather, Random(seed), plan.duration_s)
         finally:
             tell("\n".join(summary(fleet)))
-            if trace:
-                trace.write_text("".join(f"{event}\n" for event in fleet.history))
+            if trace:  # again, with the faults, which no watcher sees
+                file.seek(0)
+                file.writelines(f"{event}\n" for event in fleet.history)
