@@ -230,7 +230,8 @@ class Checks:
 
     def _aligning_spares_the_seal(self, site: int) -> None:
         """At each of a site's events. Once it has no room, it may still acknowledge a few of its peers' calls."""
-        budget, sent = self._plan.budget, self._fleet.network.sent_bytes[site]
+        budget = self._plan.budget.scaled(self._plan.sites[site].budget_bytes)
+        sent = self._fleet.network.sent_bytes[site]
         aligning_bytes = sent[Purpose.PASSES] + sent[Purpose.HANDOVER]
         earlier_bytes, other_bytes, over_bytes = self._sent_before.get(site, (0, 0, 0))
         held_bytes = budget.untouched_bytes + budget.last_reserve_bytes + budget.seal_bytes

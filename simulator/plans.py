@@ -38,6 +38,7 @@ class Setting:
     spare_models: float = 0.0  # added to each budget after planning, and only for the merge
     billing: Literal["sent", "both"] = "sent"
     turns: Turns = "sketch"
+    poor_sites: int = 0  # the first so many have two fifths of the budget, and a quarter of the link
 
     def plan(self) -> Plan:
         plan = self._planned()
@@ -59,6 +60,7 @@ class Setting:
             SitePlan(f"site-{index}", f"region-{index % REGIONS}", budget_bytes, self.rate_bytes_s, self.rate_bytes_s)
             for index in range(self.sites)
         )
+        sites = (*map(_poor, sites[: self.poor_sites]), *sites[self.poor_sites :])
         return plan_for(
             PlanRequest(
                 name="simulated",
@@ -80,6 +82,10 @@ class Setting:
                 billing=self.billing,
             )
         )
+
+
+def _poor(site: SitePlan) -> SitePlan:
+    return SitePlan(site.name, site.region, site.budget_bytes * 2 // 5, site.up_bytes_s / 4, site.down_bytes_s / 4)
 
 
 def planned_passes(plan: Plan) -> int:

@@ -1,6 +1,7 @@
 """Small fleets with whole passes, and random faults of which most strike a site at some point of its visit."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -105,6 +106,8 @@ def _is_closing(machine: Machine) -> bool:
 def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[Outcome, list[Event]]:
     random = Random(f"whole {seed}")
     setting = draw_setting(random, small=small)
+    if Random(f"poor {seed}").random() < 0.2 and setting.sites >= 12:
+        setting = replace(setting, poor_sites=1, budget_models=8)
     with simulate(setting.plan(), seed, parts=random.randint(1, 12)) as fleet:
         fleet.network.whole_gossip = True
         fleet.timeline.burst_s, fleet.loss = random.choice(BURSTS_S), draw_loss(random)

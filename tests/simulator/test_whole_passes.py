@@ -1,27 +1,80 @@
-"""Stories of whole passes. Every one also passes the checks of the promises."""
+"""Faults in whole passes. Every story also passes the checks of the promises."""
 
 import pytest
 
+from simulator import visit_faults, weather
+from simulator.broken import Broken
 from simulator.plans import HOUR_S, planned_passes
 from simulator.visit_checks import mean_steps
+from skerry.merge.visits import states
 from tests.simulator.telling import DAY_S, run_to, story
 
-MOMENTS = "visit", "visit_followed", "visit_sent", "visit_stepped", "visit_offered"
 
-
-def visiting(sites=15, **setting):
-    usual = {"cell_size": 5, "turns": "whole", "passes": None, "steps": 8, "duration_s": 3 * HOUR_S}
-    return story(sites, **usual | setting)
+def visiting():
+    return story(15, cell_size=5, turns="whole", passes=8, steps=8, duration_s=3 * HOUR_S)
 
 
 def site_at(fleet, moment, number=8):
-    def found():
-        return [event for event in fleet.history[-1:] if event.name == moment and event.fields["number"] >= number]
+    def sites():
+        return [event.site for event in fleet.events(moment) if event.fields.get("number", number) >= number]
 
-    assert fleet.run_until(found, DAY_S)
-    return fleet.events(moment)[-1].site
+    run_to(fleet, "cutoff")
+    assert fleet.run_until(lambda: fleet.history[-1].name == moment and sites(), DAY_S)
+    return sites()[0]
 
 
-def lost_steps(fleet):
+def has_all_steps(fleet):
     assert fleet.finish(DAY_S)
-    return planned_passes(fleet.plan) - mean_steps(fleet, fleet.finals[0].manifest)
+    return mean_steps(fleet, fleet.finals[0].manifest) >= planned_passes(fleet.plan)
+
+
+def lose_power(trouble, sites, for_s):
+    starts = [trouble.crash(site, power_loss=True) for site in sites]
+    trouble.fleet.run_for(for_s)
+    for start in starts:
+        start()
+
+
+@pytest.mark.parametrize("moment", visit_faults.MOMENTS)
+def test_a_fleet_that_loses_power_at_any_moment_loses_no_passes(moment):
+    with visiting() as (fleet, trouble):
+        site_at(fleet, moment)
+        lose_power(trouble, range(15), for_s=900)
+        assert has_all_steps(fleet)
+
+
+@pytest.mark.parametrize("moment", visit_faults.MOMENTS)
+def test_nor_does_a_site_that_is_wiped_at_any_moment(moment):
+    with visiting() as (fleet, trouble):
+        start = trouble.crash(site_at(fleet, moment), power_loss=True, disk="empty")
+        fleet.run_for(60)
+        start()
+        assert has_all_steps(fleet)
+
+
+def test_the_seal_waits_for_the_only_cell_that_has_the_result():
+    with visiting() as (fleet, trouble):
+        members = fleet.topology.members(site_at(fleet, "visits_over"))
+        fleet.run_for(1)
+        lose_power(trouble, members, for_s=900)
+        assert has_all_steps(fleet)
+
+
+def test_the_checks_notice_steps_that_are_counted_and_then_dropped(monkeypatch):
+    def forgetful(baton, parts, owners, original=states.with_holders):
+        return original(baton, parts, owners if baton.number % 2 else {})
+
+    monkeypatch.setattr(states, "with_holders", forgetful)
+    with pytest.raises(Broken, match="of 24 passes, and no reason is named"), visiting():
+        pass
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize(("first", "kind"), [(0, {}), (100, {"small": True}), (200, {"finish": True})])
+def test_every_promise_holds(first, kind, seed):
+    assert not visit_faults.run_seed(first + seed, **kind)[0].broken
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_they_are_made_in_time_whatever_keeps_striking(seed):
+    assert not weather.run_seed(seed, whole=True)[0].broken

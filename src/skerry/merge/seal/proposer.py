@@ -156,7 +156,8 @@ class Proposer:
                 self._idle_s += max(hold_s, now() - began)
             may_come = state.pending > 0 or not self._is_most(found.weight + found.declined)
             is_hurried = self._is_hurried(state.pending)
-            limit_s = self._limit_s(is_patient=(is_patient := is_held and may_come and not is_hurried))
+            may_come = may_come if is_held else bool(self._schedule.visits)  # those leave no earlier model to turn to
+            limit_s = self._limit_s(is_patient=(is_patient := may_come and not is_hurried))
             patient_s = stalled_s if is_patient else patient_s
             limit_s += 0 if is_patient or is_hurried else patient_s  # a slow site that goes offline gets its grace too
             limit_s = min(limit_s, LEAST_TRAINERS_S) if is_held and not is_needed else limit_s
