@@ -141,6 +141,8 @@ class Record:
     @property
     def planned_passes(self):
         sums = self.align["sums"]
+        if visits := self.align.get("visits"):
+            return visits["laps"] * len(self.plan["cells"]) + sums["closing_passes"]
         return sums["laps"] * (len(self.plan["cells"]) // sums["width"]) * sums["turn_passes"] + sums["closing_passes"]
 
     @cached_property

@@ -37,6 +37,7 @@ class Settings:
     align: bool = True
     align_s: int | None = None
     laps: int = 0  # of turns that are one cell wide; 0 leaves that to the planner
+    whole: bool = False  # passes, in place of sketched turns
     skewed: bool = False
     sabotage: dict[int, str] = field(default_factory=dict)
 
@@ -86,6 +87,8 @@ def write_bundles(folder, settings, addresses, seed):
         tables["merge"]["linger"] = f"{settings.linger_s} s"
     if settings.align_s:
         tables["merge"]["align_time"] = f"{settings.align_s} s"
+    if settings.whole:
+        tables["merge"]["turns"] = "whole"
     if settings.precision:
         tables["merge"]["precision"] = settings.precision
     (folder / "fleet.toml").write_text(tomli_w.dumps(tables))

@@ -15,6 +15,7 @@ from audit.scenarios import (
     training,
     transfers,
     turns,
+    visits,
 )
 
 SCENARIOS = {
@@ -23,6 +24,7 @@ SCENARIOS = {
         calm,
         aligning,
         turns,
+        visits,
         sealing,
         remedies,
         orders,

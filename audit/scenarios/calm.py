@@ -5,6 +5,7 @@ LONG_STAGE |= {"skewed": True, "lead_s": 30}
 ONE_CELL = LONG_STAGE | {"sites": 8}
 TWO_CELLS = LONG_STAGE | {"sites": 12, "cell_size": 6}
 TURNS = LONG_STAGE | {"sites": 12, "cell_size": 4, "laps": 2}
+VISITS = LONG_STAGE | {"sites": 12, "cell_size": 4, "whole": True, "kbit_s": 2000, "duration_s": 200, "align_s": 140}
 
 
 def in_passes(stage, fleet, sites=None, more=8):
@@ -60,4 +61,9 @@ def calm_turns(stage):
     calm(stage, TURNS)
 
 
-SCENARIOS = [calm_turns, calm_cells, calm_cell]
+def calm_visits(stage):
+    """The same for three cells that make whole passes."""
+    calm(stage, VISITS)
+
+
+SCENARIOS = [calm_visits, calm_turns, calm_cells, calm_cell]

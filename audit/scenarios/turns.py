@@ -8,9 +8,9 @@ from audit.rig.site import rot
 from audit.scenarios.calm import TURNS, claim_goes_on, claim_whole, in_passes
 
 
-def started(stage):
+def started(stage, settings=TURNS):
     """The fleet at its cutoff, and an old backup of each site."""
-    fleet = stage.fleet(**TURNS)
+    fleet = stage.fleet(**settings)
     fleet.start()
     fleet.at(0.3)
     backups = {site: fleet.back_up(site) for site in fleet.sites}

@@ -1,0 +1,90 @@
+"""Faults while three cells make whole passes."""
+
+import time
+
+from audit.scenarios.calm import VISITS, claim_goes_on, claim_whole
+from audit.scenarios.turns import lose_for_good, started
+
+
+def site_at(fleet, kind, number):
+    """Wait until a site logs one more such event, in that visit or a later one. Return it, and the visit's number."""
+
+    def logged():
+        return {
+            (site, each["number"]) for site in fleet.sites for each in site.events(kind) if each["number"] >= number
+        }
+
+    before = logged()
+    return fleet.until(f"{kind} of visit {number}", lambda: logged() - before).pop()
+
+
+def visit_kills(stage):
+    """An owner restarts, another is wiped with its new state, and a member is rolled back. A fourth dies for good."""
+    fleet, backups = started(stage, VISITS)
+    victims, number = [], 1
+    for kind, disk in ("visit_followed", "intact"), ("visit_stepped", "empty"), ("visit_sent", "old"):
+        victim, number = site_at(fleet, kind, number + 2)
+        victims.append(victim)
+        fleet.power_cut([victim], {"intact": {}, "empty": {victim: None}, "old": {victim: backups[victim]}}[disk])
+        victim.start()
+        fleet.until_event(victim, "caught_up")
+    victim, number = site_at(fleet, "visit_offered", number + 2)
+    lose_for_good(fleet, [victim])
+    claim_goes_on(fleet, fleet.others([*victims, victim]), number)
+
+
+def visit_power_cut(stage):
+    """In a visit, all sites lose power. One comes back wiped, and one rolled back. No pass is lost."""
+    fleet, backups = started(stage, VISITS)
+    wiped, number = site_at(fleet, "visit_followed", stage.random.randint(4, 12))
+    old = stage.random.choice([site for cell in fleet.cells if wiped not in cell for site in cell])
+    fleet.power_cut(fleet.sites, {wiped: None, old: backups[old]})
+    fleet.start()
+    claim_whole(fleet, fleet.sites, number)
+
+
+def visit_split(stage):
+    """An owner freezes, and later the cells are cut apart for a minute. They wait, say so, and lose no pass."""
+    fleet, _ = started(stage, VISITS)
+    owner, number = site_at(fleet, "visit_followed", stage.random.randint(2, 6))
+    owner.pause()
+    _, number = site_at(fleet, "visit_sent", number + 3)
+    owner.resume()
+    fleet.partition(*fleet.cells)
+    time.sleep(60)
+    fleet.claim("nobody seals without a majority", not any(site.events("sealed") for site in fleet.sites))
+    waits = [site.status()["site"]["waiting"] for site in fleet.sites]
+    fleet.claim("status names the wait", any(waits), waits)
+    fleet.heal()
+    claim_whole(fleet, fleet.sites, number)
+
+
+def visit_result_away(stage):
+    """The cell that has just written the result of the passes is without power for 90 s. That result is sealed."""
+    fleet, _ = started(stage, VISITS)
+    site_at(fleet, "visit", 20)
+    over = fleet.first_event("visits_over")
+    (cell,) = (cell for cell in fleet.cells if fleet.named(over["site"]) in cell)
+    fleet.power_cut(cell)
+    time.sleep(90)
+    for site in cell:
+        site.start()
+    claim_whole(fleet, fleet.sites, over["passes"] - 6)
+
+
+def finish_in_visit(stage):
+    """`finish` closes the whole passes, and an owner is wiped. The fleet seals those that it has, and says why."""
+    fleet, _ = started(stage, VISITS)
+    site_at(fleet, "visit", 15)
+    order = fleet.ashore("finish")
+    fleet.note("finish")
+    fleet.claim("`finish` succeeds", order.returncode == 0, order.stderr)
+    last = max((each for site in fleet.sites for each in site.events("visit_stepped")), key=lambda each: each["number"])
+    fleet.named(last["site"]).restart_without_disk()
+    fleet.until_finished(fleet.sites)
+    made, reason = fleet.first_event("aligned")["passes"], fleet.sites[0].manifest().get("cut_short") or "?"
+    fleet.claim("it ends with the passes that it has", abs(made - last["number"]) <= 5, (made, last))
+    fleet.claim("the manifest names the order", "finish" in reason, reason)
+
+
+SCENARIOS = [visit_power_cut, visit_split, visit_result_away, visit_kills, finish_in_visit]
