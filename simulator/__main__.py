@@ -23,7 +23,9 @@ def _parse_seeds(text: str) -> range:
     return range(int(first), int(end))
 
 
-def _run(seed: int, small: bool, finish: bool, churn: bool, whole: bool) -> tuple[Outcome, list[Event]]:
+def _run(seed: int, small: bool, finish: bool, churn: bool, whole: bool, lasting: bool) -> tuple[Outcome, list[Event]]:
+    if lasting:
+        return visit_faults.run_lasting(seed)
     if churn:
         return weather.run_seed(seed, whole=whole)
     return (visit_faults.run_seed if whole else run_seed)(seed, small=small, finish=finish)
@@ -44,6 +46,9 @@ def _outcome(seed: int, *kinds: bool) -> Outcome:
 @click.option("--finish", is_flag=True, help="Order each run to finish early, and strike around that moment.")
 @click.option("--churn", is_flag=True, help="Instead, sites come and go for ever, and the fleet must seal in time.")
 @click.option("--whole", is_flag=True, help="Align with whole passes, and aim most faults at their visits.")
+@click.option(
+    "--lasting", is_flag=True, help="Instead, strike one site in whole passes for a day. No seal may be late."
+)
 @click.pass_context
 def main(
     context: click.Context,
@@ -55,12 +60,13 @@ def main(
     finish: bool,
     churn: bool,
     whole: bool,
+    lasting: bool,
 ) -> None:
     """Run fleets through random faults, and check every promise. Exit status 1 if one is broken."""
     if context.invoked_subcommand:
         return
     if seed is not None:
-        outcome, history = _run(seed, small, finish, churn, whole)
+        outcome, history = _run(seed, small, finish, churn, whole, lasting)
         lines = [*(history if trace else ()), outcome.setting, *outcome.summary, outcome.broken or outcome.ending]
         click.echo("\n".join(map(str, lines)))
         context.exit(bool(outcome.broken))
@@ -68,7 +74,7 @@ def main(
     faults: Counter[str] = Counter()
     cut_short: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs) as pool:
-        for run in as_completed([pool.submit(_outcome, seed, small, finish, churn, whole) for seed in seeds]):
+        for run in as_completed([pool.submit(_outcome, seed, small, finish, churn, whole, lasting) for seed in seeds]):
             outcome = run.result()
             endings[outcome.ending] += 1
             faults += outcome.faults

@@ -11,7 +11,7 @@ from simulator.faults import Heal
 from simulator.fleet import Event, Fleet, Machine, simulate
 from simulator.orders import draw_orders, give_order
 from simulator.plans import HOUR_S, Setting, planned_passes
-from simulator.scenario import BURSTS_S, SETTLING_S, Outcome, Storm, draw_loss, judge, unexcused
+from simulator.scenario import BURSTS_S, LONGEST_FAULT_S, SETTLING_S, Outcome, Storm, draw_loss, judge, unexcused
 
 MOMENTS = "visit", "visit_followed", "visit_sent", "visit_stepped", "visit_offered", "visits_over"
 AIMED_SHARE = 0.75
@@ -49,12 +49,11 @@ class VisitStorm(Storm):
 
     def check_cost(self) -> None:
         """Faults that soon heal cost time, and not passes."""
-        fleet, manifest, planned = self._fleet, self._fleet.finals[0].manifest, planned_passes(self._fleet.plan)
+        fleet = self._fleet
         is_lasting = self._gone or any(machine.trainer_broken for machine in fleet.machines)
         is_ordered = any(event.fields.get("quick") for event in fleet.history)
         if not (is_lasting or is_ordered) and fleet.loss(10**6) < 1 and self._troubled_s < BRIEF_SHARE * self._align_s:
-            passes = sum(correction.passes for correction in manifest.corrections)
-            require(passes >= PASSES_SHARE * planned, f"cost: {passes} of {planned} passes; {manifest.cut_short}")
+            _check_passes(fleet)
 
     def _schedule(self, kind: Callable[[int], Heal]) -> None:
         if self._random.random() < AIMED_SHARE:
@@ -98,6 +97,40 @@ class VisitStorm(Storm):
         return lambda: None
 
 
+class LastingFault(VisitStorm):
+    """One site is struck for longer than the whole run. The others must seal in time, with their passes."""
+
+    def __init__(self, fleet: Fleet, random: Random) -> None:
+        super().__init__(fleet, random)
+        trouble = self.trouble
+        kinds: list[Callable[[int], Heal]] = [
+            self._crash,
+            self._cut_one_way,
+            self._slow_down,
+            self._break_trainer,
+            trouble.pause,
+            trouble.fill_disk,
+            partial(trouble.slow_arithmetic, slowness=100),
+        ]
+        kind = random.choice(kinds)
+        self._aim(lambda site: self._strike(partial(kind, site), LONGEST_FAULT_S))
+
+    def check_cost(self) -> None:
+        fleet = self._fleet
+        sealed_s, by_s = fleet.events("sealed")[0].time_s, fleet.plan.duration_s
+        require(sealed_s <= by_s, f"cost: one site's fault delayed the seal to {sealed_s:.0f} s, past {by_s:.0f}")
+        _check_passes(fleet)
+
+    def _schedule(self, kind: Callable[[int], Heal]) -> None:
+        """No other fault strikes."""
+
+
+def _check_passes(fleet: Fleet) -> None:
+    manifest, planned = fleet.finals[0].manifest, planned_passes(fleet.plan)
+    passes = sum(correction.passes for correction in manifest.corrections)
+    require(passes >= PASSES_SHARE * planned, f"cost: {passes} of {planned} passes; {manifest.cut_short}")
+
+
 def _is_closing(machine: Machine) -> bool:
     align = machine.incarnation and machine.incarnation.site.align
     return bool(align and align.visits and align.visits.ring.baton.course.closings)
@@ -117,3 +150,11 @@ def run_seed(seed: int, *, small: bool = False, finish: bool = False) -> tuple[O
         if finish:
             storm.order_to_close()
         return unexcused(*judge(seed, setting, fleet, checks, storm))
+
+
+def run_lasting(seed: int) -> tuple[Outcome, list[Event]]:
+    random = Random(f"lasting {seed}")
+    setting = draw_setting(random)
+    with simulate(setting.plan(), seed) as fleet:
+        fleet.network.whole_gossip, fleet.timeline.burst_s = True, random.choice(BURSTS_S)
+        return unexcused(*judge(seed, setting, fleet, Checks(fleet), LastingFault(fleet, random)))
