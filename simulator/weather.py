@@ -138,7 +138,7 @@ def measure(
     trace: Path | None = None,
 ) -> Broken | None:
     """One run, which must end by the plan's deadline. Tells when the first site got to each step."""
-    with simulate(plan, seed, parts=parts) as fleet, open(trace or os.devnull, "w") as file:
+    with simulate(plan, seed, parts=parts) as fleet, (trace or Path(os.devnull)).open("w") as file:
         fleet.network.whole_gossip = True
         seen: set[tuple[str, object]] = set()
 
