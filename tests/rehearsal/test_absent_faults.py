@@ -85,8 +85,8 @@ def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp
     before = recalls(task, parent)
     for name in ("average", "final"):
         after = recalls(task, run.out / f"sites/site-0/{name}.safetensors")
-        assert after[1] > before[1] - 5 > 90 and after[0] > 98 and after[2] > 95
-    assert after[3] > 95  # only in the final model: the killed site may add hardly trained weights to the average
+        assert after[1] > before[1] - 5 > 90 and after[0] > 98 and after[2] > 95 and after[3] > 90
+    assert after[3] > 95
     assert "1" in run.summary["scorecard"]["unjudged"]["classes"]
     check = next(each for each in verify(run.out).use if each.name == "parent")
     assert check.status != "failed" and (check.status == "not checked" or "Nothing is known of class 1" in check.detail)

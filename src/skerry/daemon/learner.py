@@ -186,6 +186,7 @@ class FolderLearner:
             label.classes,
             label.left_out,
             label.own_scores,
+            label.age,
         )
 
 

@@ -1,0 +1,38 @@
+# A contribution that has hardly trained weighs less
+
+**Decision:** a site whose steps and whose model's age are both under half of its peers' lowers its own weight, with the square of that share, to no less than a sixteenth of its rows (`merge/weighing.py`).
+
+## The problem
+
+A site that was killed at its first checkpoint came back too late to take its peers' model. Its 6 steps of 256 were averaged in at full weight, and the average's recall of a new class was 89.4.
+The same happens whenever a trainer fails early for good. `python -m experiments.seal.stale_site` gives the average's score where one site of four stops:
+
+| Workload and seed | It stops at | Full weight | Half | A quarter | A sixteenth |
+| --- | --- | --- | --- | --- | --- |
+| `tiny`, 0 | 3% | 60.4 | 60.5 | 60.6 | 60.7 |
+| | 50% | 66.2 | 66.2 | 66.2 | 66.1 |
+| `tiny`, 1 | 12% | 38.0 | 38.5 | 38.6 | 38.8 |
+| | 50% | 46.4 | 46.6 | 46.7 | 46.8 |
+| `flags`, 0 | 12% | 63.3 | 64.7 | 65.4 | 65.8 |
+| | 25% | 65.0 | 66.4 | 67.1 | 67.6 |
+| | 50% | 68.6 | 69.0 | 69.1 | 69.2 |
+| `flags`, 1 | 12% | 60.9 | 66.5 | 68.6 | 69.8 |
+| | 25% | 63.0 | 67.4 | 69.3 | 70.6 |
+
+## Options
+
+Only the last was built.
+
+| Option | |
+| --- | --- |
+| Exclude it | A site whose code fails is promised that its last sound checkpoint counts |
+| Weigh by steps | A slow site that gossips holds the fleet's model |
+| Weigh by age | A site that trains while cut off hardly ages, and knows something of its own |
+| Compare with the plan | In a fleet that is slow or was down, all weights would change |
+| Weigh once all records are decided | A contribution is rounded for its weight, and sums begin before that |
+| **The site compares both with the records that it is asked to keep** | No new message. Only a site with under half of the planned age waits for them, for one timeout or half of the time to store |
+
+If fewer than two records come in that time, the weight stays whole. Either way the record has the weight that all sites use. The seal still counts the site by its rows.
+
+Where all sites but one were down, most are alike, so nothing changes. The survivor's model may be better or far worse, and only scoring it at the others could tell.
+Without gossip nothing changes either, since a site's own model is then its only part in the average.
