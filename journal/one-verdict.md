@@ -44,7 +44,7 @@ A contributor still falls from 100, since an average can lean to it. The rule is
 
 **It is a guess, and an independent test broke it.** Among four sites, an excluded one with easy and conflicting readings fell from 99 to 0, and the fleet from 63.3 to 56.4. 0.7.0 refused that correction.
 The judges' sums are alike in both cases, so no rule on them gets both right. Undoing it costs 28 points in a plain partition, and keeping it cost 7 in one of six tasks built against it.
-So it stays, and such a gain is never called clear. The real fix needs a fact: a site could gossip how well its own model does on its own rows.
+So it stays, and such a gain is never called clear. The real fix needs a fact: a site could gossip how well its own model does on its own rows. [That has replaced the guess](own-scores.md).
 
 ## The headline
 

@@ -28,7 +28,13 @@ This is an argument and no proof, so four things err on the safe side:
 It costs 3 bytes in a greeting and in a record. It holds for contributors too, and for balanced accuracy. A gain that it covers is no longer called unsure.
 R², F1 and losses keep the worst case: an R² can fall below nothing, and F1 is no mean over sites.
 
-## What it does not mend
+## An early leaver among 100 classes needed another fact
 
-An early leaver among four sites and 100 classes still costs a gain of 5 points on two seeds of ten. That is the bound on classes: about a tenth of its rows are of classes without a judging row. Its own score is far above a tenth, so it says nothing of those.
-[Made rows](classes-without-rows.md) from the average could, but every site of every run would have to make them.
+It cost a gain of 5 points among four sites, through the bound on classes. Its own score says nothing of single classes. The cause was that beyond 64 classes a site named only its 16 commonest,
+so the judges seemed to lack every class that their few judging rows lacked. On made-up sums, with 500 draws:
+
+| A site's shares of classes | A gain of 3 points ships | Of 5 | Of 8 |
+| --- | --- | --- | --- |
+| As they were | 198 | 426 | 495 |
+| Also sure where a class has its place to itself | 306 | 462 | 499 |
+| **Each of up to 256 classes, in 83 bytes for 100** | 468 | 498 | 500 |

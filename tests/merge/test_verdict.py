@@ -198,7 +198,6 @@ def test_an_early_leaver_costs_no_gain_of_eight_points_among_a_hundred_classes()
     assert all(ships_without_an_early_leaver(0.08, seed) for seed in range(10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each class of few judging rows is doubted by one more")
 def test_an_early_leaver_costs_no_gain_of_five_points_among_a_hundred_classes():
     assert all(ships_without_an_early_leaver(0.05, seed) for seed in range(10))
 

@@ -1,7 +1,8 @@
 """Roughly what share of a site's rows has each class, or each flag up. The seal needs that of sites which have left.
 
 Each takes half a byte: 0 for none, and otherwise 15 plus the share's binary logarithm. Classes beyond 64 share their
-places. A site that has such classes fills all places, adds a zero, and lists its main classes with their levels.
+places. A site that has such classes fills all places. It then adds a one and each class's own level, or, with classes
+beyond 256, a zero and its main classes with their levels.
 """
 
 import math
@@ -11,7 +12,7 @@ import numpy as np
 
 from skerry.formats.tally import Floats
 
-PLACES = 64
+PLACES, MOST_EXACT = 64, 256
 MOST_CLASSES = 1 << 16  # any more share their numbers
 MAIN_SHARE, MOST_MAIN = 1 / 32, 16
 _ALL = 15
@@ -20,24 +21,36 @@ _MAIN = struct.Struct("<HB")
 
 def encode_shares(shares: Floats) -> bytes:
     folded = np.bincount(np.arange(len(shares)) % PLACES, shares, PLACES)
-    places = bytes.fromhex("".join(f"{_level(share):x}" for share in folded))
+    places = _packed(folded)
     if not shares[PLACES:].any():
         return places.rstrip(b"\0")
+    if not shares[MOST_EXACT:].any():
+        return places + b"\1" + _packed(shares).rstrip(b"\0")
     main = sorted(np.flatnonzero(shares >= MAIN_SHARE), key=lambda each: -shares[each])[:MOST_MAIN]
     return places + b"\0" + b"".join(_MAIN.pack(each, _level(shares[each])) for each in main)
 
 
 def decode_shares(encoded: bytes, width: int, *, surely: bool = False) -> Floats:
     """Among so many classes. What a place has beyond its main classes is spread over its classes, unless `surely`."""
-    levels = np.array([int(digit, 16) for digit in encoded.hex()[:PLACES].ljust(PLACES, "0")])
-    places, shares = np.where(levels > 0, 2.0 ** (levels - _ALL), 0), np.zeros(width)
+    places, shares = _unpacked(encoded, PLACES), np.zeros(width)
     if len(encoded) <= PLACES // 2 or width <= PLACES:
         return np.pad(places, (0, max(0, width - PLACES)))[:width]
+    if encoded[PLACES // 2]:
+        return _unpacked(encoded[PLACES // 2 + 1 :], width)
     for each, level in _MAIN.iter_unpack(encoded[PLACES // 2 + 1 :]):
         shares[each % width] += 2.0 ** (level - _ALL)
     place_of = np.arange(width) % PLACES
     rest = (places - np.bincount(place_of, shares)).clip(0) / np.bincount(place_of)
     return shares if surely else shares + rest[place_of]
+
+
+def _packed(shares: Floats) -> bytes:
+    return bytes.fromhex("".join(f"{_level(share):x}" for share in shares) + "0" * (len(shares) % 2))
+
+
+def _unpacked(packed: bytes, width: int) -> Floats:
+    levels = np.array([int(digit, 16) for digit in packed.hex()[:width].ljust(width, "0")])
+    return np.where(levels > 0, 2.0 ** (levels - _ALL), 0)
 
 
 def _level(share: float) -> int:
