@@ -89,6 +89,9 @@ class Sealing:
             return await self._relayer.answer(request)
         hold_s = request.hold_s if isinstance(request, m.Survey | m.Assess) else 0
         self._busy_until = max(self._busy_until, now() + hold_s + self._context.patience_s)
+        if isinstance(request, m.Assess) and self.began_at and (align := self._context.plan.align) and align.visits:
+            # Only one cell has the candidate, and sites that have scored it hear nothing while it travels.
+            self._busy_until = max(self._busy_until, self.began_at + align.seal_s)
         if isinstance(request, m.Survey | m.Assess):
             if self._voter.seal():  # the proposer is about to hear of it
                 return m.Assessment(ready=int(isinstance(request, m.Survey)))
