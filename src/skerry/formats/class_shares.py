@@ -21,7 +21,7 @@ _MAIN = struct.Struct("<HB")
 
 def encode_shares(shares: Floats) -> bytes:
     folded = np.bincount(np.arange(len(shares)) % PLACES, shares, PLACES)
-    places = _packed(folded)
+    places = _packed(folded.astype(np.float64))
     if not shares[PLACES:].any():
         return places.rstrip(b"\0")
     if not shares[MOST_EXACT:].any():
