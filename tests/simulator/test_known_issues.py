@@ -121,3 +121,15 @@ def test_a_site_that_is_billed_both_ways_and_keeps_losing_its_disk_stays_within_
             trouble.crash(0, disk="empty")()
             fleet.run_for(600)
         assert sum(received) + fleet.network.sent_bytes[0].total() <= fleet.plan.sites[0].stated_budget_bytes
+
+
+@known("upkeep and repairs come out of aligning's bytes")
+def test_three_cells_on_a_small_budget_keep_their_passes_when_a_third_of_the_sites_are_gone():
+    small = {"parameters": 43_000, "budget_models": 10, "rate_bytes_s": 125_000, "round_trip_s": 0.02}
+    plan = Setting(96, duration_s=240, passes=None, turns="whole", **small).plan()
+    with simulate(plan, seed=1) as fleet:
+        fleet.run_for(plan.cutoff_s / 2)
+        for site in (site for cell in plan.cells for site in cell[:11]):
+            Trouble(fleet).crash(site, power_loss=True)
+        fleet.run_until(lambda: fleet.finals, HOUR_S)
+        assert not fleet.finals[0].manifest.cut_short

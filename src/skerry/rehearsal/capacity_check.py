@@ -84,7 +84,7 @@ def _crowded_align(align: AlignSchedule, plan: Plan, task: Survey) -> AlignSched
 
 def capacity_warnings(plan: Plan, task: Survey, out: Path) -> Iterator[str]:
     sites, steps, model_bytes = len(plan.sites), task.least_steps(plan.training), plan.layout.model_bytes
-    budget = format_bytes(min(site.budget_bytes for site in plan.sites))
+    budget = format_bytes(forecast(plan).budget_bytes)
     yield (
         f"{sites:,} sites train a model of {format_bytes(model_bytes)} for {format_duration(plan.cutoff_s)}, "
         f"on a budget of {budget} each."

@@ -62,7 +62,8 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     spares = {site: each.spare_bytes for site, each in carriers.items() if readings}
     costs = [each.lap_bytes for each in carriers.values() if each.lap_bytes]
     course = rules.counted(baton.course, cell, spares.values(), costs if 2 * len(costs) > len(carriers) else ())
-    if rules.is_over(plan, course):
+    if rules.is_over(plan, course):  # the first in line must send the result twice, which a poor site cannot
+        line = tuple(sorted(line, key=lambda site: (site not in carriers, -present[site].spare_bytes)))
         return Roster(replace(baton, course=replace(course, closings=course.closings + 1)), context.me, line)
     laps = course.affords[cell]
     least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
