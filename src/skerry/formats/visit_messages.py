@@ -5,6 +5,7 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta
 
+from skerry.formats.align import Candidate
 from skerry.formats.align_messages import Count, Message, Sites
 from skerry.formats.visits import Lineage
 
@@ -104,7 +105,7 @@ class Wanted(IntEnum):
     STEPPED = 4  # the members whose gradients were in the peer's step of a lot
     PASSED = 5  # nothing, once the baton has gone on
     MADE = 6  # in the last visit: the `Candidate` that the peer has made
-    KEPT = 7  # nothing, once the peer has its chunks
+    KEPT = 7  # nothing, once the peer has its chunks, and has passed them on
     SAFE = 8  # nothing, once the peer knows that enough members have them
     NEWS = 9  # like `VIEWS`, but only if the peer's are further on
 
@@ -121,9 +122,16 @@ class Fetch(Message, frozen=True, tag=54):
     is_urgent: bool = False  # others wait for the asker
 
 
+class Copy(Message, frozen=True, tag=55):
+    """To a site of another cell. Answered with `Fetched`, which has payloads once it holds the chunks."""
+
+    candidate: Candidate
+    hold_s: Annotated[float, Meta(ge=0)] = 0
+
+
 class Fetched(Message, frozen=True):
     payloads: tuple[bytes, ...] | None = None
     is_coming: bool = False  # so ask again
 
 
-VisitRequest = Roster | RollCall | Probe | Offer | Fetch
+VisitRequest = Roster | RollCall | Probe | Offer | Fetch | Copy

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.messages import Hello, Standing
-from skerry.formats.visit_messages import Fetch, Fetched, Offer
+from skerry.formats.visit_messages import Copy, Fetch, Fetched, Offer
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Unreachable
 from skerry.waiting import Background, Backoff, Signal, now, race, until
@@ -54,7 +54,7 @@ class Calls:
         dialling_s = (HANDSHAKE_ROUND_TRIPS + 1.5) * self._link.round_trip_s
         return max(dialling_s, self._link.patience_s / 3, PROMPT_GREETINGS * usual_s)
 
-    async def fetch(self, peer: int, request: Fetch | Offer, size_bytes: float = 0) -> Payloads | None:
+    async def fetch(self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0) -> Payloads | None:
         """None if the peer will have none, or is gone. An outage of the site's own is waited out."""
         if self._is_gone(peer):
             return None
@@ -83,7 +83,7 @@ class Calls:
         if pending:
             await asyncio.wait(pending, timeout=max(self.prompt_s, GRACE_SHARE * (now() - max(began, self.back_at))))
 
-    async def _ask(self, peer: int, request: Fetch | Offer, size_bytes: int) -> Payloads | None:
+    async def _ask(self, peer: int, request: Fetch | Offer | Copy, size_bytes: int) -> Payloads | None:
         began, failures = now(), 0
         while failures < MOST_FAILURES:
             hold_s, asked_at = max(HOLD_PATIENCES * self._context.patience_s, now() - began), now()

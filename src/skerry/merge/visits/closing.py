@@ -1,19 +1,30 @@
-"""The last visit: one member turns the newest states into a correction, and most of its cell takes a copy."""
+"""The last visit: one member turns the newest states into a correction, and most of its cell takes a copy.
+
+Each passes it on to another cell, as it would for the seal. Only then may the fleet drop its states.
+"""
 
 import asyncio
 
 import msgspec
 
 from skerry.budget.meter import Purpose
+from skerry.cell.context import Context
 from skerry.formats.align import Candidate
-from skerry.formats.visit_messages import Fetched, Wanted
+from skerry.formats.visit_messages import Copy, Fetched, Wanted
 from skerry.merge.chunks import Chunks
 from skerry.merge.visits.calls import Payloads, held
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background
 
 AWAY_VISITS = 4  # about as long as making a correction takes
+CELLS_TRIED = 3
 KEEPING_SHARE = 0.5  # of the members that are there
+
+
+async def take_copy(context: Context, chunks: Chunks, candidate: Candidate) -> Payloads | None:
+    takers = [context.topology.cell_of(context.me)]
+    await chunks.obtain(candidate.digest, Purpose.SEAL, candidate.cells, takers, maker=candidate.maker)
+    return ()
 
 
 class Closing:
@@ -51,8 +62,12 @@ class Closing:
         return await held({Wanted.MADE: self._made, Wanted.KEPT: self._keeping}.get(wanted, self._result), hold_s)
 
     async def _keep(self, candidate: Candidate) -> None:
-        await self._chunks.obtain(candidate.digest, Purpose.SEAL, candidate.cells, maker=candidate.maker)
-        self._candidate = candidate
+        context, cells = self._setting.context, self._setting.context.topology.cells
+        await take_copy(context, self._chunks, candidate)
+        self._candidate, seat = candidate, context.topology.seat_of(context.me)
+        for cell in [cell for cell in cells if cell != context.members][:CELLS_TRIED]:
+            if await self._setting.calls.fetch(cell[seat % len(cell)], Copy(candidate)) is not None:
+                break
         if not self._keeping.done():
             self._keeping.set_result(())
 

@@ -17,6 +17,7 @@ from skerry.cell.context import Context
 from skerry.formats.align import AlignStatus, Candidate
 from skerry.formats.status import Waiting
 from skerry.formats.visit_messages import (
+    Copy,
     Fetch,
     Fetched,
     Offer,
@@ -36,7 +37,7 @@ from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import caller, states
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Calls, Payloads, held
-from skerry.merge.visits.closing import Closing
+from skerry.merge.visits.closing import Closing, take_copy
 from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background, Signal, now, until
@@ -82,6 +83,8 @@ class Visits:
         self._calling: tuple[int, asyncio.Task[Payloads | None]] | None = None
         self._promise = 0, 0, -math.inf  # the number, the caller, and until when
         self._spared: tuple[int, int] | None = None  # the last visit's number, and the bytes that were left before it
+        self._copies: dict[Candidate, asyncio.Task[Payloads | None]] = {}
+        self._was_awaited = False  # in vain, since its trainer was last ready
         self._was_late = False  # in the visit before the last
         self._result: Result | None = None
         self._changed = Signal()
@@ -139,6 +142,10 @@ class Visits:
                 self._begin(request)
             case Offer() if not is_over:
                 return await self._call(request)
+            case Copy(candidate, hold_s) if not is_over:
+                if candidate not in self._copies:
+                    self._copies[candidate] = self._tasks.spawn(take_copy(self._context, self._chunks, candidate))
+                return await held(self._copies[candidate], hold_s)
             case Fetch() if not is_over:
                 found = await self._fetched(request)
                 size_bytes = int(billed_bytes(self._context.plan, sum(map(len, found.payloads or ()))))
@@ -174,7 +181,8 @@ class Visits:
         spare_bytes, lap_bytes = self._spare_bytes(), 0
         if self._spared:
             lap_bytes = max(0, self._spared[1] - spare_bytes) * len(context.plan.cells) // (number - self._spared[0])
-        is_coming = reading is None and self._around.is_trainer_coming()
+        self._was_awaited &= reading is None
+        is_coming = reading is None and not self._was_awaited and self._around.is_trainer_coming()
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
         return Presence(known, True, tuple(lineages or ()), reading, is_coming, spare_bytes, lap_bytes, is_slow)
 
@@ -201,6 +209,7 @@ class Visits:
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
+        self._was_awaited = not (self._setting.sizes and self._desk.lineages() and self._desk.reading() is not None)
         self._visit_tasks.stop()
         self._visit_tasks = tasks = Background(self._tasks)
         self._visit = visit = Visit(self._setting, roster, tasks)
