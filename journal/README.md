@@ -96,6 +96,8 @@ Each file records one design decision or one bug: the problem, every option that
 
 | File | Decision | State |
 | --- | --- | --- |
+| [planning-visits](planning-visits.md) | How many visits a plan pays for | Current |
+| [uneven-fleets](uneven-fleets.md) | A poor or slow site takes a smaller part | Current |
 | [budget-split](budget-split.md) | How the planner shares the budget between gossip and the merge | Current; its preview is superseded by [merge-order](merge-order.md) |
 | [least-budget](least-budget.md) | Which budgets are too small to plan | Current |
 | [running-dry](running-dry.md) | Sites that ran out of bytes were mended by removing waste, with no more slack | Current |
@@ -351,6 +353,7 @@ Replaced by the two bounds of [one verdict](one-verdict.md), and by [keeping abs
 - [Waits of aligning and the seal named no site, and one outlasted the plan](bug-29-waits-that-name-nobody.md)
 - [One broken link kept a bare quorum from ever sealing](bug-a-poor-relay-stops-the-seal.md)
 - [Sites that others could reach were taken to be absent at the seal](bug-broken-links-hide-a-cells-scores.md)
+- [Faults took aligning's bytes while reserves lay idle](bug-faults-eat-aligning.md)
 - [After `finish` in aligning, a restart in the seal dropped all passes](bug-finish-then-restart-drops-the-passes.md)
 - [After an order to seal, a dead cell was awaited about four times as long as promised](bug-finish-waits-for-each-candidate.md)
 - [A full disk was awaited like a trainer that is about to score](bug-full-disk-holds-up-the-seal.md)

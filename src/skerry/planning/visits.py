@@ -19,7 +19,9 @@ class Payloads(NamedTuple):
     state: float
 
 
-MATRIX_BITS, VECTOR_BITS = Payloads(1.5, 0.7, 12), Payloads(4.5, 5, 16)  # for each weight
+_CODING = WholeSettings().coding
+MATRIX_BITS = Payloads(math.log2(4.13 / _CODING.down_grid), 1.17 * _CODING.up_bits, 9 + _CODING.momentum_bits)
+VECTOR_BITS = Payloads(4.5, 5, 16)  # for each weight too
 BLOCK_BYTES = 40  # of headers, in each message
 CALLS_A_MEMBER = 5  # for the roll call, the roster and the next baton
 HANDSHAKES_A_CELL = 12  # with the last cell's owners
