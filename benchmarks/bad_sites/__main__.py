@@ -10,8 +10,10 @@ import argparse
 import multiprocessing
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
+from benchmarks.bad_sites.naming import named
 from benchmarks.bad_sites.tasks import write_task
 from skerry.data.batches import in_order
 from skerry.learning.simulate.fleet import use_one_core
@@ -40,7 +42,7 @@ def counts(trial: Trial, figures: Figures, share: float) -> str:
     for label in ("named", "left_out"):
         found = {site for site in range(trial.sites) if f"{label}_{site}" in figures}
         parts += [f"{label}={len(found & bad)}/{len(bad)}", f"falsely={len(found - bad)}/{trial.sites - len(bad)}"]
-    return " ".join(parts)
+    return " ".join(parts) + " (the seal kept the average)" * (figures["candidate"] == 2)
 
 
 def main() -> None:
@@ -61,7 +63,9 @@ def main() -> None:
                 path = write_task(Path(folder), workload, kind, options.share, is_small=not options.full)
                 trials[workload, kind] = trial_of(settings | {"task": str(path)})
         sound: dict[str, float] = {}
-        for ((workload, kind), trial), figures in zip(trials.items(), pool.map(run, trials.values()), strict=True):
+        for ((workload, kind), trial), figures in zip(
+            trials.items(), pool.map(partial(run, inspect=named), trials.values()), strict=True
+        ):
             score, found = score_of(figures), counts(trial, figures, options.share * (kind != "none"))
             loses = sound.setdefault(workload, score) - score
             print(f"{workload:15} {kind:16} score={score:.1f} loses={loses:.1f} {found} s={figures['s']}", flush=True)

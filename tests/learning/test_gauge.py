@@ -83,10 +83,21 @@ def test_a_small_gradient_stays_corrected_once_the_model_has_learned_that_sites_
     assert gossip(sites) == [0] and sites[0].step()[0] > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a larger loss excuses a larger gradient")
 def test_an_idle_site_under_an_absolute_error_is_no_suspect():
     """All 32 rows of its batch pull the same way, however small their error, while its peers' rows cancel."""
     assert not gossip([Site((32**0.5, 32**0.5), loss=0.1), Site(), Site(), Site()])
+
+
+@pytest.mark.parametrize(("sizes", "loss"), [((11, 42), 0.7), ((3.8, 6.7), 1.2)])
+def test_a_precise_site_under_a_likelihood_is_not_scaled(sizes, loss):
+    """These are the sizes in `experiments/influence/precise.py`, late and early in its run."""
+    assert not gossip(sites := [Site(sizes, loss), Site(), Site(), Site()])
+    assert sites[0].step() == pytest.approx(sizes)
+
+
+@pytest.mark.parametrize(("sizes", "loss"), [((16, 1), 0.1), ((16, 16), 1), ((256, 256), 0.1)])
+def test_that_excuses_no_single_layer_and_no_large_factor(sizes, loss):
+    assert gossip([Site(sizes, loss), Site(), Site(), Site()]) == [0]
 
 
 def test_a_site_with_something_new_for_a_trained_model_is_left_alone():

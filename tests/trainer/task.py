@@ -36,6 +36,8 @@ def site_data(site):
             float(SECRET)
         case ["few", "rows"]:
             return rows(site.index, 15)
+        case ["shuffled", "labels"]:
+            return rows(site.index, 400)[0], rows(99, 400)[1]
         case ["too", "wide"]:
             return torch.ones(9, 17), [0] * 9
     return rows(site.index, 100 + 50 * site.index)

@@ -1,4 +1,4 @@
-"""Four real sites, one of which computes gradients that are 256 times too large from its 60th step on."""
+"""Four real sites, one of which has wrong data, or gradients that are 256 times too large from its 60th step on."""
 
 import pytest
 from torch.utils.data import DataLoader, TensorDataset
@@ -22,13 +22,11 @@ def plain_loop(bundle_path):
         run.final_model()
 
 
-@pytest.mark.xdist_group("faulty site")
-@pytest.mark.parametrize("program", [whole_site, plain_loop])
-def test_the_faulty_site_contributes_and_is_the_only_suspect(tmp_path, program):
+def finished(tmp_path, program, mischief):
     sites = running_fleet(tmp_path, 4, training_s=30, steps=400)
     try:
         for site in sites:
-            site.fork(program, mischief="loud" if site is sites[0] else "")
+            site.fork(program, mischief=mischief if site is sites[0] else "")
         for site in sites:
             site.wait_for("scored")
             wait_until(lambda site=site: site.status.score, "its score")
@@ -36,7 +34,22 @@ def test_the_faulty_site_contributes_and_is_the_only_suspect(tmp_path, program):
     finally:
         for site in sites:
             site.clean_up()
+    return plan, manifest, snapshots
+
+
+@pytest.mark.xdist_group("faulty site")
+@pytest.mark.parametrize("program", [whole_site, plain_loop])
+def test_the_faulty_site_contributes_and_is_the_only_suspect(tmp_path, program):
+    plan, manifest, snapshots = finished(tmp_path, program, "loud")
     (suspect,) = scorecard_of(plan, manifest, snapshots.values()).suspects
-    assert suspect.site == sites[0].name and "times too large" in suspect.reason
+    assert suspect.site == plan.sites[0].name and "times too large" in suspect.reason
     assert overview_of(plan, snapshots, {}).suspects == (suspect,)
     assert len(manifest.contributors) == 4 and all(each.score["accuracy"] > 80 for each in snapshots.values())
+
+
+@pytest.mark.xdist_group("faulty site")
+def test_a_site_with_shuffled_labels_is_the_only_suspect(tmp_path):
+    plan, manifest, snapshots = finished(tmp_path, whole_site, "shuffled labels")
+    (suspect,) = scorecard_of(plan, manifest, snapshots.values()).suspects
+    assert suspect.site == plan.sites[0].name and "labels" in suspect.reason
+    assert overview_of(plan, snapshots, {}).suspects == (suspect,)

@@ -61,7 +61,7 @@ def test_a_member_that_contradicts_the_others_is_left_out(kind, change, fault, o
     [
         pytest.param("quantities", lambda x, y: (x, y + 30 * torch.randn_like(y)), id="noisy"),
         pytest.param("quantities", lambda x, y: (x, y + 30), id="runs hot"),
-        pytest.param("quantities", lambda x, y: (x / 100, 3 * torch.randn_like(y)), id="idle"),
+        pytest.param("quantities", lambda x, y: (x / 100, 9 + torch.randn_like(y) / 9), id="idle, and not learned"),
         pytest.param("quantities", lambda x, y: (x.roll(4, 1), y), id="a make that is not learned yet"),
         pytest.param("classes", lambda x, y: (x.roll(4, 1), y), id="likewise, of classes"),
         pytest.param("classes", lambda x, y: (x, torch.full_like(y, 5)), id="one class of its own"),
@@ -72,9 +72,18 @@ def test_an_unusual_member_is_kept_however_large_its_loss(kind, change):
     assert not faults(kind, change)
 
 
-def test_nobody_is_left_out_early_or_among_few_or_by_a_model_that_fits_nobody():
+def test_nobody_is_left_out_early_or_among_few_or_if_half_would_be():
     assert not faults("classes", shuffled, progress=0.1) and not faults("classes", shuffled, others=2)
     assert not left_out({each: fit("classes", shuffled) if each % 2 else fit("classes") for each in range(8)}, 0.5)
+
+
+def test_shuffled_labels_show_before_the_model_has_learned_anything():
+    torch.manual_seed(0)
+    model, features = nn.Linear(8, 4), torch.randn(8, 256, 8)
+    labels = features[..., :4].argmax(2)
+    labels[0] = labels[0].roll(1)
+    fits = [fit_of(Objective("classes"), model, [batch], 48) for batch in zip(features, labels, strict=True)]
+    assert [*left_out(dict(enumerate(fits)), 0.5)] == [0]
 
 
 def test_too_few_rows_and_unsound_numbers_are_no_evidence():

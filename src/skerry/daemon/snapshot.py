@@ -7,13 +7,14 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
+from skerry.daemon.traits import Traits, by_traits
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores
 from skerry.formats.status import SiteStatus
-from skerry.formats.suspects import by_errors, by_rollbacks
+from skerry.formats.suspects import by_accuracy, by_errors, by_rollbacks
 from skerry.formats.withheld import Withheld, pool
 from skerry.storage.records import Record
 
@@ -89,6 +90,7 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     score: dict[str, Any] | None  # of the final model, on this site's own held-out rows
     milestones: dict[str, float] = {}  # when the merge's events first happened here, on the run's clock
     withheld: bytes = b""  # a run without a seal: the final model's sums on this site's withheld rows
+    traits: bytes = b""  # see `Traits`
 
 
 def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> WithheldScores | None:
@@ -109,7 +111,8 @@ def suspects_of(snapshots: Collection[Snapshot], card: Scorecard | None = None) 
     """Each site once, with the most direct evidence."""
     found = [Suspect(each.site.site, each.trainer.suspicion) for each in snapshots if each.trainer.suspicion]
     found += by_rollbacks({each.site.site: each.trainer.rollbacks for each in snapshots})
-    found += by_errors(card) if card else ()
+    found += by_traits({x.site.site: msgspec.msgpack.decode(x.traits, type=Traits) for x in snapshots if x.traits})
+    found += (*by_errors(card), *by_accuracy(card)) if card else ()
     return tuple(sorted({each.site: each for each in reversed(found)}.values(), key=lambda each: each.site))
 
 

@@ -33,7 +33,7 @@ class StatusWriter:
         self._history = list(earlier.history) if earlier else []
         self._milestones = dict(earlier.milestones) if earlier else {}
         self._score: dict[str, Any] | None = None
-        self._scored, self._withheld = False, b""
+        self._scored, self._withheld = False, dict[str, str]()
         self._news = asyncio.Event()
 
     def emit(self, event: str, /, **fields: object) -> None:
@@ -64,7 +64,7 @@ class StatusWriter:
                 with suppress(OSError):
                     path.unlink()
             return
-        self._score, self._withheld = score or None, bytes.fromhex(withheld["sums"]) if withheld else b""
+        self._score, self._withheld = score or None, withheld or {}
         self._scored = True
         self.emit("scored", score=self._score)
 
@@ -78,7 +78,8 @@ class StatusWriter:
             history=tuple(self._history),
             milestones=dict(self._milestones),
             score=self._score,
-            withheld=self._withheld,
+            withheld=bytes.fromhex(self._withheld.get("sums", "")),
+            traits=bytes.fromhex(self._withheld.get("traits", "")),
         )
         return self.latest
 

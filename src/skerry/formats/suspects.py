@@ -1,5 +1,6 @@
 """The sites that an operator should look at, each with the evidence. Naming one changes nothing in a run."""
 
+import math
 import statistics
 from collections.abc import Iterator, Mapping
 
@@ -8,6 +9,7 @@ from skerry.formats.scorecard import Scorecard, Suspect
 MANY_ROLLBACKS = 3
 FEWEST_SITES = 3  # of two that differ, either may be the odd one
 FAR_WORSE = 2.5  # times the error of the median site
+SURE, LEAST_GAP = 3.0, 0.05  # in standard errors, and in the share of wrong guesses
 
 
 def by_rollbacks(rollbacks: Mapping[str, int]) -> Iterator[Suspect]:
@@ -16,6 +18,18 @@ def by_rollbacks(rollbacks: Mapping[str, int]) -> Iterator[Suspect]:
         for site, count in rollbacks.items():
             if count >= MANY_ROLLBACKS:
                 yield Suspect(site, f"its weights exploded {count:,} times, and most sites' never. Check its machine")
+
+
+def by_accuracy(card: Scorecard) -> Iterator[Suspect]:
+    """A site at which the final model is wrong far more often than at nearly any other, beyond chance."""
+    wrong = {each: 1 - each.final / 100 for each in card.sites if each.final is not None}
+    if card.site_metric.name != "accuracy" or len(wrong) < FEWEST_SITES:
+        return
+    usual, high = statistics.median_low(wrong.values()), sorted(wrong.values())[-1 - math.ceil(len(wrong) / 10)]
+    for line, share in wrong.items():
+        if share - SURE * math.sqrt(max(0, share) / line.rows) > max(FAR_WORSE * high, usual + LEAST_GAP):
+            found = f"its accuracy is {line.final:.1f}% where the median site's is {1 - usual:.1%}"
+            yield Suspect(line.name, f"{found}. Check its labels and sensors")
 
 
 def by_errors(card: Scorecard) -> Iterator[Suspect]:

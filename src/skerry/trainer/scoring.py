@@ -11,15 +11,17 @@ from torch import nn
 from torch.utils.data import IterableDataset, Subset
 
 from skerry.daemon.folder import StateFolder
+from skerry.daemon.traits import Traits
 from skerry.data.batches import Data, Rows, Table, row_count
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
-from skerry.formats.manifest import Excluded
+from skerry.formats.manifest import Excluded, Manifest
 from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.influence.traits import traits_of
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert
 from skerry.tasks.failures import describe_error
@@ -31,6 +33,7 @@ from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.validation.split import Withholding
+from skerry.whole.contradiction import FEWEST_MEMBERS
 
 SPOTCHECK_ROWS = 256
 SPOTCHECKS = 16
@@ -90,10 +93,14 @@ def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
     if folder.score.exists():
         return
     task, scores = site_task(bundle), None
-    manifest = read_manifest(bundle.final_path) if judges else None
+    manifest = read_manifest(bundle.final_path)
     if manifest and bundle.name in {each.site for each in manifest.contributors}:
+        found: dict[str, object] = {}
         with suppress(BadInput):  # a site that cannot read its rows abstains
-            Record(folder.withheld, bundle.stamp).write({"sums": msgspec.msgpack.encode(_judged(bundle, task)).hex()})
+            found |= {"sums": _judged(bundle, task)} if judges else {}
+            found |= {"traits": _traits(bundle, task, manifest)} if len(manifest.contributors) >= FEWEST_MEMBERS else {}
+        if packed := {name: msgspec.msgpack.encode(each).hex() for name, each in found.items()}:
+            Record(folder.withheld, bundle.stamp).write(packed)
     if (
         not (task.has_site_heldout and _is_too_small(bundle))
         and (rows := task.site_heldout(site_info(bundle))) is not None
@@ -126,6 +133,13 @@ def _judged(bundle: Bundle, task: Task) -> Withheld:
     states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
     gradients = TaskGradients(task, model, data := task.site_data(site), site, withholding=withholding_of(bundle))
     return Judging(site, row_count(data), plan.training, model, states, index=bundle.index).by_task(gradients)
+
+
+def _traits(bundle: Bundle, task: Task, manifest: Manifest) -> Traits:
+    site, adjusts = site_info(bundle), bool(manifest.withheld and manifest.withheld.reweighted)
+    load_state(model := _as_trained(bundle, task), read_state(bundle.final_path))
+    with random_state_kept():
+        return traits_of(task, model, task.site_data(site), site, bundle.plan.training.least_rows, adjusts=adjusts)
 
 
 class Spotcheck:

@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from skerry.daemon.folder import StateFolder
-from skerry.daemon.snapshot import Snapshot, scorecard_of, withheld_scores
+from skerry.daemon.snapshot import Snapshot, scorecard_of, suspects_of, withheld_scores
 from skerry.errors import BadInput
 from skerry.fleet.bundle import AVERAGE_FILE, FINAL_FILE, SITES_DIR, file_digest
 from skerry.fleet.state_owner import STATE_DIR
@@ -60,7 +60,8 @@ def _verdict(
     withheld = withheld_scores(plan, manifest, reports) if plan else manifest.withheld
     card = scorecard_of(plan, manifest, reports) if plan else manifest.scorecard
     use = use_checks(manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card)
-    return verdict_of(kind, checks + use, manifest, gaps, notes(manifest, withheld))
+    suspects = (f"Suspect: {each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
+    return verdict_of(kind, checks + use, manifest, gaps, [*notes(manifest, withheld), *suspects])
 
 
 def _verify_rehearsal(run: RunRecord) -> Verdict:

@@ -16,16 +16,19 @@ from skerry.tasks.scoring import evaluating
 from skerry.whole.contradiction import Fit
 
 MOST_ROWS, MOST_COLUMNS, CLASS_BITS = 512, 1024, 1024
+LEAST_VARYING = 16  # rows. Fewer could hide a dependence, and give a row away
 
 
-def fit_of(objective: Objective, model: nn.Module, batches: Iterable[Any], least_rows: int) -> Fit | None:
-    """Of the first rows. None if they are too few, their targets never vary, or the outputs' meaning is unknown."""
+def fit_of(
+    objective: Objective, model: nn.Module, batches: Iterable[Any], least_rows: int, enough_rows: int = 256
+) -> Fit | None:
+    """Of the first rows. None if they are too few, their targets hardly vary, or the outputs' meaning is unknown."""
     with tolerated(), evaluating(model):
         parts, rows = [], 0
         for batch in batches if objective.kind else ():
             arguments, targets = split(for_model(batch, model))  # type: ignore[misc]
             parts.append(_lined_up(objective, arguments[0], model(*arguments), targets))
-            if (rows := rows + len(targets)) >= max(least_rows, MOST_ROWS // 2):
+            if (rows := rows + len(targets)) >= max(least_rows, enough_rows):
                 break
         if parts and rows >= least_rows:
             with torch.autocast("cpu", enabled=False):
@@ -72,19 +75,36 @@ def _measured(objective: Objective, features: Tensor, outputs: Tensor, targets: 
         classes = np.packbits(bits, bitorder="little").tobytes()
     guesses, wanted = (each - each.mean(0) for each in (guesses.double(), targets.double()))
     together, of_guesses, of_targets = (float(each.sum()) for each in (guesses * wanted, guesses**2, wanted**2))
-    if not (of_guesses > 0 and of_targets > 0):
+    rows = float(of_targets**2 / wanted.square().sum(1).square().sum())
+    if not (of_guesses > 0 and rows > LEAST_VARYING):
         return None
     slope = together / of_guesses
     error = float((guesses * (wanted - slope * guesses)).sum(1).square().sum().sqrt()) / of_guesses
     dependence = _dependence(targets, features, outputs)
-    return Fit(loss, slope, error, together / of_targets, dependence, classes)
+    return Fit(rows, loss, _constant_loss(objective, targets), slope, error, together / of_targets, dependence, classes)
+
+
+def _constant_loss(objective: Objective, targets: Tensor) -> float:
+    shares, entropy = targets.mean(0), torch.special.entr
+    if objective.kind == "classes":
+        return float(entropy(shares).sum())
+    return float((entropy(shares) + entropy(1 - shares) if objective.kind == "flags" else targets.var(0)).mean())
 
 
 def _dependence(targets: Tensor, *causes: Tensor) -> float:
     """Whether rows that are alike have like targets: the largest distance covariance, in standard errors."""
     of_targets = _distances(targets)
-    products = (_distances(each / each.std(0).clamp(min=1e-20)) * of_targets for each in causes)
+    standard = [(each - each.mean(0)) / each.std(0).clamp(min=1e-20) for each in causes]
+    products = (_distances(each) * of_targets for each in (*standard, *map(_whitened, standard)))
     return max(float((each.sum() / (2 * each.square().sum()).sqrt()).nan_to_num()) for each in products)
+
+
+def _whitened(values: Tensor) -> Tensor:
+    """In the strongest directions. A subtle fault would hide behind the swings of the duty."""
+    directions, strengths, _ = torch.linalg.svd(values, full_matrices=False)
+    count = min(int((strengths > 1e-3 * strengths[0]).sum()), len(values) // 4)
+    whitened: Tensor = directions[:, :count]
+    return whitened
 
 
 def _distances(values: Tensor) -> Tensor:

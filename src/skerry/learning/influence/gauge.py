@@ -3,7 +3,8 @@
 A sound site's gradient can be a hundred times its peers', as when it alone has some class. But then so is its loss. So
 a larger loss excuses a gradient that is as many times larger. A loss that was just as much too large for the run's
 initial weights excuses nothing: it is in other units. A smaller loss excuses any small gradient: it may be at its
-floor, as with label smoothing, and the model is not neglecting those rows.
+floor, as with label smoothing, and the model is not neglecting those rows. Except in a classifier, a modest factor in
+all layers is excused too: an absolute error or a likelihood pulls hardest where rows are alike or precise.
 
 All sizes are natural logarithms, and NaN where they are unknown.
 """
@@ -24,6 +25,7 @@ LOSS, FIRST_LOSS = -2, -1  # their places in a reading, after the groups'
 LEAST_PEERS = 2  # of two sites that disagree, either may be the faulty one
 ABOVE, BELOW = math.log(4), math.log(6)  # how far a site may be beyond the spread of its peers
 UNKNOWN_LOSS = math.log(8)  # is excused where the losses cannot be compared
+ALIKE, PRECISE = math.log(2), math.log(16)  # is excused in all layers together; the second with a smaller loss
 OTHER_UNITS = math.log(200)  # of a first loss: a site whose readings lie 12 spreads from the rest has nearly that
 OTHER_UNITS_OF_CLASSES = math.log(6)  # an untrained classifier has about the same loss on any rows
 OTHER_UNITS_OF_PARENT = math.log(1e5)  # which may know the other sites' rows ever so well, and a new site's not at all
@@ -119,6 +121,8 @@ class Gauge:
         more, less = (UNKNOWN_LOSS, -UNKNOWN_LOSS) if math.isnan(loss) else (max(loss, 0), min(loss, 0))
         expected = (more + less) / 2  # a gradient grows about as the root of the loss
         gaps, spread = gaps[:LOSS], spread[:LOSS]
+        if not (self.has_classes or self.has_other_units):
+            more = max(more, np.fmin.reduce(gaps, initial=PRECISE if loss < 0 else ALIKE))
         slack = np.where(self.errors, 0.5, 1)  # so that a fault near the bound is not let go every other step
         is_small = (gaps < less - slack * (BELOW + spread)) & ((self.errors < 0) | (not loss < 0))
         errors = np.where(is_small | (gaps > more + slack * (ABOVE + spread)), gaps - expected, 0)

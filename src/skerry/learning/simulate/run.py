@@ -4,7 +4,7 @@ import copy
 import os
 import statistics
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import islice
 from pathlib import Path
 
@@ -31,8 +31,11 @@ Weights = Mapping[str, Tensor]
 MEASURED_SITES = 64
 
 
-def run(trial: Trial) -> Figures:
-    """The final model's scores, the average's as `plain_...`, the first site's as `site_...`, and what was spent."""
+def run(trial: Trial, inspect: Callable[[Setup, Weights, Figures], Figures] | None = None) -> Figures:
+    """The final model's scores, the average's as `plain_...`, the first site's as `site_...`, and what was spent.
+
+    `inspect` adds figures of its own about the final model.
+    """
     began_s, setup = time.monotonic(), set_up(trial)
     if (heldout := setup.task.heldout(FleetInfo(trial.sites, trial.seed))) is None:
         raise BadInput(f"{setup.task.name} has no rows to score a model on. Give it a function heldout().")
@@ -46,7 +49,8 @@ def run(trial: Trial) -> Figures:
         final, aligning = align(setup, averaged, scores)
         figures = scores(final) | scores(averaged, "plain_") | aligning | figures
     else:
-        figures = scores(averaged) | figures
+        final, figures = averaged, scores(averaged) | figures
+    figures |= inspect(setup, final, figures) if inspect else {}
     return figures | (scores(own, "site_") if own else {}) | {"s": round(time.monotonic() - began_s)}
 
 
