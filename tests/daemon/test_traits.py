@@ -6,7 +6,7 @@ from torch import nn
 
 from skerry.daemon.traits import by_traits
 from skerry.data.batches import Rows
-from skerry.learning.influence.traits import traits_of
+from skerry.learning.traits import traits_of
 from skerry.tasks.loading import SiteInfo, load_task
 
 
@@ -37,7 +37,7 @@ def named(change, sites=20, odd=1):
         (lambda x, y: x[:, 1].neg_(), "Check its sensors and labels"),
         (lambda x, y: y.copy_(y.roll(1)), "depend on nothing"),
         (lambda x, y: y[:400].random_(3), "Check its sensors and labels"),
-        (lambda x, y: y.zero_(), "all of its 1,000 labels are 0"),
+        (lambda x, y: y.zero_(), "all of its 1,000 labels are the same"),
     ],
 )
 def test_each_kind_of_bad_site_is_named_with_its_evidence(change, words, sites, odd):
@@ -48,6 +48,7 @@ def test_each_kind_of_bad_site_is_named_with_its_evidence(change, words, sites, 
 @pytest.mark.parametrize(
     "change",
     [
+        pytest.param(lambda x, y: (x.copy_(x[y == 0][:500].repeat(2, 1)), y.zero_()), id="no faults"),
         pytest.param(lambda x, y: None, id="usual"),
         pytest.param(lambda x, y: x[:, 3].sub_(45).mul_(1.8), id="another climate"),
         pytest.param(lambda x, y: x[::200, 3].fill_(1e4), id="a few spikes"),

@@ -10,7 +10,7 @@ from torch import nn
 from skerry.formats.whole import WholeSettings
 from skerry.learning.influence.fit import fit_of
 from skerry.tasks.objective import Objective
-from skerry.whole.contradiction import left_out
+from skerry.whole.contradiction import Finding, left_out, suspicion
 from skerry.whole.steering import Reading, Steering, steer
 
 
@@ -60,6 +60,8 @@ def test_a_member_that_contradicts_the_others_is_left_out(kind, change, fault, o
     ("kind", "change"),
     [
         pytest.param("quantities", lambda x, y: (x, y + 30 * torch.randn_like(y)), id="noisy"),
+        pytest.param("quantities", lambda x, y: (x + torch.eye(8)[7], -y), id="a consumer, as a feature shows"),
+        pytest.param("quantities", lambda x, y: (x + torch.eye(8)[7], 4 * y), id="larger, as a feature shows"),
         pytest.param("quantities", lambda x, y: (x, y + 30), id="runs hot"),
         pytest.param("quantities", lambda x, y: (x / 100, 9 + torch.randn_like(y) / 9), id="idle, and not learned"),
         pytest.param("quantities", lambda x, y: (x.roll(4, 1), y), id="a make that is not learned yet"),
@@ -80,10 +82,33 @@ def test_nobody_is_left_out_early_or_among_few_or_if_half_would_be():
 def test_shuffled_labels_show_before_the_model_has_learned_anything():
     torch.manual_seed(0)
     model, features = nn.Linear(8, 4), torch.randn(8, 256, 8)
+    model.load_state_dict({name: each / 100 for name, each in model.state_dict().items()})
     labels = features[..., :4].argmax(2)
     labels[0] = labels[0].roll(1)
     fits = [fit_of(Objective("classes"), model, [batch], 48) for batch in zip(features, labels, strict=True)]
     assert [*left_out(dict(enumerate(fits)), 0.5)] == [0]
+
+
+def test_it_reads_on_for_rare_faults():
+    torch.manual_seed(0)
+    features = torch.randn(8, 16, 256, 8) + 4 * torch.eye(8)[0]
+    labels = features[..., :4].argmax(3)
+    labels[0] = labels[0].roll(1)
+    assert labels.bool().float().mean() < 0.01
+    sites = (zip(*each, strict=True) for each in zip(features, labels, strict=True))
+    fits = [fit_of(Objective("classes"), knowing(), batches, 48) for batches in sites]
+    assert [*left_out(dict(enumerate(fits)), 0.5)] == [0]
+
+
+def test_a_member_that_has_measured_an_older_model_is_not_taken_to_have_another_unit():
+    older = replace(fit("quantities", lambda x, y: (x / 3, y)), visit=1)
+    assert not left_out(dict(enumerate([older, *(fit("quantities") for _ in range(7))])), 0.5)
+
+
+def test_a_site_is_named_from_its_third_time():
+    found = Finding("sign", 9.0, -1.0)
+    assert suspicion([None, found, found]) is None
+    assert "left out of 3 of its 5 passes" in suspicion([None, found, found, found, None])
 
 
 def test_too_few_rows_and_unsound_numbers_are_no_evidence():
@@ -96,6 +121,6 @@ def test_a_member_that_is_left_out_has_no_share_until_its_rows_are_mended():
     torch.manual_seed(0)
     sound = {member: Reading(1000, fit=fit("classes")) for member in range(8)}
     first = steer(WholeSettings(), Steering(), sound | {3: Reading(1000, fit=fit("classes", shuffled))}, 0.5, 0.01)
-    assert set(first.shares) == set(sound) - {3} and "labels" in first.left_out[3].reason
+    assert set(first.shares) == set(sound) - {3} and "labels" in first.left_out[3].evidence
     second = steer(WholeSettings(), first, sound, 0.6, 0.01)
     assert set(second.shares) == set(sound) and not second.left_out

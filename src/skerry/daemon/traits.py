@@ -9,9 +9,8 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from skerry.formats.scorecard import Suspect
-from skerry.whole.contradiction import FEWEST_MEMBERS, Fit, contradicting, misfits
+from skerry.whole.contradiction import FEWEST_MEMBERS, Fit, columns_of, contradicting, misfits
 
-MOST_COLUMNS = 96  # of a row's values. Of more, every site takes the same few
 FEW = 0.12  # of the sites, which may all have one fault
 FAR_OUT = 1.5  # times the range of the other sites
 OTHER_UNIT = 2.5  # times the usual spread
@@ -27,13 +26,8 @@ class Traits(Struct, frozen=True, array_like=True):
     shape: tuple[int, ...] = ()  # of a row's features, if those are floats
     columns: bytes = b""  # in float16: the logarithm of each one's spread, and then each one's mean in spreads
     labels: int = 0  # that were counted, if the targets are classes or flags
-    commonest: int = 0
-    others: int = 0  # how many of them are not that
-
-
-def columns_of(shape: tuple[int, ...]) -> NDArray[np.int64]:
-    """Their places in a flat row. A prime stride meets every sensor of a window."""
-    return np.unique(np.arange(MOST_COLUMNS) * 1_000_003 % math.prod(shape))
+    others: int = 0  # how many of them are not the commonest
+    guessed: float = 0.0  # the share of the final model's guesses that are not
 
 
 def by_traits(traits: Mapping[str, Traits]) -> Iterator[Suspect]:
@@ -79,8 +73,12 @@ def _usual(values: Floats) -> tuple[Floats, Floats]:
 
 def _by_labels(traits: Mapping[str, Traits]) -> Iterator[Suspect]:
     rates = sorted(each.others / each.labels for each in traits.values())
-    if len(rates) >= FEWEST_MEMBERS:
-        for site, each in traits.items():
-            if not each.others and each.labels * rates[math.ceil(FEW * len(rates))] > SURELY_SEEN:
-                found = f"all of its {each.labels:,} labels are {each.commonest}, while nearly all other sites' vary"
-                yield Suspect(site, f"{found}. Check whether its faults are logged")
+    if len(rates) < FEWEST_MEMBERS:
+        return
+    quiet = rates[math.ceil(FEW * len(rates))]
+    for site, each in traits.items():
+        if not each.others and each.labels * quiet > SURELY_SEEN and each.guessed > quiet / 2:
+            found = (
+                f"all of its {each.labels:,} labels are the same, but {each.guessed:.1%} of the model's guesses differ"
+            )
+            yield Suspect(site, f"{found}. Check whether its faults are logged")

@@ -21,7 +21,7 @@ from skerry.formats.score import Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
-from skerry.learning.influence.traits import traits_of
+from skerry.learning.traits import traits_of
 from skerry.storage.records import Record
 from skerry.tasks.conversion import convert
 from skerry.tasks.failures import describe_error

@@ -6,21 +6,26 @@ site is back as soon as that ends. See journal/bad-sites.md.
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from functools import reduce
 from operator import or_
-from statistics import median_low
+from statistics import median_low, mode
 from typing import Literal, NamedTuple, TypeVar
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
+from numpy.typing import NDArray
 
-FEWEST_MEMBERS = 4
+FEWEST_MEMBERS, VISITS_TO_NAME = 4, 3
+MOST_COLUMNS = 96  # of a row's values. Of more, every site takes the same few
+APART = 0.5  # of the range of the others' means in a column, and of the site's spread in it
 FIRST_PROGRESS = 0.15  # until then every site trains the model, so that it can learn an unusual one
 SURE, PLAINLY = 3.0, 10.0  # standard errors
 MOST = 0.7  # of the members
 LONE_SHARE = 0.25  # of a site's classes. If the others lack more, they cannot contradict it
 HARDLY, MIRRORED, OTHER_UNIT = 0.3, -0.5, 1.5  # times the usual slope
+LEARNED = 0.1  # the usual squared correlation, below which sound sites may still be unlearned
 AS_CLOSELY = 0.5  # times the usual squared correlation
 NO_EASIER, LOSS_OF_SIGN, LOSS_OF_UNIT = 0.9, 2.0, 8.0  # times the usual loss
 MORE_LOSS, FAR_LESS = 1.25, 0.5  # times the usual loss and slopes: a misfit is beyond both of these,
@@ -40,7 +45,9 @@ class Fit(Struct, frozen=True, array_like=True):
     error: float  # the standard error of that
     reverse: float  # the slope of the outputs on the targets, which a site's mix of classes does not change
     dependence: float  # of the targets on anything in the features or the outputs, in standard errors
+    visit: int = 0  # tells models apart: a member that has missed a visit has measured an older one
     classes: bytes = b""  # a bit for each class or flag that occurs. Quantities have none
+    features: bytes = b""  # with quantities: the means and then the spreads of `columns_of`, in bfloat16
 
 
 class Finding(Struct, frozen=True, array_like=True):
@@ -59,10 +66,6 @@ class Finding(Struct, frozen=True, array_like=True):
         }
         return f"its loss is {self.loss:,.1f} times its peers', and {found[self.fault]}"
 
-    @property
-    def reason(self) -> str:
-        return f"it was left out of the passes: {self.evidence}"
-
 
 class _Usual(NamedTuple):
     """Medians. What most sites do not surely show is NaN, so that nothing follows from it."""
@@ -71,20 +74,36 @@ class _Usual(NamedTuple):
     slope: float
     reverse: float
     dependence: float  # for each row
+    visit: int
+
+
+def columns_of(shape: tuple[int, ...]) -> NDArray[np.int64]:
+    """Their places in a flat row. A prime stride meets every sensor of a window."""
+    return np.unique(np.arange(MOST_COLUMNS) * 1_000_003 % math.prod(shape))
 
 
 def left_out(fits: Mapping[int, Fit | None], progress: float) -> dict[int, Finding]:
     return contradicting(fits) if progress >= FIRST_PROGRESS else {}
 
 
+def suspicion(findings: Sequence[Finding | None]) -> str | None:
+    """From each of a site's visits so far."""
+    if len(found := [*filter(None, findings)]) < VISITS_TO_NAME:
+        return None
+    return f"it was left out of {len(found):,} of its {len(findings):,} passes: {found[-1].evidence}"
+
+
 def contradicting(given: Mapping[Site, Fit | None]) -> dict[Site, Finding]:
-    """The fits are of one model."""
     if len(fits := _sound(given)) < FEWEST_MEMBERS:
         return {}
     usual = _usual(fits.values())
     found = {member: finding for member, fit in fits.items() if (finding := _finding(fit, usual))}
-    known = reduce(or_, (_classes(fit) for member, fit in fits.items() if member not in found), 0)
-    return {member: finding for member, finding in found.items() if not _is_alone(_classes(fits[member]), known)}
+    others = [fit for member, fit in fits.items() if member not in found]
+    return {
+        member: finding
+        for member, finding in found.items()
+        if not (_is_alone if finding.fault == "unrelated" else _is_apart)(fits[member], others)
+    }
 
 
 def misfits(given: Mapping[Site, Fit | None]) -> dict[Site, Finding]:
@@ -101,6 +120,8 @@ def misfits(given: Mapping[Site, Fit | None]) -> dict[Site, Finding]:
 
 def _is_misfit(fit: Fit, usual: _Usual) -> bool:
     """Noise in quantities leaves their slope as it is, and is no fault."""
+    if not usual.slope * usual.reverse > LEARNED:
+        return False
     slope, reverse = (fit.slope + SURE * fit.error) / min(1, usual.slope), fit.reverse / usual.reverse
     if fit.loss > FAR_MORE_LOSS * usual.loss:
         return reverse < LESS and (bool(fit.classes) or slope < LESS)
@@ -117,6 +138,7 @@ def _usual(fits: Collection[Fit]) -> _Usual:
         of_most([fit.slope for fit in learned]),
         of_most([fit.reverse for fit in learned]),
         of_most([fit.dependence / fit.rows for fit in fits if fit.dependence > SURE]),
+        mode(fit.visit for fit in fits),
     )
 
 
@@ -126,7 +148,7 @@ def _finding(fit: Fit, usual: _Usual) -> Finding | None:
         is_ignored = abs(slope) < HARDLY and slope + doubt < 1 and fit.reverse < HARDLY * usual.reverse
         would_show = fit.rows * usual.dependence > PLAINLY and fit.slope < SURE * fit.error
         return Finding("unrelated", loss) if would_show or (is_ignored and loss > MORE_LOSS) else None
-    if fit.classes or not slope * fit.reverse > AS_CLOSELY * usual.reverse:
+    if fit.classes or fit.visit != usual.visit or not slope * fit.reverse > AS_CLOSELY * usual.reverse:
         return None
     if loss > LOSS_OF_SIGN and slope + doubt < MIRRORED:
         return Finding("sign", loss, slope)
@@ -138,7 +160,19 @@ def _classes(fit: Fit) -> int:
     return int.from_bytes(fit.classes, "little")
 
 
-def _is_alone(classes: int, known: int) -> bool:
+def _is_apart(fit: Fit, others: Sequence[Fit]) -> bool:
+    """Whether its features may be those of another machine, such as one that really consumes power."""
+    alike = (each.features for each in (fit, *others) if len(each.features) == len(fit.features))
+    if len(packed := list(alike)) < FEWEST_MEMBERS or len(fit.features) % 4:
+        return True
+    values = (np.frombuffer(b"".join(packed), "<u2").astype(np.uint32) << 16).view(np.float32)
+    means, spreads = np.split(np.nan_to_num(values).astype(float).reshape(len(packed), len(fit.features) // 2), 2, 1)
+    low, high = means[1:].min(0), means[1:].max(0)
+    return bool((np.maximum(low - means[0], means[0] - high) > APART * np.maximum(high - low, spreads[0])).any())
+
+
+def _is_alone(fit: Fit, others: Sequence[Fit]) -> bool:
+    classes, known = _classes(fit), reduce(or_, map(_classes, others), 0)
     return (classes & ~known).bit_count() > LONE_SHARE * classes.bit_count()
 
 
@@ -146,6 +180,6 @@ def _sound(fits: Mapping[Site, Fit | None]) -> dict[Site, Fit]:
     return {
         site: fit
         for site, fit in fits.items()
-        if fit and math.isfinite(sum(astuple(fit)[:-1]))
+        if fit and math.isfinite(sum(astuple(fit)[:-2]))
         if min(fit.rows, fit.loss) > 0 and fit.error >= 0 and (fit.slope > 0) == (fit.reverse > 0)
     }

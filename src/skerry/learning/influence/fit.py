@@ -1,40 +1,70 @@
 """Measures how a model's outputs and a site's targets vary together, for `whole.contradiction`."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.nn import functional
 
 from skerry.data.batches import for_model
 from skerry.data.devices import tolerated
+from skerry.data.nested import leaves
 from skerry.tasks.objective import Objective, class_axis, split
 from skerry.tasks.scoring import evaluating
-from skerry.whole.contradiction import Fit
+from skerry.whole.contradiction import Fit, columns_of
 
 MOST_ROWS, MOST_COLUMNS, CLASS_BITS = 512, 1024, 1024
+ENOUGH_RARE, MOST_READ = 48, 4096  # rows
 LEAST_VARYING = 16  # rows. Fewer could hide a dependence, and give a row away
 
 
 def fit_of(
     objective: Objective, model: nn.Module, batches: Iterable[Any], least_rows: int, enough_rows: int = 256
 ) -> Fit | None:
-    """Of the first rows. None if they are too few, their targets hardly vary, or the outputs' meaning is unknown."""
+    """None if the rows are too few, their targets hardly vary, or the outputs' meaning is unknown.
+
+    If nearly all of the first rows are of one class, it reads on for rows of the others, which may be rare faults.
+    """
     with tolerated(), evaluating(model):
-        parts, rows = [], 0
+        parts, readings, rows, labels = [], [], 0, Counter[int]()
         for batch in batches if objective.kind else ():
             arguments, targets = split(for_model(batch, model))  # type: ignore[misc]
-            parts.append(_lined_up(objective, arguments[0], model(*arguments), targets))
-            if (rows := rows + len(targets)) >= max(least_rows, enough_rows):
+            has_enough, rows = rows >= max(least_rows, enough_rows), rows + len(targets)
+            if has_enough:
+                are_rare = targets != labels.most_common(1)[0][0]
+                arguments, targets = [arguments[0][are_rare]], targets[are_rare]
+            if len(targets):
+                parts.append(_lined_up(objective, arguments[0], model(*arguments), targets))
+            if objective.kind == "quantities":
+                readings.append(_readings(arguments, len(targets)))
+            if objective.kind == "classes" and targets.ndim == len(arguments) == 1 and torch.is_tensor(arguments[0]):
+                labels.update(targets.tolist())
+            wants_rare = labels and labels.total() - max(labels.values()) < ENOUGH_RARE and rows < MOST_READ
+            if rows >= max(least_rows, enough_rows) and not wants_rare:
                 break
         if parts and rows >= least_rows:
             with torch.autocast("cpu", enabled=False):
                 features, outputs, targets = map(torch.cat, zip(*parts, strict=True))
-                return _measured(objective, features, outputs, targets)
+                if (fit := _measured(objective, features, outputs, targets)) and objective.kind == "quantities":
+                    return replace(fit, features=_summed_up(torch.cat(readings)))
+                return fit
     return None
+
+
+def _summed_up(readings: Tensor) -> bytes:
+    table = torch.stack([readings.mean(0), readings.std(0)]).bfloat16()
+    return table.view(torch.int16).numpy().astype("<i2").tobytes()
+
+
+def _readings(arguments: Iterable[Any], rows: int) -> Tensor:
+    """Some columns of each of the model's arguments, since one may say what kind of machine this is."""
+    flat = (each.reshape(rows, -1) for each in leaves(list(arguments)) if isinstance(each, Tensor))
+    return torch.cat([each[:, columns_of((each.shape[1],))].cpu().double() for each in flat], 1).nan_to_num(0, 0, 0)
 
 
 def _lined_up(objective: Objective, features: Any, outputs: Tensor, targets: Tensor) -> tuple[Tensor, Tensor, Tensor]:
@@ -81,7 +111,9 @@ def _measured(objective: Objective, features: Tensor, outputs: Tensor, targets: 
     slope = together / of_guesses
     error = float((guesses * (wanted - slope * guesses)).sum(1).square().sum().sqrt()) / of_guesses
     dependence = _dependence(targets, features, outputs)
-    return Fit(rows, loss, _constant_loss(objective, targets), slope, error, together / of_targets, dependence, classes)
+    return Fit(
+        rows, loss, _constant_loss(objective, targets), slope, error, together / of_targets, dependence, classes=classes
+    )
 
 
 def _constant_loss(objective: Objective, targets: Tensor) -> float:

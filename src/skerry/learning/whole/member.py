@@ -13,6 +13,7 @@ from skerry.formats.whole import CodingSettings
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.align.modes import set_modes
 from skerry.learning.whole.replica import Replica
+from skerry.whole.contradiction import Fit
 from skerry.whole.gradients import Sender
 from skerry.whole.steering import Loss, Reading, Steering
 
@@ -39,6 +40,9 @@ class Source(Protocol):
 
     def steering_loss(self) -> Generator[Any, None, Loss]: ...
 
+    def fit(self, least_rows: int, /) -> Fit | None:
+        """After a pass. Without one, the site is never left out."""
+
 
 class Member:
     """`rows` is the site's weight. Simulated members may share one `replica`."""
@@ -48,10 +52,11 @@ class Member:
         self._senders = [Sender(block, coding) for block in replica.blocks]
         self._trained = self._withheld = Loss()
         self._adjusts, self._averages = False, dict[bool, Loss]()
+        self._fit: Fit | None = None
 
     def reading(self) -> Reading:
         evidence, average = self._source.shift.evidence(self._rows), self._averages.get(self._adjusts, Loss())
-        return Reading(self._rows, evidence, self._source.classes, self._trained, self._withheld, average)
+        return Reading(self._rows, evidence, self._source.classes, self._trained, self._withheld, average, self._fit)
 
     def send(
         self, steering: Steering, rows: int, has_time: Callable[[], bool] = lambda: True, size: float = 1.0
@@ -87,6 +92,7 @@ class Member:
     def score_view(self) -> Generator[Any, None, None]:
         """After `send`, at the same weights."""
         self._withheld = _finite((yield from self._source.steering_loss()))
+        self._fit = self._source.fit(self._least_rows)
 
     @property
     def wants_average(self) -> bool:

@@ -1,20 +1,26 @@
 """The batches on which a site with a task takes its whole passes."""
 
+import math
 import zlib
 from collections.abc import Generator, Iterator
 from contextlib import suppress
 from functools import cached_property
+from itertools import islice
 from typing import Any
 
 import msgspec
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
 from skerry.data.batches import row_count
+from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
 from skerry.formats.score import Metric
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.influence.fit import fit_of
 from skerry.learning.whole.rows import batches, labels_of
+from skerry.whole.contradiction import Fit
 from skerry.whole.steering import Loss, Steering
 
 
@@ -26,7 +32,8 @@ class TaskSource:
         self._is_balanced = metric is not None and metric.name == "balanced_accuracy"
         self._model, self._site = model, site
         self._batches: Iterator[Any] | None = None
-        self._batch_rows = 0
+        self._chances: Tensor | None = None
+        self._batch_rows = self._visit = 0
 
     @cached_property
     def classes(self) -> dict[int, int]:
@@ -41,12 +48,13 @@ class TaskSource:
         if not (rows := min(rows, row_count(gradients.training_rows))):
             return 0
         count, self._batch_rows = gradients.batching(rows)
+        self._visit = zlib.crc32(msgspec.msgpack.encode(steering))
         has_worths = self._labels is not None and max(self.classes) < len(steering.worths)
         if self._batches is None or has_worths:
-            seed = self._site, zlib.crc32(msgspec.msgpack.encode(steering))  # a restart draws other rows
-            chances = torch.tensor(steering.worths)[self._labels] if has_worths else None
+            seed = self._site, self._visit  # a restart draws other rows
+            self._chances = torch.tensor(steering.worths)[self._labels] if has_worths else None
             sampled = gradients.sample.others()
-            self._batches = sampled or batches(gradients.training_rows, self._batch_rows, seed, chances)
+            self._batches = sampled or batches(gradients.training_rows, self._batch_rows, seed, self._chances)
         return count * self._batch_rows
 
     def backward(self) -> Generator[Any, None, Loss]:
@@ -68,6 +76,16 @@ class TaskSource:
             total, count = gradients.withheld_loss()
         rows = sum(map(rows_in, gradients.sample)) or count
         return Loss(total / count * rows, rows) if count else Loss()
+
+    def fit(self, least_rows: int) -> Fit | None:
+        """On rows that train, so that it shows as soon as the model begins to learn them."""
+        gradients, found = self._gradients, None
+        with tolerated(), self.shift.applied():
+            count = math.ceil(row_count(gradients.training_rows) / self._batch_rows)
+            drawn = batches(gradients.training_rows, self._batch_rows, (self._visit, self._site), self._chances)
+            some = gradients.sample if gradients.is_stream else islice(drawn, count)
+            found = fit_of(gradients.objective, self._model, some, least_rows)
+        return found and replace(found, visit=self._visit)
 
     @cached_property
     def _labels(self) -> Tensor | None:

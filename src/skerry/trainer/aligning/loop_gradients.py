@@ -127,6 +127,9 @@ class LoopGradients:
         is_blind = isinstance(self._withheld, BatchSample)
         return SummedLoss(math.nan if is_blind else step.rows * step.loss / step.batches, step.rows)
 
+    def fit(self, least_rows: int) -> None:
+        """Only the loop knows what it does to a batch before the model gets it."""
+
     def steering_loss(self) -> Generator[Any, None, SummedLoss]:
         yield from self.drop_gaps(self._steering)
         losses, rows = (yield from self._withheld_losses(self._steering)), sum(map(rows_in, self._steering))

@@ -1,17 +1,20 @@
 """Sums up a site's rows for `daemon.traits`."""
 
+from itertools import chain, islice
+
 import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.daemon.traits import Traits, columns_of
+from skerry.daemon.traits import Traits
 from skerry.data.batches import Data, label_counts, row_count, shuffled
 from skerry.data.devices import tolerated
 from skerry.learning.align.class_shift import ClassShift
 from skerry.learning.influence.fit import MOST_ROWS, fit_of
 from skerry.tasks.loading import SiteInfo, Task
 from skerry.tasks.objective import split
-from skerry.tasks.scoring import BATCH_ROWS, evaluating
+from skerry.tasks.scoring import BATCH_ROWS, evaluating, predictions
+from skerry.whole.contradiction import columns_of
 
 
 def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_rows: int, *, adjusts: bool) -> Traits:
@@ -23,9 +26,11 @@ def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_ro
         objective, shift = task.objective(model, data), ClassShift(lambda: task, model, site, data)
         shift.adjust(adjusts)
         count = -(-rows // BATCH_ROWS)
-        batches = [batch for _, batch in zip(range(count), shuffled(data, rows // count, [site.seed]), strict=False)]
+        drawn = islice(shuffled(data, rows // count, [site.seed]), row_count(data) // (rows // count))
+        batches = list(islice(drawn, count))
         with shift.applied():
-            found = Traits(fit_of(objective, model, batches, least_rows, MOST_ROWS))
+            fit = fit_of(objective, model, chain(batches, drawn), least_rows, MOST_ROWS)
+        found = Traits(fit and replace(fit, features=b""))  # readings are for peers, and not for the observer
         parts = [(arguments[0], targets) for arguments, targets in filter(None, map(split, batches))]
         features, targets = map(torch.cat, zip(*parts, strict=True))
         if features.is_floating_point() and len(features) >= least_rows:
@@ -34,7 +39,9 @@ def traits_of(task: Task, model: nn.Module, data: Data, site: SiteInfo, least_ro
             counts = label_counts(data) if objective.kind == "classes" else None
             counts = targets[targets >= 0].long().bincount() if counts is None else counts
             total, most = int(counts.sum()), int(counts.max())
-            found = replace(found, labels=total, commonest=int(counts.argmax()), others=total - most)
+            found = replace(found, labels=total, others=total - most)
+            guesses = torch.cat([each.guesses.flatten() for each in predictions(objective, model, batches)])
+            found = replace(found, guessed=float((guesses != counts.argmax()).float().mean()))
     return found
 
 
