@@ -30,5 +30,5 @@ def test_the_fleet_learns_while_a_member_restarts_and_an_owner_is_wiped(tmp_path
     run = Rehearsal(tmp_path, faults, loop if by == "loop" else [], sites=SITES, duration="60s", **FLEET)
     assert run.process.returncode == 0, run.process.stderr
     assert run.summary["contributors"] == SITES and not failed(run.out)
-    assert run.summary["scores"]["accuracy"] > run.summary["average_scores"]["accuracy"] + 15
+    assert run.summary["score"]["accuracy"] > run.summary["average_score"]["accuracy"] + 15
     assert not any(StateFolder(site.folder / "state").views.exists() for site in run.record.sites)

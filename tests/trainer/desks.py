@@ -28,11 +28,11 @@ SITES, PATIENCE_S = 4, 120
 SETTINGS = WholeSettings(24, step=StepSettings(rate=0.2), pace=PaceSettings(decay=0.0))  # for a few visits
 
 
-def write_sites(folder, task, *, rows=128, **training):
-    run, training = {"task": str(task), "budget": "20 MB"}, {"steps": 1, "batch_size": 16, **training}
-    fleet = load_fleet(write_fleet(folder, SITES, "1h", run=run, training=training, gossip={"method": "none"}))
+def write_sites(folder, task, *, rows=128, settings=SETTINGS, **training):
+    run, training = {"task": str(task), "budget": "2 GB"}, {"steps": 1, "batch_size": 16, **training}
+    fleet = load_fleet(write_fleet(folder, SITES, "1000h", run=run, training=training, gossip={"method": "none"}))
     plan = make_plan(fleet, *describe(fleet.run.task, fleet.run.seed, None))
-    visits = VisitPlan(8, 0, 0, 0, 0, 0, 1.0, 1.0, 60.0, rows, SETTINGS)
+    visits = VisitPlan(8, 0, 0, 0, 0, 0, 1.0, 1.0, 60.0, rows, settings)
     admitting = replace(plan.training, keep_outliers=tuple(site.name for site in plan.sites))
     plan = replace(plan, training=admitting, align=replace(plan.align, visits=visits))
     write_bundles(fleet, plan, folder, [("127.0.0.1", 1 + index) for index in range(SITES)])

@@ -20,6 +20,7 @@ TIMES = ("start", "cutoff")
 EVENTS = (
     *("started", "caught_up", "checkpoint", "trained", "frozen", "holding", "stored", "decided", "acknowledged_by"),
     *("saved", "excluded", "manifest", "averaged", "aligning", "turn", "aligned", "sealing", "sealed", "finished"),
+    *("visit_followed", "visit_sent", "visit_stepped"),
 )
 _OWN_KEYS = {
     "disk": "kill",
