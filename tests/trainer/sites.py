@@ -42,12 +42,12 @@ FORKS = multiprocessing.get_context("forkserver")
 FORKS.set_forkserver_preload(["skerry.trainer.jobs", "torch._dynamo"])
 
 
-def running_fleet(folder, count, *, training_s, steps, cell_size=32, grace="60s"):
+def running_fleet(folder, count, *, training_s, steps, cell_size=32, grace="60s", turns="auto"):
     """Gossiping sites whose run starts in a moment."""
     warm_up = FORKS.Process()
     warm_up.start()
     warm_up.join()
-    return _write_fleet(folder, count, steps, {"budget": "2 MB"}, training_s, -2, cell_size, grace)
+    return _write_fleet(folder, count, steps, {"budget": "2 MB"}, training_s, -2, cell_size, grace, turns)
 
 
 def still_fleet(folder, *, steps_due):
@@ -56,7 +56,7 @@ def still_fleet(folder, *, steps_due):
     return _write_fleet(folder, 4, steps, {"method": "none"}, steps * step_s, (steps_due - 0.6) * step_s)
 
 
-def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32, grace="60s"):
+def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32, grace="60s", turns="auto"):
     path = write_fleet(
         folder,
         count,
@@ -64,7 +64,7 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32
         run={"task": str(TASK), "budget": "20 MB"},
         training={"steps": steps, "batch_size": 16, "checkpoint_every": "0.05s"},
         gossip=gossip,
-        merge={"precision": "lossless", "linger": "1h", "grace": grace, "cell_size": cell_size},
+        merge={"precision": "lossless", "linger": "1h", "grace": grace, "cell_size": cell_size, "turns": turns},
         link={"up": "200 Mbit/s", "down": "200 Mbit/s", "round_trip": "2ms"},
     )
     fleet = load_fleet(path)
@@ -74,7 +74,9 @@ def _write_fleet(folder, count, steps, gossip, cutoff_s, elapsed_s, cell_size=32
     )
     if align := plan.align:
         sums = msgspec.structs.replace(align.sums, closing_passes=min(align.sums.closing_passes, MOST_PASSES))
-        if len(plan.cells) > 1:  # the planner would not let such small cells take turns
+        if align.visits:
+            sums = msgspec.structs.replace(sums, closing_passes=16)
+        elif len(plan.cells) > 1:  # the planner would not let such small cells take turns
             sums = msgspec.structs.replace(sums, laps=2, width=1, turn_passes=16, handover_passes=1.0)
         plan = msgspec.structs.replace(plan, align=msgspec.structs.replace(align, sums=sums))
     write_bundles(fleet, plan, folder, [("127.0.0.1", port) for port in free_ports(count)])

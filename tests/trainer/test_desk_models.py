@@ -10,6 +10,7 @@ import skerry
 from skerry.daemon.desk import READING
 from skerry.tasks.model import restore
 from skerry.trainer.initial import site_task
+from skerry.trainer.jobs import train
 from skerry.trainer.scoring import site_info, withholding_of
 from skerry.whole.parts import unwrapped
 from skerry.whole.steering import Reading
@@ -94,10 +95,13 @@ async def test_a_loop_of_the_users_own_takes_the_passes(tmp_path, habits):
         assert told.loss < told.average_loss / 2
 
 
+@pytest.mark.parametrize("device", ["cpu", "cuda"])
 @in_loop
-async def test_an_odd_model_learns_and_keeps_its_mask_its_frozen_layer_and_its_constraint(tmp_path):
+async def test_an_odd_model_learns_and_keeps_its_mask_its_frozen_layer_and_its_constraint(tmp_path, device):
+    if device == "cuda" and not torch.cuda.is_available():
+        pytest.skip("needs a GPU")
     (path := tmp_path / "odd.py").write_text(ODD)
-    async with Office(write_sites(tmp_path, path)[0]) as office:
+    async with Office(write_sites(tmp_path, path)[0], lambda bundle: train(bundle, device)) as office:
         before = {name: each.clone() for name, each in office.model.state_dict().items()}
         model = await office.corrected((await Course.of(40, office)).states)
         assert model.frozen.weight.equal(before["frozen.weight"]) and model.never[4] == before["never"][4]
