@@ -10,10 +10,10 @@ from statistics import median
 from msgspec.structs import replace
 
 from skerry.fleet.cells import majority, rotated
-from skerry.formats.visit_messages import Baton, Presence, RollCall, Roster
+from skerry.formats.visit_messages import Baton, Lot, Presence, RollCall, Roster
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.calls import Payloads
-from skerry.merge.visits.dealing import best_view, deal, means
+from skerry.merge.visits.dealing import best_view, deal, means, owning_bytes, unusable_bytes
 from skerry.merge.visits.visit import Setting
 from skerry.waiting import Background, now
 
@@ -61,23 +61,29 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}
     spares = {site: each.spare_bytes for site, each in carriers.items() if readings}
     costs = [each.lap_bytes for each in carriers.values() if each.lap_bytes]
-    course = rules.counted(baton.course, cell, spares.values(), costs if 2 * len(costs) > len(carriers) else ())
+    unusable = max(0.0, unusable_bytes(plan, setting.sizes, len(present)) - plan.visit_bytes)
+    usable = [each - unusable for each in spares.values()]
+    course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
     if rules.is_over(plan, course):  # the first in line must send the result twice, which a poor site cannot
         line = tuple(sorted(line, key=lambda site: (site not in carriers, -present[site].spare_bytes)))
         return Roster(replace(baton, course=replace(course, closings=course.closings + 1)), context.me, line)
     laps = course.affords[cell]
     least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
     senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, laps * context.random.random())]
-    if laps < 1 or not senders:
+    lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []
+    if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, setting.sizes, lot, len(senders)) for lot in lots):
         return Roster(replace(baton, course=rules.skipped(course, cell, course.trouble)), context.me, line)
     after = rules.begun(plan, course, cell)
     readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
     steering = await setting.desk.steer(baton.steering, readings, course.progress, share)
-    usual_rate = median(context.plan.sites[site].up_bytes_s for site in carriers)
-    speeds = {site: min(1.0, context.plan.sites[site].up_bytes_s / usual_rate) for site in carriers}
-    shares = {site: each * speeds[site] for site, each in means(plan, spares, laps).items()}
-    lots = deal(plan, setting.sizes, shares, rotated(senders, baton.number))
     lineages = ({site: each.lineages[part] for site, each in carriers.items()} for part in range(len(setting.sizes)))
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
     return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views)
+
+
+def _lots(setting: Setting, means: Mapping[int, float], senders: list[int]) -> list[Lot]:
+    """A slow link carries less."""
+    rates = {site: setting.context.plan.sites[site].up_bytes_s for site in means}
+    shares = {site: each * min(1.0, rates[site] / median(rates.values())) for site, each in means.items()}
+    return deal(setting.plan, setting.sizes, shares, senders)

@@ -17,6 +17,7 @@ STAND_INS, SOURCES = 2, 2
 MOST_LOAD = 1.3  # of a member, against the median's, since a visit takes as long as its busiest link
 TOLERANCE = 0.25  # of the mean load. An owner with no more than this above its share needs no relays
 ACK_SHARE = 0.03
+STATE_MARGIN = 1.5  # the last states are the most precise, and an owner must be able to pass its own on
 
 
 def means(plan: VisitPlan, spares: Mapping[int, float], laps: float) -> dict[int, float]:
@@ -54,6 +55,17 @@ def deal(plan: VisitPlan, sizes: Sequence[int], means: Mapping[int, float], take
         asks = dict(zip(served, relays[owner].elements(), strict=False))
         lots.append(Lot(tuple(sorted(parts)), (owner, *stand_ins), asks))
     return lots
+
+
+def unusable_bytes(plan: VisitPlan, sizes: Sequence[int], members: int) -> float:
+    """What the mean member has left when the richest can no longer own the largest part."""
+    copies = min(members - 1, math.isqrt(members) + STAND_INS)
+    return max(sizes) / sum(sizes) * (STATE_MARGIN * plan.state_bytes + copies * plan.change_bytes) / 2
+
+
+def owning_bytes(plan: VisitPlan, sizes: Sequence[int], lot: Lot, takers: int) -> float:
+    share = sum(sizes[part] for part in lot.parts) / sum(sizes)
+    return share * (STATE_MARGIN * plan.state_bytes + (takers - 1 - len(lot.relays)) * plan.change_bytes)
 
 
 def _relays(owner: int, copy_bytes: float, room: dict[int, float], takers: Collection[int]) -> Counter[int]:

@@ -150,6 +150,7 @@ class Visits:
                 found = await self._fetched(request)
                 size_bytes = int(billed_bytes(self._context.plan, sum(map(len, found.payloads or ()))))
                 purpose = BULK.get(request.wanted) if found.payloads else None
+                size_bytes += int(self._visit.owed_bytes()) if self._visit and purpose is Purpose.PASSES else 0
                 is_affordable = not purpose or self._context.account.affords(size_bytes, purpose, bulk=True)
                 return found if is_affordable else Fetched()
             case _:  # so that it does not take this site's place

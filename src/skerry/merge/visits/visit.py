@@ -19,6 +19,7 @@ from skerry.formats.visit_messages import Fetch, Fetched, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.visits.calls import Calls, Payloads, held
+from skerry.merge.visits.dealing import STATE_MARGIN
 from skerry.merge.visits.states import States
 from skerry.waiting import Background, now
 
@@ -80,7 +81,7 @@ class Visit:
         self._steps: dict[int, asyncio.Task[Payloads | None]] = {}
         self._updated = tasks.spawn(self._await_updates())
         self._gradients = tasks.spawn(self._take_gradients())
-        self.is_passed = False
+        self.is_passed, self.owned = False, 0.0  # the share of the model
         self._unasked = 1.0  # the share of its gradient
 
     @property
@@ -167,6 +168,13 @@ class Visit:
                 return ()
         return None
 
+    def owed_bytes(self, more: float = 0) -> float:
+        """For passing on the states that the site makes in this visit, and this share `more`."""
+        return STATE_MARGIN * self._plan.state_bytes * (self.owned + more)
+
+    def _can_pass_on(self, lot: int) -> bool:
+        return self._context.account.ledger.align_room > self.owed_bytes(self._share(lot))
+
     def _may_stand_in(self) -> bool:
         """After an outage of its own, the site would come too late, and only fork its view."""
         return self._calls.back_at < self._began
@@ -181,7 +189,7 @@ class Visit:
 
     async def _own(self, lot: int) -> Payloads | None:
         parts = self.roster.lots[lot].parts
-        if self.is_passed or self._desk.lineages() is None:
+        if self.is_passed or self._desk.lineages() is None or not self._can_pass_on(lot):
             return None
         fetching = self._setting.states_of(self.roster, parts, must=False)
         states, *_ = await asyncio.gather(fetching, *map(self._copy_best, parts))
@@ -189,6 +197,7 @@ class Visit:
             return None
         for part in parts:
             await self._desk.follow(part, states[part])
+        self.owned += self._share(lot)
         self._context.emit("visit_followed", number=self.number, parts=len(parts))
         self._steps[lot] = self._tasks.spawn(self._step(lot, states))
         return ()
@@ -207,7 +216,7 @@ class Visit:
         await asyncio.wait([self._updated])
         if await self._calls.fetch(each.owners[0], self.request(Wanted.STEPPED, [lot])) is not None:
             return None
-        if not self._may_stand_in():
+        if not (self._may_stand_in() and self._can_pass_on(lot)):
             return None
         states = await self._setting.states_of(self.roster, each.parts, must=False)
         return await self._step(lot, states) if len(states) == len(each.parts) else None
