@@ -109,3 +109,17 @@ Later, on cores that other work shared, with a run of 8 minutes. All sites contr
 | 600 sites on 16 cores | `aab9186` | 5.6% | 476 of about 497, when `skerry finish` closed it to free the machine | 34 min | 44.5 GB |
 
 The upkeep of the 600 was 0.73 MB before the closing, and 1.07 MB in it, where it then stayed. That step is probably handshakes across cells, and was not traced.
+
+## A site's own lag adds to its peers' delays
+
+When twelve simulated processors all became slow at once, the first answers took over 25 s while patience had grown only to 15 to 22. So a healthy site missed passes.
+The story's bound of 29 full passes in 32 held by luck, and one more byte in a record broke it. These are the full passes at five speeds, of which the story uses the third:
+
+| Patience follows | 28 ms a callback | 29 | 30 | 31 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| The longer of own lag and peers' delay, on ea5584d | 28 | 28 | 29 | 28 | 28 |
+| The same, on 01a6f5b | 31 | 28 | 27 | 30 | 28 |
+| The same, with the lag counted twice | 28 | 31 | 29 | 30 | 29 |
+| **Their sum** | 32 | 31 | 29 | 32 | 28 |
+
+It is better, and no cure: a site can still be missed just after the slowdown, and the story has no pass to spare.

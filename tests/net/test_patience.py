@@ -38,6 +38,13 @@ def test_one_slow_peer_is_waited_for_and_the_others_are_not():
     assert (patience.with_s(1), patience.with_s(2), patience.usual_s) == (7.5, PLANNED_S, PLANNED_S)
 
 
+def test_a_lag_of_our_own_adds_to_a_slow_peers_delay():
+    patience, _ = among(20)
+    patience.note(1, 2.5)
+    patience.note_lag(2)
+    assert (patience.with_s(1), patience.with_s(2)) == (13.5, 6)
+
+
 def test_many_slow_peers_or_a_lag_of_our_own_count_for_all():
     crowded, lagging = among(20)[0], among(20)[0]
     for peer in range(1, 7):

@@ -70,9 +70,10 @@ class Patience:
         return delay
 
     def _as_of(self, moment_s: float, peer: int) -> float:
+        """An answer waits for the peer's processor and then for this site's."""
         delays = self._longest.get(peer), self._longest.get(self._me), self._common
-        left_s = [delay.left_s(moment_s) for delay in delays if delay and delay.at_s <= moment_s]
-        return max(self.planned_s, MARGIN * max(left_s, default=0))
+        its_s, own_s, common_s = (each.left_s(moment_s) if each and each.at_s <= moment_s else 0 for each in delays)
+        return max(self.planned_s, MARGIN * (own_s + max(its_s if peer != self._me else 0, common_s)))
 
 
 def handshake_s(patience_s: float) -> float:
