@@ -121,7 +121,9 @@ def print_summary(summary: Summary) -> None:
     if summary.passes_planned and summary.contributors:
         sealed = describe_losses(summary.correction) if summary.correction else "the final model is the plain average"
         sealed += f": {NO_GAIN}" if summary.withheld and not (summary.correction or summary.cut_short) else ""
-        rows.append(("Aligning", f"{summary.passes:,} of {summary.passes_planned:,} passes; {sealed}"))
+        made, due = summary.passes, summary.passes_planned
+        passes = f"{made:,} of {due:,} passes" if made <= due else f"{made:,} passes, for {due:,} planned"
+        rows.append(("Aligning", f"{passes}; {sealed}"))
     if budget_would_help(summary.is_falling, summary.cut_short, summary.withheld):
         rows.append(("", "the loss was still falling, so a larger budget would help"))
     rows += seal_rows(summary.withheld, summary.cut_short)
