@@ -61,18 +61,20 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}
     spares = {site: each.spare_bytes for site, each in carriers.items() if readings}
     costs = [each.lap_bytes for each in carriers.values() if each.lap_bytes]
-    unusable = max(0.0, unusable_bytes(plan, setting.sizes, len(present)) - plan.visit_bytes)
+    unusable = max(0.0, unusable_bytes(plan, setting.sizes, len(present)) - rules.CAUTION * plan.visit_bytes)
     usable = [each - unusable for each in spares.values()]
     course = rules.counted(baton.course, cell, usable, costs if 2 * len(costs) > len(carriers) else ())
-    if rules.is_over(plan, course):  # the first in line must send the result twice, which a poor site cannot
-        line = tuple(sorted(line, key=lambda site: (site not in carriers, -present[site].spare_bytes)))
-        return Roster(replace(baton, course=replace(course, closings=course.closings + 1)), context.me, line)
     laps = course.affords[cell]
     least_bytes = GRADIENT_MARGIN * plan.gradient_bytes  # a poor site's chance spreads its visits over the run
     senders = [s for s in readings if able[s].spare_bytes >= least_bytes * max(1, laps * context.random.random())]
     lots = _lots(setting, means(plan, spares, laps), rotated(senders, baton.number)) if laps >= 1 and senders else []
     if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, setting.sizes, lot, len(senders)) for lot in lots):
-        return Roster(replace(baton, course=rules.skipped(course, cell, course.trouble)), context.me, line)
+        course, lots = rules.skipped(course, cell, course.trouble), []
+    if rules.is_over(plan, course):  # the first in line must send the result twice, which a poor site cannot
+        line = tuple(sorted(line, key=lambda site: (site not in carriers, -present[site].spare_bytes)))
+        return Roster(replace(baton, course=replace(course, closings=course.closings + 1)), context.me, line)
+    if not lots:
+        return Roster(replace(baton, course=course), context.me, line)
     after = rules.begun(plan, course, cell)
     readings, share = {site: readings[site] for site in senders}, after.progress - course.progress
     steering = await setting.desk.steer(baton.steering, readings, course.progress, share)

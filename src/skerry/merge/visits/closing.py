@@ -4,6 +4,7 @@ Each passes it on to another cell, as it would for the seal. Only then may the f
 """
 
 import asyncio
+from contextlib import suppress
 
 import msgspec
 
@@ -18,6 +19,7 @@ from skerry.waiting import Background
 
 AWAY_VISITS = 4  # about as long as making a correction takes
 CELLS_TRIED = 3
+LONGEST_VISITS = 25
 KEEPING_SHARE = 0.5  # of the members that are there
 
 
@@ -36,7 +38,14 @@ class Closing:
         self._candidate: Candidate | None = None  # that the site holds
 
     async def run(self) -> Candidate | None:
-        """None if no member could make one."""
+        """None if no member could make one, or spread it in time. Other cells then try, and get longer."""
+        context, course = self._setting.context, self._visit.roster.baton.course
+        limit_s = LONGEST_VISITS * (course.visit_s + context.patience_s) * 3 ** (course.closings / len(course.affords))
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(self._run(), limit_s)
+        return None
+
+    async def _run(self) -> Candidate | None:
         context, calls, visit = self._setting.context, self._setting.calls, self._visit
         away_s = AWAY_VISITS * visit.roster.baton.course.visit_s
         for site in visit.roster.line[: visit.roster.line.index(context.me)]:

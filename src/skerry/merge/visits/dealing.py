@@ -17,7 +17,7 @@ STAND_INS, SOURCES = 2, 2
 MOST_LOAD = 1.3  # of a member, against the median's, since a visit takes as long as its busiest link
 TOLERANCE = 0.25  # of the mean load. An owner with no more than this above its share needs no relays
 ACK_SHARE = 0.03
-STATE_MARGIN = 1.5  # the last states are the most precise, and an owner must be able to pass its own on
+STATE_MARGIN = 1.25  # the last states are the most precise, and an owner must be able to pass its own on
 
 
 def means(plan: VisitPlan, spares: Mapping[int, float], laps: float) -> dict[int, float]:
@@ -60,7 +60,7 @@ def deal(plan: VisitPlan, sizes: Sequence[int], means: Mapping[int, float], take
 def unusable_bytes(plan: VisitPlan, sizes: Sequence[int], members: int) -> float:
     """What the mean member has left when the richest can no longer own the largest part."""
     copies = min(members - 1, math.isqrt(members) + STAND_INS)
-    return max(sizes) / sum(sizes) * (STATE_MARGIN * plan.state_bytes + copies * plan.change_bytes) / 2
+    return max(sizes) / sum(sizes) * ((STATE_MARGIN - 0.5) * plan.state_bytes + copies * plan.change_bytes / 2)
 
 
 def owning_bytes(plan: VisitPlan, sizes: Sequence[int], lot: Lot, takers: int) -> float:

@@ -185,6 +185,7 @@ class Visits:
         self._was_awaited &= reading is None
         is_coming = reading is None and not self._was_awaited and self._around.is_trainer_coming()
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
+        is_slow |= bool(self._store.failure)
         return Presence(known, True, tuple(lineages or ()), reading, is_coming, spare_bytes, lap_bytes, is_slow)
 
     async def _call(self, offer: Offer) -> Fetched:
