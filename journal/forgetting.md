@@ -73,7 +73,7 @@ Flags may be smoothed or mixed, so 0 and 1 cannot be asked of them. But one batc
 Whole-number weights, a mask or a turbine's number after the labels passed for the labels too. Nearly all classes then seemed absent, and a month whose classes had moved lost 2 to 3 points of 99.
 So keeping ends, and says so, if another tensor that the model does not get fits its outputs nearly as well as the last. Taking the better fit instead was not tried: a mask of zeros fits rare faults as well as their labels.
 
-## What it costs, and what remains
+## What that first design cost
 
 - A step takes 3 to 8 times as long in these small models while a class is scarce. `plan` does not count that.
 - A new class is learned 2 to 6 points less well, and more in very short runs. `gearbox` loses 2 of its 12 points of gain, and `vibration` nearly all of its 4.
@@ -84,3 +84,52 @@ So keeping ends, and says so, if another tensor that the model does not get fits
 In `alarms`, a GRU over embeddings, the absent classes went from 96 to 95 where plain training left 1, and the new class cost nothing.
 
 Commits c2358b2, 2667bb0 and c609f4b. Tests: `tests/learning/test_retention.py` and `tests/rehearsal/test_absent_faults.py`.
+
+## A target that varies is never scarce
+
+Telling flags from quantities by a batch's values cannot work in small batches, nor for a few set points in batches of any size. So the census no longer rounds labels.
+A row counts for a column wherever its label is above the least that the column has had. Smoothing and mixing leave an absent flag at that least value, and a quantity does not stay there.
+The loss does not decide: cross-entropy is usual for shares, and a squared error fits flags too. A declared `loss = "quantities"` turns keeping off. A target that is constant all month still looks like an absent flag.
+
+## Why the convolutional net forgot
+
+On real rows of an absent class, the child's log odds were about 0.7 times the parent's, less a half. Its false alarms for that class fell too, so the whole class had sunk. There were three causes:
+
+- The pull on real rows held the odds from both sides, and so undid what the made rows lifted. Three times as much of it lost 14 points where the usual pull lost 6.
+- Old classes' rows that the parent gets wrong were left free to push the class down. Those faint rows are the most like it. Now only the rows of a class that the parent has not learned are free.
+- The child learned 256 made rows by heart.
+
+The short rig is the test's: 400 steps and then 200, with three parents and pairs of absent classes. Means move by about 2 points between runs, and the new class by 3.
+
+| Change, by itself unless it says so | Absent classes, against the parent | Old ones (parent 76.2, plain 82.6) | The new one (plain 71.5) |
+| --- | --- | --- | --- |
+| If the classes still had rows | +3.3 | 78.3 | 71.5 |
+| The first design | -10.1 | 77.5 | 67.1 |
+| Pull only upwards | -4.9 | 76.6 | 66.3 |
+| Hold all rows of old classes | -7.4 | 77.0 | 63.3 |
+| Both | +0.1 | 75.8 | 66.6 |
+| 32 made rows a step, for 16 | -5.5 | 77.8 | 65.2 |
+| Use each twice, for eight times | -4.3 | 76.3 | 66.9 |
+| The first two, 32 rows used four times, half the weight, and a bound of 0.5 | +1.4 | 76.0 | 69.2 |
+| **Shipped:** that, with made rows up to twice as sure, and the pull whole at half a logit | +2.8 | 76.3 | 63.2 |
+
+The surer rows gain about 3 points in the long `vibration` run. Without the stiffer pull, half the weight loses 5 to 7 points of a flag that looks like another; with it, 0 to 3. The passes keep the former weight.
+
+On four other parents and pairs, which nothing was tuned on, absent classes went from -10.5 to -3.1, the worst of eight from -16 to -7, old classes from 77.9 to 75.9, and the new one from 73.2 to 73.5.
+With their rows still there, the worst lost 7 too. The four workloads above now give 95, 98, 90; 94, 93, 91; 77, 77, 67; and 88, 89, 92. In three runs of `vibration`, a class lost 1 to 6 points.
+
+What failed, in the short rig:
+
+| Option | Result |
+| --- | --- |
+| A third of the rate, or a quarter for normalised layers | Nothing is forgotten, but the new class has 32 to 35 |
+| No decay of normalised layers | Gains 2, and costs the new class 6 |
+| Matching hidden layers on made rows | Gained 4 in one long run, and nothing once made rows were surer |
+| Aiming above the parent on real rows, or stretching its odds | Gains 5 to 11, and costs old classes 1 to 4. It would add up from month to month |
+| Moves that work from many rows, moves put on other rows, or blends as starting rows | 3 to 8 worse |
+| Noise while making rows, or fading the starting row | Nothing beyond chance |
+
+What remains:
+
+- A new class is still learned more slowly. With embeddings it has 93.6 in three seeds, for 90.4 before and 96.5 in plain training. A bound of 0.3 gave no more.
+- A step of the tests' small MLP takes 3.9 ms, for 3.7 before and 0.5 without keeping. A profile shows no one cause. A task pays that once an update, however many batches it has, and a loop at every `step()`.

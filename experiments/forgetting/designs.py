@@ -19,11 +19,13 @@ import torch
 from torch import nn
 from torch.nn import functional as F
 
+from skerry.formats.learning import LearningSettings
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.retention import keeper, made_rows, matching
 from skerry.tasks.loading import FleetInfo
 
 ABSENT, BATCH, CACHE = [1, 3], 32, Path(tempfile.gettempdir(), "forgetting")
+USUAL = {module: dict(vars(module)) for module in (keeper, made_rows, matching)}
 
 
 def faults(count, seed):
@@ -135,7 +137,8 @@ def seeds_of(parent, rows):
 
 def train(model, rows, steps, design=None, stored=None):
     design, parent = design or {}, copy.deepcopy(model).eval().requires_grad_(False)
-    optimizer = FleetSGD(model, pretrained=stored is not None)
+    settings = LearningSettings(normalised_decay=0) if "no_decay" in design else LearningSettings()
+    optimizer = FleetSGD(model, pretrained=stored is not None, settings=settings)
     if "adam" in design:
         optimizer = torch.optim.AdamW(model.parameters(), 1e-3)
     rate, get = optimizer.param_groups[0]["lr"], design.get
@@ -232,14 +235,14 @@ def main(name, *designs):
     print(f"{name:10}{'parent':40}{scores(model, heldout)}", flush=True)
     stored = [each[torch.isin(first[1], torch.tensor(ABSENT))] for each in first]
     for text in designs:
-        torch.manual_seed(1)
         design = {key: float(value or 1) for key, _, value in (each.partition("=") for each in text.split(","))}
+        torch.manual_seed(design.get("seed", 1))
         rows = second if "all" in design else [each[~torch.isin(second[1], torch.tensor(ABSENT))] for each in second]
         began_s = time.process_time()
         child = copy.deepcopy(model)
         if "shipped" in design:
-            for module in (keeper, made_rows, matching):  # such as WEIGHT=0.1
-                vars(module).update({key: type(vars(module)[key])(design[key]) for key in design.keys() & vars(module)})
+            for module, usual in USUAL.items():  # such as WEIGHT=0.1
+                vars(module).update(usual | {key: type(usual[key])(design[key]) for key in design.keys() & usual})
             keeper.keep(child, lambda: copy.deepcopy(model), len(rows[0]), 1).on_error = traceback.print_exception
         found = scores(train(child, rows, steps, design, stored), heldout)
         print(f"{name:10}{text:40}{found}  {time.process_time() - began_s:.0f} s", flush=True)

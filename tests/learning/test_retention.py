@@ -146,7 +146,6 @@ def test_a_fault_that_looks_like_another_is_kept():
     assert after > before - 5 > 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keeping holds only a part of such a class")
 def test_a_deep_convolutional_net_with_batch_norm_keeps_absent_classes_within_five_points():
     def loss(model, batch):
         return functional.cross_entropy(model(batch[0]), batch[1])
@@ -193,13 +192,13 @@ def test_quantities_train_exactly_as_without_it():
     assert all(map(torch.equal, trained(True), trained(False)))
 
 
-def shares_train_as_without_it(last, levels, rows):
+def shares_train_as_without_it(last, levels, rows, logged=torch.clone):
     def trained(keeps):
         model = child_of(parent, keeps=keeps)
         recipe = Recipe(model, None, loss=lambda model, batch: functional.mse_loss(model(batch[0]), batch[1]))
         for step in range(40):
             features = torch.randn(rows, 16)
-            recipe.step((features, last(0.3 * features[:, : len(levels)] + levels)), step / 40)
+            recipe.step((features, logged(last(0.3 * features[:, : len(levels)] + levels))), step / 40)
         return list(model.parameters())
 
     torch.manual_seed(0)
@@ -213,12 +212,23 @@ def test_quantities_between_0_and_1_train_exactly_as_without_it(last):
     assert shares_train_as_without_it(last, torch.tensor([-2.0, -5.0]), 32)
 
 
-TOO_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a batch's sixth value rules out flags")
-
-
-@pytest.mark.parametrize("rows", [pytest.param(5, marks=TOO_FEW), 6])
+@pytest.mark.parametrize("rows", [2, 5, 6])
 def test_quantities_in_small_batches_are_not_taken_for_flags(rows):
     assert shares_train_as_without_it(nn.Sigmoid(), torch.tensor([-4.0]), rows)
+
+
+def test_nor_are_those_with_a_few_set_points_in_batches_of_any_size():
+    assert shares_train_as_without_it(nn.Sigmoid(), torch.tensor([-2.0]), 32, lambda shares: shares.round(decimals=1))
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_an_absent_flag_is_kept_although_its_labels_are_smoothed_or_mixed(is_mixed):
+    model = child_of(parent_of("flags"))
+    recipe = Recipe(model, None, loss=lambda model, batch: KINDS["flags"][1](model(batch[0]), batch[1]))
+    for step in range(STEPS):
+        (features, flags), share = draw(32, THIS_MONTH, "flags"), 0.3 * torch.rand(()) * is_mixed
+        recipe.step([each.lerp(each.flip(0), share) for each in (features, 0.01 + 0.98 * flags)], step / STEPS)
+    assert all(recalls(model, "flags")[[1, 3]] > recalls(parent_of("flags"), "flags")[[1, 3]] - 5)
 
 
 # A batch, where its loss finds the labels, and what becomes of keeping.

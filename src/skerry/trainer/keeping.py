@@ -20,8 +20,8 @@ from skerry.trainer.optimizers import Call, parameters_of
 def classes_kept(
     bundle: Bundle, model: nn.Module, rows: int, on_problem: Callable[[str], None]
 ) -> Iterator[dict[str, Keeper]]:
-    """Yields what checkpoints must hold, which is nothing in a run without a parent."""
-    if bundle.plan.parent is None:
+    """Yields what checkpoints must hold, which is nothing in a run without a parent, or of quantities."""
+    if bundle.plan.parent is None or bundle.plan.training.loss == "quantities":
         yield {}
         return
     keeper = keep(model, lambda: build_model(bundle, site_task(bundle)), rows, len(bundle.plan.sites), bundle.index)

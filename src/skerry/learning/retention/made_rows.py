@@ -18,10 +18,11 @@ from skerry.learning.retention.twin import Inputs, Moves, Twin
 
 LEAST_ROWS, KEPT_ROWS = 8, 256  # real ones, to make rows from
 SET_ROWS, KEPT_SETS = 64, 4
-DRAWN_ROWS, USES = 16, 8  # for one step; and how often a made row is drawn, on average
+DRAWN_ROWS, USES = 32, 4  # for one step; and how often a made row is drawn, on average
 FUTILE_TRIES = 128
-STEPS = 12
-LONGEST_STEP = 0.15  # in spreads, of a typical reading
+STEPS = 6
+FAR = 2.0  # times as sure as the parent is of a typical real row
+LONGEST_STEP = 0.3  # in spreads, of a typical reading
 MOST_SURE = 12.0  # in log odds
 TAILS = 0.05  # of the real values at each end, which may be codes or spikes, and so set no spread
 
@@ -92,7 +93,7 @@ def make_rows(twin: Twin, reading: Reading, real: Inputs, classes: Tensor, rando
         odds = reading.odds(reading.logits(twin.parent(seeds)))
     sure = (odds.abs() if reading.has_flags else odds.amax(-1).abs()).nanmedian().clamp(max=MOST_SURE)
     goals, places = (
-        sure * torch.rand(count, generator=random).to(sure),
+        FAR * sure * torch.rand(count, generator=random).to(sure),
         torch.randint(odds.shape[1], (count,), generator=random),
     )
     for _ in range(STEPS):

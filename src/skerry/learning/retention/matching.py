@@ -14,10 +14,13 @@ from skerry.learning.retention.made_rows import Stock
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 
-WEIGHT = 0.15  # against cross-entropy, for one scarce class
+WEIGHT = 0.07  # against cross-entropy, for one scarce class
 PULL = 4.0  # times the parent's chance for a class in a real row, which is how hard cross-entropy pushes it down
+SLACK = 0.5  # in log odds: the shortfall at which that pull is whole. It never pulls down
 LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
 SURE = 3.0  # in log odds: a real row that the parent mistakes so surely is one to learn from
+LEAST_RECALL = 0.25  # of the parent, in a class that it has learned
+ROUNDING = 1e-3  # of a smoothed label, once it has been mixed
 MOST_ROWS = 32  # of a batch
 LOOK_EVERY = 8  # batches, at what the parent expects, while no class is scarce
 
@@ -32,11 +35,14 @@ class Matching:
     def __init__(self, twin: Twin, reading: Reading, census: Census, seed: int) -> None:
         self.reading, self._twin, self._census = reading, twin, census
         self._stock, self._batches = Stock(twin, reading, seed), 0
+        self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
+        self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over that recall
 
-    def losses(self, rows: Inputs, truths: Tensor) -> Losses | None:
+    def losses(self, rows: Inputs, labels: Tensor, truths: Tensor) -> Losses | None:
         """Also counts these rows. None while no class that the parent knows is scarce."""
         twin, reading, census = self._twin, self.reading, self._census
-        census.count(_summed(truths), truths.shape[0] * truths.shape[1])
+        marks = self._marks(labels, truths)
+        census.count(_summed(marks), truths.shape[0] * truths.shape[1])
         is_kept = census.scarce & self._stock.may_be_known
         self._batches += 1
         if not is_kept.any() and self._batches % LOOK_EVERY:
@@ -48,23 +54,33 @@ class Matching:
         if not reading.is_decided(logits):
             return None
         known, stands_for = reading.odds(logits), rows.count / real.count * (1 if is_kept.any() else LOOK_EVERY)
-        census.expect(stands_for * _summed(known.sigmoid() - truths))
+        census.expect(stands_for * _summed(known.sigmoid() - marks[:MOST_ROWS]))
         if not is_kept.any():
             return None
         self._stock.take(real, reading.is_right(known, truths))
         return self._losses(real, truths, known, is_kept)
 
+    def _marks(self, labels: Tensor, truths: Tensor) -> Tensor:
+        """A row counts for a column wherever its label is above the least. So a target that varies is never scarce."""
+        if not (self.reading.has_flags or self.reading.is_one_hot):
+            return truths
+        values = labels.to(truths).reshape(truths.shape).where(truths.isfinite(), 1)
+        self._floors = self._floors.fmin(values.amin((0, 1)))
+        return truths.maximum((values > self._floors * (1 + ROUNDING)).float())
+
     def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_]) -> Losses:
-        """Not on real rows that the parent would get wrong even without the scarce classes, as those of a new one."""
         twin, reading, kept = self._twin, self.reading, torch.from_numpy(is_kept).to(known.device)
         made, weight = self._stock.draw(is_kept), WEIGHT / is_kept.sum() ** 0.5
         joint = made.rows + real if made and made.rows.shape == real.shape else real
         logits = reading.logits(twin.child(joint, real.count))
         odds, is_fit = reading.odds(logits), (truths == 0) & (known < SURE) & kept
         if not reading.has_flags:
-            is_fit &= truths.gather(-1, known.masked_fill(kept, -torch.inf).argmax(-1, keepdim=True)) == 1
+            is_fit &= self._is_of_an_old_class(truths, known.masked_fill(kept, -torch.inf))
         may_rise = torch.from_numpy(self._census.has_rows).to(known.device)
-        loss = _miss(odds[-real.count :], known, (weight + PULL * known.sigmoid()) * is_fit, may_rise)
+        shortfalls = (known - odds[-real.count :]).nan_to_num(0, 0, 0).relu()
+        pulls = functional.smooth_l1_loss(shortfalls, torch.zeros_like(known), reduction="none", beta=SLACK)
+        loss = (pulls * PULL * known.sigmoid().where(is_fit, 0)).sum(-1).mean()
+        loss = loss + _miss(odds[-real.count :], known, weight * is_fit, may_rise)
         misses = (odds[-real.count :].detach().sigmoid() - truths).nan_to_num().abs()
         errors = torch.stack([misses[is_fit].sum(), misses.sum()])
         if made:
@@ -73,6 +89,12 @@ class Matching:
                 odds = reading.odds(reading.logits(twin.child(made.rows + Inputs(made.rows.call, count), count)))
             loss = loss + _miss(odds[: made.rows.count], made.odds + LIFT * (made.odds > -1), weight * kept, may_rise)
         return Losses(loss, lambda: reading.loss(logits[-real.count :], truths), errors)
+
+    def _is_of_an_old_class(self, truths: Tensor, known: Tensor) -> Tensor:
+        """Rows of a class that the parent gets wrong even without the scarce ones must be free to push those away."""
+        is_right = truths.gather(-1, known.argmax(-1, keepdim=True)) == 1
+        self._leads += (truths * (is_right.float() - LEAST_RECALL)).nansum((0, 1))
+        return is_right | ((truths == 1) & (self._leads > 0)).any(-1, keepdim=True)
 
 
 def _miss(odds: Tensor, aims: Tensor, weights: Tensor, may_rise: Tensor) -> Tensor:

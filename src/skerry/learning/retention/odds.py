@@ -15,7 +15,7 @@ from skerry.tasks.outputs import are_chances, line_up
 LEAST_CHANCE = 1e-7
 LEAST_SPAN = 2.5  # between a typical row's highest and lowest logits
 LEAST_LEAD = 0.25  # in the share of rows that the model gets right, of the labels over any other tensor
-MOST_LEVELS = 5  # in one batch's flags, if they are smoothed, mixed and missing. Quantities between 0 and 1 have more
+MOST_LEVELS = 5  # in one batch's flags, if they are smoothed, mixed and missing. More are quantities
 
 
 @dataclass(frozen=True)
