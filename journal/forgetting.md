@@ -113,7 +113,7 @@ The short rig is the test's: 400 steps and then 200, with three parents and pair
 | The first two, 32 rows used four times, half the weight, and a bound of 0.5 | +1.4 | 76.0 | 69.2 |
 | **Shipped:** that, with made rows up to twice as sure, and the pull whole at half a logit | +2.8 | 76.3 | 63.2 |
 
-The surer rows gain about 3 points in the long `vibration` run. Without the stiffer pull, half the weight loses 5 to 7 points of a flag that looks like another; with it, 0 to 3. The passes keep the former weight.
+The surer rows gain about 3 points in the long `vibration` run. Without the stiffer pull, half the weight loses 5 to 7 points of a flag that looks like another; with it, 0 to 3.
 
 On four other parents and pairs, which nothing was tuned on, absent classes went from -10.5 to -3.1, the worst of eight from -16 to -7, old classes from 77.9 to 75.9, and the new one from 73.2 to 73.5.
 With their rows still there, the worst lost 7 too. The four workloads above now give 95, 98, 90; 94, 93, 91; 77, 77, 67; and 88, 89, 92. In three runs of `vibration`, a class lost 1 to 6 points.
@@ -131,5 +131,7 @@ What failed, in the short rig:
 
 What remains:
 
+- The passes can take a few points of an absent class, and that adds up. In `faults` on four sites it went from 92.9 to 91.8, 87.8 and 87.5 in three months, all in the passes, while the new class had 93 to 97.
+  In that second month the first design's correction had 88.8, but was not sealed. Twice the weight in the passes gave 87.0, four times throughout 90.5, and less sure made rows 91.6, each in one run.
 - A new class is still learned more slowly. With embeddings it has 93.6 in three seeds, for 90.4 before and 96.5 in plain training. A bound of 0.3 gave no more.
 - A step of the tests' small MLP takes 3.9 ms, for 3.7 before and 0.5 without keeping. A profile shows no one cause. A task pays that once an update, however many batches it has, and a loop at every `step()`.

@@ -6,20 +6,25 @@ import numpy as np
 import pytest
 import torch
 
+import skerry
+from skerry.daemon.folder import StateFolder
 from skerry.errors import BadInput
 from skerry.formats.score import BREACH
+from skerry.storage.records import Record
 from skerry.tasks.conversion import scalers_of
-from skerry.tasks.model import initial_model, layout_of, state_of
+from skerry.tasks.model import build_seeded, initial_model, layout_of, state_of
 from skerry.tasks.projection import bounded_in_raw_units, constrain
 from skerry.tasks.scoring import score
 from skerry.tensors import correction
 from skerry.tensors.files import read_state
 from skerry.tensors.scales import fold
+from skerry.trainer.initial import site_task
 from skerry.trainer.optimizers import OptimizerWatch
 from tests.tasks.test_valid_pytorch import SITE, task_with, trained
 from tests.trainer import sites as real
 from tests.trainer.loops import Lookahead, Wrapper
 from tests.trainer.sites import running_fleet, wait_until
+from tests.trainer.test_drawn_values import bundle_of
 
 CLAMPS = """
 def project(model):
@@ -89,6 +94,19 @@ def test_the_scores_of_a_model_that_breaks_its_constraints_say_so(tmp_path):
     assert BREACH not in score(task, model, data)
     before = copy.deepcopy(model.weight.data.mul_(0.8))
     assert score(task, model, data)[BREACH] == pytest.approx(0.25) and model.weight.equal(before)
+
+
+def test_so_do_those_of_a_loop_with_a_project_of_its_own(tmp_path, monkeypatch):
+    def project(model):
+        weight = next(model.parameters())
+        weight.mul_(100 / weight.norm())
+
+    model = build_seeded(site_task(bundle := bundle_of(tmp_path, monkeypatch)), bundle.plan.seed)
+    with skerry.join(bundle, model, torch.optim.SGD(model.parameters()), rows=300, project=project) as run:
+        run._frozen = run._inbox.finished = True
+        with pytest.warns(UserWarning, match="would move a tensor"):
+            run.final_model()
+    assert Record(StateFolder(bundle.state_dir).score, bundle.stamp).read()[BREACH] > 1
 
 
 @pytest.mark.parametrize(

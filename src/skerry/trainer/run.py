@@ -195,7 +195,7 @@ class Run(Recording):
         if share := breach(self._trainee.model):
             warnings.warn(f"`project` would move a tensor of the final model by {share:.1%} of its norm.", stacklevel=2)
         try:
-            score_final_model(self._bundle)
+            score_final_model(self._bundle, breach=share)
         except (BadInput, OSError) as error:
             self._link.emit("score_failed", problem=describe_error(error))
         return self._trainee.model

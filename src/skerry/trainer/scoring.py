@@ -17,7 +17,7 @@ from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded, Manifest
-from skerry.formats.score import Metric
+from skerry.formats.score import BREACH, Metric
 from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
@@ -84,10 +84,11 @@ def scores_parent(bundle: Bundle) -> bool:
     return bundle.plan.parent is not None and is_comparable and not withholding_of(bundle).parent_has_seen
 
 
-def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
+def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | None = None) -> None:
     """Does nothing if it was done before. There is no score without held-out rows enough to hide each.
 
     A site that `judges` also scores it on its withheld rows, as a seal would have, unless it was excluded.
+    `breach` is that of a loop's own `project`, which the task does not know.
     """
     folder = StateFolder(bundle.state_dir)
     if folder.score.exists():
@@ -107,7 +108,8 @@ def score_final_model(bundle: Bundle, *, judges: bool = False) -> None:
     ):
         model = _as_trained(bundle, task)
         load_state(model, read_state(bundle.final_path))
-        scores = _shareable(score(task, model, rows), task, bundle.plan.training.least_rows)
+        scores = score(task, model, rows) | ({BREACH: breach} if breach else {})
+        scores = _shareable(scores, task, bundle.plan.training.least_rows)
     Record(folder.score, bundle.stamp).write(scores or {})
 
 
