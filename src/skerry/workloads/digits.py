@@ -16,6 +16,7 @@ from skerry.workloads.workload import Arrays, Labels, giant_count, package_file
 
 CLASSES, GIANT_CLASSES, SIDE = 10, 5, 28
 HELDOUT_ROWS, SITE_HELDOUT_ROWS, MOST_SITES = 1400, 200, 1000
+JUDGING_ROWS = 400  # of those that are held out. `site_heldout` draws on these, and `heldout` has the others
 ROWS_SIGMA = 1.2
 
 
@@ -36,13 +37,13 @@ def site_data(site: SiteInfo) -> Arrays:
 def site_heldout(site: SiteInfo) -> Arrays:
     images, digits = _images()
     rng = np.random.default_rng([site.seed, 2, site.index])
-    held = rng.choice(_order(site.seed)[:HELDOUT_ROWS], SITE_HELDOUT_ROWS, replace=False)
+    held = rng.choice(_order(site.seed)[:JUDGING_ROWS], SITE_HELDOUT_ROWS, replace=False)
     return images[held], digits[held]
 
 
 def heldout(fleet: FleetInfo) -> Arrays:
     images, digits = _images()
-    held = _order(fleet.seed)[:HELDOUT_ROWS]
+    held = _order(fleet.seed)[JUDGING_ROWS:HELDOUT_ROWS]
     return images[held], digits[held]
 
 

@@ -11,6 +11,7 @@ from skerry.workloads.workload import Arrays, Hooks, Labels, package_file
 
 HELD_OUT = -1
 HELDOUT_ROWS, SITE_HELDOUT_ROWS = 15_000, 300
+JUDGING_ROWS = 3000  # of those that are held out. `site_heldout` draws on these, and `heldout` has the others
 
 
 class Place(msgspec.Struct):
@@ -43,14 +44,17 @@ def nearest_sites(degrees: NDArray[np.float64], count: int, seed: int, overlap_r
 def place_hooks(rows: Callable[[NDArray[np.intp]], Arrays], owners: Callable[[int, int], Labels]) -> Hooks:
     """A task's three functions for rows. `owners` takes the number of sites and the seed."""
 
+    def shuffled_heldout(count: int, seed: int) -> NDArray[np.intp]:
+        return np.random.default_rng(seed).permutation(np.flatnonzero(owners(count, seed) == HELD_OUT))
+
     def site_data(site: SiteInfo) -> Arrays:
         return rows(np.flatnonzero(owners(site.count, site.seed) == site.index))
 
     def site_heldout(site: SiteInfo) -> Arrays:
-        held = np.flatnonzero(owners(site.count, site.seed) == HELD_OUT)
+        held = shuffled_heldout(site.count, site.seed)[:JUDGING_ROWS]
         return rows(np.random.default_rng([site.seed, site.index]).choice(held, SITE_HELDOUT_ROWS, replace=False))
 
     def heldout(fleet: FleetInfo) -> Arrays:
-        return rows(np.flatnonzero(owners(fleet.count, fleet.seed) == HELD_OUT))
+        return rows(np.sort(shuffled_heldout(fleet.count, fleet.seed)[JUDGING_ROWS:]))
 
     return site_data, site_heldout, heldout
