@@ -430,9 +430,7 @@ def test_a_site_whose_newest_labels_are_random_is_a_suspect(judge, random_rows):
     assert [each.site for each in suspects_of([], card)] == ["d"] * bool(random_rows), card.sites
 
 
-@pytest.mark.parametrize(
-    "is_balanced", [False, pytest.param(True, marks=open_bug("repeats count as under least_rows, so sites only vote"))]
-)
+@pytest.mark.parametrize("is_balanced", [False, True])
 def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sampler(is_balanced):
     def judged(site):
         labels = torch.multinomial(torch.tensor([0.94, 0.03, 0.03]), 4000, replacement=True)

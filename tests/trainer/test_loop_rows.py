@@ -2,7 +2,7 @@
 
 import pytest
 import torch
-from torch.utils.data import DataLoader, SubsetRandomSampler
+from torch.utils.data import DataLoader, SubsetRandomSampler, WeightedRandomSampler
 
 from skerry.trainer.aligning.loop_rows import split_loader
 from tests.validation.logs import withholding
@@ -58,3 +58,12 @@ def test_rows_that_the_sampler_leaves_out_judge_nothing():
 @pytest.mark.parametrize("loader", [[1, 2], lambda start: [1], DataLoader(range(900), batch_sampler=[range(900)])])
 def test_other_loaders_are_left_as_they_are(loader):
     assert split(loader) == (loader, None)
+
+
+@pytest.mark.parametrize("draws", [2000, 4000, 40_000])
+def test_a_weighted_sampler_steers_by_its_own_mix_and_judges_by_each_row_that_it_can_draw(draws):
+    torch.manual_seed(0)
+    weights = torch.tensor([0.0, 30, *[1] * 8]).repeat(400)
+    _, parts = split(DataLoader(range(4000), 8, sampler=WeightedRandomSampler(weights, draws)))
+    assert parts.repeats < 1.15 and len(judging := rows_of(parts.judging())) > 70 and all(row % 10 for row in judging)
+    assert (torch.cat([*parts]) % 10 == 1).float().mean() > 0.6

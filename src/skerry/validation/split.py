@@ -6,8 +6,7 @@ then on only new rows are drawn, so that none that has trained, in this run or f
 
 import bisect
 import math
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple, cast
@@ -155,12 +154,6 @@ class Withholding:
                 return uses, True, ""
             uses[~is_new] = TRAINS
         return uses, False, ""
-
-
-def repeats_of(indexes: Iterable[int]) -> float:
-    """How many of these make one observation, on average."""
-    counts = Counter(indexes).values()
-    return sum(count * count for count in counts) / sum(counts) if counts else 1.0
 
 
 def _is_current(cut: StoredCut, reader: Reader) -> bool:

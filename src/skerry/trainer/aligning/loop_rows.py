@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from functools import cache, partial
 from typing import Any
 
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler, Subset, SubsetRandomSampler
@@ -10,6 +11,8 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset, Sequenti
 from skerry.data.batches import row_count
 from skerry.trainer.feed import Batch, Loader, is_plain, one_epoch, rebuilt
 from skerry.validation.split import Withholding
+
+MOST_EPOCHS = 8  # of a sampler, in which a row must come up to judge
 
 
 class WithheldBatches:
@@ -30,7 +33,7 @@ class WithheldBatches:
 
     @property
     def repeats(self) -> float:
-        """Rows come again to fill a batch, or because the sampler drew them again."""
+        """Rows come again to fill a batch."""
         counts = Counter(index for batch in self._judged for index in batch).values()
         return sum(count * count for count in counts) / sum(counts) if counts else 1.0
 
@@ -55,7 +58,8 @@ def split_loader(loader: Loader[Batch], withholding: Withholding) -> tuple[Loade
         for each in (cut.steering, cut.evenly, cut.untrained)
     )
     training = BatchSampler(_Without(batches.sampler, untrained, size), size, batches.drop_last)
-    steers, judges = (_Only(batches.sampler, each, min(size, rows), rows) for each in (steering, judging))
+    steers = _Only(partial(_drawn, batches.sampler, steering, rows), min(size, rows))
+    judges = _Only(partial(_each_once, batches.sampler, judging, rows), min(size, rows))
     return rebuilt(loader, batch_sampler=training), WithheldBatches(
         loader, steers, judges, cut.doubt, len(untrained) / max(1, rows)
     )
@@ -82,14 +86,25 @@ class _Without:
 
 
 class _Only:
-    """The same full batches every time: the wanted indexes, as often as one pass of the sampler draws them."""
+    """The same full batches every time."""
 
-    def __init__(self, sampler: Iterable[int], wanted: set[int], batch_rows: int, rows: int) -> None:
-        self._sampler, self._wanted, self._batch_rows, self._rows = sampler, wanted, batch_rows, rows
-        self._drawn: list[int] | None = None
+    def __init__(self, draw: Callable[[], list[int]], batch_rows: int) -> None:
+        self._draw, self._batch_rows = cache(draw), batch_rows
 
     def __iter__(self) -> Iterator[list[int]]:
-        if self._drawn is None:
-            self._drawn = [index for index in itertools.islice(self._sampler, self._rows) if index in self._wanted]
-        indexes = itertools.cycle(self._drawn)
-        return (list(itertools.islice(indexes, self._batch_rows)) for _ in self._drawn[:: self._batch_rows])
+        indexes = itertools.cycle(self._draw())
+        return (list(itertools.islice(indexes, self._batch_rows)) for _ in self._draw()[:: self._batch_rows])
+
+
+def _drawn(sampler: Iterable[int], wanted: set[int], rows: int) -> list[int]:
+    """As often as one epoch draws them, so that their loss is the one that the loop lowers."""
+    return [index for index in itertools.islice(sampler, rows) if index in wanted]
+
+
+def _each_once(sampler: Iterable[int], wanted: set[int], rows: int) -> list[int]:
+    """A score is of the site's rows as they are, but for those that the sampler never draws."""
+    found: dict[int, None] = {}
+    for _ in range(MOST_EPOCHS):
+        if len(found) < len(wanted):
+            found |= dict.fromkeys(_drawn(sampler, wanted, rows))
+    return list(found)
