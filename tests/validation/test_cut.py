@@ -102,13 +102,8 @@ def test_nor_of_one_whose_states_span_hundreds_of_lines_if_it_is_long_enough(kin
     assert set(np.delete(log["state"], cut.untrained)).isdisjoint(log["state"][cut.judging])
 
 
-LEAKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its states outlast the gaps, but too few to be seen"
-)
-
-
 @pytest.mark.parametrize("together", [1, 32])
-@pytest.mark.parametrize("kind", [pytest.param("many", marks=LEAKS), "gaps", "long"])
+@pytest.mark.parametrize("kind", ["many", "gaps", "long"])
 def test_no_state_of_a_short_log_in_tensors_both_trains_and_is_withheld_unless_it_is_refused(kind, together):
     random, turbines, lasts = np.random.default_rng(0), 40 if kind == "many" else 6, 100 if kind == "long" else 8
     times = np.arange(12_000 // turbines)[:, None] + random.integers(lasts, size=turbines)
@@ -262,7 +257,7 @@ def test_every_pattern_that_recurs_trains_and_judges(kind, classes):
 @pytest.mark.parametrize(
     ("rows", "kind", "doubt"),
     [
-        *((12_000, kind, "") for kind in ("one turbine", "six turbines", "fast sensors", "40 turbines")),
+        *((12_000, kind, "") for kind in ("one turbine", "six turbines", "fast sensors")),
         *((rows, kind, LINGERS) for rows, kind in [(12_000, "200 turbines"), (12_000, "long states")]),
         (3000, "40 turbines", LINGERS),
     ],
@@ -271,6 +266,13 @@ def test_every_pattern_that_recurs_trains_and_judges(kind, classes):
 def test_a_log_in_tensors_cannot_judge_if_its_states_outlast_the_gaps(rows, kind, doubt):
     data = as_tensors(log_of(rows, **LOGS[kind]))
     assert {cut_of(data, site=site, checks_copies=True).doubt for site in range(4)} == {doubt}
+
+
+def test_a_log_whose_states_about_fill_the_gaps_is_refused_just_where_they_leak():
+    data = as_tensors(log := log_of(12_000, **LOGS["40 turbines"]))
+    for cut in (cut_of(data, site=site, checks_copies=True) for site in range(4)):
+        leaks = np.isin(log["state"][cut.judging], np.delete(log["state"], cut.untrained))
+        assert leaks.any() if cut.doubt == LINGERS else leaks.mean() < 0.03
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can be the same file as patterns that recur")

@@ -10,7 +10,7 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.validation.draw import JUDGES, TRAINS, Uses
+from skerry.validation.draw import JUDGES, STEERS, TRAINS, Uses
 from skerry.validation.reading import Indexes, Reader, TooSlow
 
 READING_S = 10.0
@@ -53,23 +53,30 @@ def doubt_of(reader: Reader, classes: Indexes, uses: Uses) -> str:
     with suppress(TooSlow):
         if _are_repeated(reader, classes, uses):
             return "repeated"
-        beside, elsewhere = _close_copies(reader, classes, uses)
-        if len(beside) >= FEWEST_PROBES and beside.mean() - elsewhere.mean() >= LINGERING:
+        beside, elsewhere = _close_copies(reader, classes, uses, JUDGES)
+        if _linger(beside, elsewhere):
+            return "lingers"
+        # A few copies may be chance. The rows that steer lie nearer to those that train, and show whether they are.
+        if beside.sum() > elsewhere.sum() and _linger(*_close_copies(reader, classes, uses, STEERS)):
             return "lingers"
         if len(beside) >= FEWEST_PROBES and (beside | elsewhere).mean() >= RECURRING:
             return "recurs"
     return ""
 
 
-def _close_copies(reader: Reader, classes: Indexes, uses: Uses) -> NDArray[np.bool_]:
-    """For some rows that judge: whether one trains beside their block, and whether one does elsewhere."""
-    judges, training = np.flatnonzero(uses == JUDGES), np.flatnonzero(uses == TRAINS)
+def _linger(beside: NDArray[np.bool_], elsewhere: NDArray[np.bool_]) -> bool:
+    return len(beside) >= FEWEST_PROBES and bool(beside.mean() - elsewhere.mean() >= LINGERING)
+
+
+def _close_copies(reader: Reader, classes: Indexes, uses: Uses, use: int) -> NDArray[np.bool_]:
+    """For some rows of that use: whether one trains beside their block, and whether one does elsewhere."""
+    withheld, training = np.flatnonzero(uses == use), np.flatnonzero(uses == TRAINS)
     columns = np.unique(np.linspace(0, reader.width - 1, MOST_COLUMNS, dtype=int))
-    places, side = np.searchsorted(training, judges), min(SIDE_ROWS, len(training) // 6)
+    places, side = np.searchsorted(training, withheld), min(SIDE_ROWS, len(training) // 6)
     blocks, sizes = np.unique(places, return_counts=True)
     found = [np.zeros((2, 0), bool)]
     for place in blocks[np.argsort(-sizes, kind="stable")[: PROBED_BLOCKS * (side > 0)]].tolist():
-        probes, beside = _spread(judges[places == place], PROBES), training[max(0, place - side) : place + side]
+        probes, beside = _spread(withheld[places == place], PROBES), training[max(0, place - side) : place + side]
         others = np.concatenate([training[: max(0, place - side)], training[place + side :]])
         rows = np.concatenate([probes, beside, _spread(others, 2 * side)])
         values = np.concatenate([chunk[:, columns] for chunk in reader.chunks(rows, READING_S)])
