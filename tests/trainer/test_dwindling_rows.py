@@ -82,6 +82,22 @@ def test_rows_that_were_never_readable_or_are_few_stop_nothing(tmp_path, monkeyp
     assert site.last().label.steps > 250
 
 
+@pytest.mark.parametrize("kind", ["Indexed", "Stream"])
+@pytest.mark.parametrize(
+    ("fails", "weight"),
+    [
+        ("is_late and index >= 600", pytest.approx(600, abs=50)),
+        ("index >= 600", 600),
+        ("is_late and index >= 600 and next(outage, False)", 1000),
+    ],
+)
+def test_a_site_that_loses_under_half_of_its_rows_weighs_the_rest(tmp_path, monkeypatch, kind, fails, weight):
+    site = lone(tmp_path, monkeypatch, kind, fails, f"outage = iter([True] * {800 if kind == 'Indexed' else 2})")
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert site.last().label.weight == weight
+
+
 LONG = """
 class Long(torch.utils.data.IterableDataset):
     __len__ = lambda self: 2000

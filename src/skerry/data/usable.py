@@ -1,7 +1,9 @@
 """How many of a site's rows can be used. That is its weight, and what hides each row among the others."""
 
+from collections import deque
 from collections.abc import Iterator
 from itertools import islice
+from statistics import fmean
 from typing import Any
 
 from torch import Tensor
@@ -14,6 +16,7 @@ from skerry.errors import RunFailed
 
 TRIED_ROWS = 512
 WATCHED_ROWS, WATCHED_PASSES = 1024, 4  # over which rows must be missing: of a Dataset, and of a stream
+NEARLY_ALL = 0.95  # so few watched rows cannot show a smaller loss
 
 
 def counted(data: Data, size: int) -> Iterator[tuple[int, Any]]:
@@ -47,12 +50,13 @@ class RowsGone(RunFailed):
 
 
 class RowWatch:
-    """Raises `RowsGone` once under half of the `rows` that `usable_rows` found can still be read."""
+    """Estimates how many are `left` of the `rows` that `usable_rows` found. Raises `RowsGone` once under half are."""
 
     def __init__(self, data: Data, rows: int) -> None:
         self._guard, self._rows = _guard(data), rows
         self._expected = self._found = 0.0
-        self._short_passes = 0
+        self._short_passes, self.left = 0, rows
+        self._shares = deque[float](maxlen=WATCHED_PASSES)
 
     def after_batch(self, batch: Any, size: int) -> None:
         """Of rows that were drawn at random."""
@@ -62,6 +66,10 @@ class RowWatch:
         self._found += 0 if batch is None else self._guard.last_rows
         if self._expected >= WATCHED_ROWS:
             self._check(2 * self._found >= self._expected)
+            if self._found >= NEARLY_ALL * self._expected:
+                self._shares.clear()
+            self._shares.append(self._found / self._expected)
+            self._note(round(self._rows * fmean(self._shares)))
             self._expected = self._found = 0.0
 
     def after_pass(self, found: int) -> None:
@@ -69,6 +77,13 @@ class RowWatch:
         has_failed = self._guard is not None and 2 * (len(self._guard) - self._guard.skipped.count) < self._rows
         self._short_passes = self._short_passes + 1 if has_failed and 2 * found < self._rows else 0
         self._check(self._short_passes < WATCHED_PASSES)
+        if not self._short_passes:
+            self._note(found)
+
+    def _note(self, found: int) -> None:
+        """Unless enough rows have failed, a low count is chance."""
+        sound = self._rows if self._guard is None else len(self._guard) - self._guard.skipped.count
+        self.left = found if max(found, sound) < NEARLY_ALL * self._rows else self._rows
 
     def _check(self, has_most: bool) -> None:
         if not has_most:

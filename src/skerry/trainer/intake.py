@@ -54,6 +54,10 @@ class Intake:
         self._is_loop = False
         self._trainee.vote(flags=objective.flags_vote, unscaled=unscaled)
 
+    def recount(self, rows: int) -> None:
+        """A task's site weighs as many rows as it can still read."""
+        self._trainee.rows = rows
+
     def batches(self, source: Iterator[Any]) -> Iterator[Any]:
         for given in source:
             self._follow_fleet()

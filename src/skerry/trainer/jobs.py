@@ -13,7 +13,7 @@ from skerry.daemon.folder import StateFolder
 from skerry.daemon.workers import Failure, Job
 from skerry.data.batches import Data, in_order, label_counts, row_count, skipped_rows
 from skerry.data.devices import FAILED_ASSERTION
-from skerry.data.usable import RowsGone, usable_rows
+from skerry.data.usable import RowsGone, RowWatch, usable_rows
 from skerry.errors import BadInput, QuotingError, RunFailed, shareable
 from skerry.fleet.bundle import Bundle
 from skerry.formats.score import headline
@@ -98,7 +98,8 @@ def train(bundle: Bundle, device: str) -> None:
         run.take_task(gradients)
         run.record_problem(LEFT_GPU if StateFolder(bundle.state_dir).no_gpu.exists() else None)
         run.intake.take_task(objective, far, unscaled=unscaled)
-        loader = partial(task_batches, data, rows, plan.training.batch_size, seed, run.show_life)
+        watch = RowWatch(data, rows)
+        loader = partial(task_batches, data, watch, plan.training.batch_size, seed, run.show_life)
         for indexes, batch in run.batches(loader):
             if (scores := spotcheck.scores(model, run.progress)) is not None:
                 run.record_accuracy(scores.get("accuracy"))
@@ -106,6 +107,7 @@ def train(bundle: Bundle, device: str) -> None:
                     run.record_score(metric.of(scores), metric)
             run.record_problem(spotcheck.problem)
             loss = stepper.add(indexes, batch)
+            run.intake.recount(watch.left)
             run.record_skipped_rows(stepper.skipped)
             if loss is None:
                 run.skip(stepper.last_cause)

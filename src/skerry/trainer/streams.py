@@ -47,13 +47,12 @@ class OwnRandom:
 
 
 def task_batches(
-    data: Data, rows: int, size: int, seed: Sequence[int], on_row: Callable[[], None], start: int
+    data: Data, watch: RowWatch, size: int, seed: Sequence[int], on_row: Callable[[], None], start: int
 ) -> Iterator[tuple[torch.Tensor | None, Any]]:
     """`shuffled_with_indexes`, with each pass over a stream under a seed of its own.
 
-    `rows` could be read at the start. If most of them go, so does the trainer: the next opens and counts them anew.
+    If most rows go, so does the trainer: the next opens and counts them anew.
     """
-    watch = RowWatch(data, rows)
 
     def read_pass(number: int) -> Iterator[Any]:
         seed_random_state([*seed, number])
