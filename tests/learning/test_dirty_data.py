@@ -137,10 +137,12 @@ def r2(predict, x, y):
         return 100 * float(1 - (predict(x) - y).square().mean() / y.var())
 
 
-def shipped(case, monkeypatch):
+def shipped(case, monkeypatch, **settings):
     """A plain model with the average's weights, and the sites that were left out of it."""
     monkeypatch.setattr(trials, "load_task", lambda _: task_of(case, case.target_range))
-    setup = trials.set_up(trials.Trial(sites=SITES, steps=STEPS, gossip=60, align=trials.Aligning(on=False)))
+    setup = trials.set_up(
+        trials.Trial(sites=SITES, steps=STEPS, gossip=60, align=trials.Aligning(on=False), **settings)
+    )
     with Fleet(setup) as fleet:
         train(fleet)
         load_tensors(setup.initial, average(fleet))
@@ -210,7 +212,16 @@ def huge_spikes(site):
     return x, y
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the average learns next to nothing")
-def test_huge_spikes_in_one_row_of_a_hundred_cost_the_clean_rows_under_two_points(monkeypatch):
+LOOP = {"own_loop": True, "rate": 0.003}
+
+
+@pytest.mark.parametrize("settings", [{}, {"batch": 256}, {"batch": 1024}, LOOP], ids=["32", "256", "1024", "loop"])
+def test_huge_spikes_in_one_row_of_a_hundred_cost_the_clean_rows_under_two_points(monkeypatch, settings):
     """Centralized training on clean rows scores over 99.9."""
-    assert r2(shipped(Case(huge_spikes), monkeypatch)[0], *pooled(CASES["sound"], 1)) > 98
+    assert r2(shipped(Case(huge_spikes), monkeypatch, **settings)[0], *pooled(CASES["sound"], 1)) > 98
+
+
+def test_a_site_whose_dead_sensor_gives_a_very_far_code_trains_with_the_others(monkeypatch):
+    """Without that site, the model's error on its rows would be a billion times a constant's."""
+    model, excluded = shipped(case := Case(coded(-999999, 0.75, [3])), monkeypatch)
+    assert not excluded and r2(model, *pooled(CASES["sound"], 1)) > 98 and r2(model, *pooled(case, 1)) > 75

@@ -83,7 +83,7 @@ NO_HELDOUT = """
 del heldout
 
 def site_data(site):
-    x, y = map(torch.cat, zip(*(rows(10 * site.index + part, (site.index - 2) / 3) for part in range(4))))
+    x, y = rows(site.index, (site.index - 2) / 3)
     y[::11] = 999999
     return x, {}
 """
@@ -97,7 +97,7 @@ def test_without_aligning_withheld_rows_still_tell_whether_the_model_is_of_use(t
     assert [check.status for check in verify(run.out).use] == [status]
     assert (run.summary["withheld"]["sites"], run.summary["withheld"]["sampled_rows"]) == (run.summary["sites"], 0)
     manifest = read_manifest(run.out / "sites/site-0/final.safetensors")
-    assert [each.left_out for each in manifest.contributors] == [146 * (targets == "y")] * run.summary["sites"]
+    assert [each.left_out for each in manifest.contributors] == [37 * (targets == "y")] * run.summary["sites"]
 
 
 DEAD_SENSOR = """
@@ -113,22 +113,13 @@ def heldout():
 """
 
 
-@pytest.fixture(scope="module")
-def dead_sensor(tmp_path_factory):
-    (task := tmp_path_factory.mktemp("dead") / "task.py").write_text(TASK + DEAD_SENSOR)
-    return Rehearsal(task.parent, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no scale suits both its code and the others' readings")
-def test_a_site_with_a_dead_sensor_contributes_its_other_readings(dead_sensor):
-    assert not read_manifest(dead_sensor.out / "sites/site-0/final.safetensors").excluded
-
-
-def test_a_site_whose_dead_sensor_would_drown_its_other_readings_is_named_and_harms_no_other(dead_sensor):
-    run = dead_sensor
-    [excluded] = read_manifest(run.out / "sites/site-0/final.safetensors").excluded
-    assert excluded.site == "site-0" and "feature 2 is far from its usual values in many rows" in excluded.reason
-    assert not failed(run.out) and run.summary["score"]["r2"] > 95 and run.summary["withheld"]["final"] > 95
+def test_a_site_with_a_dead_sensor_contributes_its_other_readings(tmp_path):
+    (task := tmp_path / "task.py").write_text(TASK + DEAD_SENSOR)
+    run = Rehearsal(tmp_path, run={"task": str(task)}, training={"steps": 1024}, merge={"align": False})
+    assert not read_manifest(run.out / "sites/site-0/final.safetensors").excluded
+    assert not failed(run.out) and run.summary["score"]["r2"] > 95
+    assert run.summary["withheld"]["sites"] == run.summary["sites"]  # so the score shows how its coded rows fare
+    assert "feature 2 is far from its usual values" in (run.out / "sites/site-0/status.json").read_text()
 
 
 STUCK_SENSOR = """

@@ -112,3 +112,14 @@ def test_far_targets_stop_a_loop_whose_batches_are_dicts_and_whose_loss_is_unkno
             nn.functional.mse_loss(model(batch["x"]), batch["y"]).backward()
             optimizer.step()
     assert site.last() is None
+
+
+def test_a_task_learns_beside_huge_spikes(tmp_path, monkeypatch):
+    models, build = [], jobs.build_model
+    monkeypatch.setattr(jobs, "build_model", lambda *arguments: models.append(build(*arguments)) or models[0])
+    monkeypatch.setattr(torch, "set_flush_denormal", bool)
+    (tmp_path / "task.py").write_text(TASK.replace("y[7::20] = -9999", "x[::100, 0] = torch.linspace(5e4, 1e6, 20)"))
+    site = LoneSite(tmp_path, monkeypatch, tmp_path / "task.py", steps=800, align=False)
+    site.stop_at = 650
+    assert jobs.run_job("train", site.bundle) is None
+    assert unexplained(models[0], *(each[1::2] for each in rows(tmp_path))) < 0.02

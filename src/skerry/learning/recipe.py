@@ -16,10 +16,12 @@ from skerry.learning.influence.gauge import LEAST_PEERS
 from skerry.learning.influence.readings import GossipGauge
 from skerry.learning.optimizer import FleetSGD
 from skerry.learning.retention import keeper
+from skerry.learning.shocks import Shocks
 from skerry.learning.statistics.batchnorm import FleetNorms
 from skerry.learning.statistics.class_prior import ClassPrior
 from skerry.learning.statistics.shared import encode_all, merge_all
 from skerry.learning.transforms.normalise import Trust
+from skerry.tasks.conversion import readings_of
 from skerry.tasks.objective import Loss, Objective
 
 CLIP_MEMORY_STEPS = 50
@@ -54,7 +56,7 @@ class Recipe:
             else FleetSGD(model, pretrained=pretrained, settings=settings)
         )
         self._rates = [float(group["lr"]) for group in self.optimizer.param_groups]
-        self._steps, self._typical_norm = 0, 0.0
+        self._steps, self._typical_norm, self._shocks = 0, 0.0, Shocks()
         self._norms = FleetNorms(model) if settings.fleet_batchnorm else None
         self._prior: ClassPrior | None = None  # made once the number of classes has been seen
         self.gauge, self._was_correcting = GossipGauge(self._named, pretrained), False
@@ -65,10 +67,16 @@ class Recipe:
 
     def step(self, batch: Any, progress: float) -> float:
         """Train on one batch, and return its loss."""
-        loss = self.loss(batch)
-        torch.autograd.backward(loss)
+        loss = self.backward(batch)
         self.update(progress)
         return loss.item()
+
+    def backward(self, batch: Any) -> Tensor:
+        """Gives the parameters this batch's gradient, and returns its loss."""
+        torch.autograd.backward(loss := self.loss(batch))
+        self._shocks.is_due = readings_of(self._model).is_far
+        self._shocks.before_step(self._parameters)
+        return loss
 
     def loss(self, batch: Any) -> Tensor:
         self._losses.append((loss := self._loss(self._model, keeper.see(self._model, batch))).detach())
@@ -101,6 +109,7 @@ class Recipe:
         return {
             "numbers": [self._steps, self._typical_norm],
             "gauge": self.gauge.state_dict(),
+            "shocks": self._shocks.state_dict(),
             "means": means,
             "meetings": meetings,
             "norms": self._norms.state_dict() if self._norms else [],
@@ -108,6 +117,7 @@ class Recipe:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._steps, *_, self._typical_norm = state["numbers"]  # version 1 has a third number between them
+        self._shocks.load_state_dict(state.get("shocks") or Shocks().state_dict())
         if "gauge" in state:
             self.gauge.load_state_dict(state["gauge"])
             self._was_correcting = self.gauge.is_correcting

@@ -76,8 +76,7 @@ class Stepper:
         self._buffers.remember()
         outcome: float | str | Exception = NOT_FINITE
         try:
-            loss = self._recipe.loss(for_model(batch, self._model))
-            torch.autograd.backward(loss)
+            loss = self._recipe.backward(for_model(batch, self._model))
             if loss.isfinite() and mean.add():
                 outcome = loss.item()
         except Exception as error:

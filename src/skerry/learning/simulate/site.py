@@ -3,6 +3,7 @@
 import copy
 import random
 from collections.abc import Iterable
+from itertools import islice
 from typing import Any
 
 import torch
@@ -12,14 +13,18 @@ from skerry.data.batches import for_model, label_counts, row_count, shuffled
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
+from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
 from skerry.planning.planner import LEAST_ROWS
+from skerry.tasks.conversion import readings_of
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.objective import Loss, Objective
 from skerry.tasks.projection import constrain
+from skerry.tasks.scaling.readings import Readings
 from skerry.validation.split import Withholding
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
+MEASURED_ROWS = 1024  # at once, which is quicker than batch by batch
 
 
 class Site:
@@ -34,6 +39,8 @@ class Site:
         self.objective = Objective.of(setup.task.loss, setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
         self._batches = shuffled(self.data, trial.batch, (trial.seed, index))
+        sample = islice(shuffled(self.data, min(MEASURED_ROWS, row_count(self.data)), [0]), self.takes_part)
+        self._readings = Readings(sample, has_real_targets=setup.task.targets.real is not None)
         self._steps, self._step = round(trial.steps * trial.slowest ** self.random.random()), 0
         shares = trial.faults.down, trial.faults.cut_off, trial.faults.wiped
         self._goes_down, self._is_cut_off, self._gets_wiped = (self.random.random() < share for share in shares)
@@ -50,7 +57,8 @@ class Site:
         first, self._step = self._step, int(progress * self._steps)
         if not (self.away and self._goes_down) and not self.mixer.behind:
             for step in range(first, self._step):
-                self.recipe.step(for_model(next(self._batches), self.model), step / self._steps)
+                readings_of(self.model).is_far = self._readings.see(batch := next(self._batches))
+                self.recipe.step(for_model(batch, self.model), step / self._steps)
                 self.mixer.after_step(step / self._steps)
                 constrain(self.model)
 
@@ -94,10 +102,12 @@ class OwnLoop:
     """The loop that a user would write around `skerry.join`: a plain loss, and a steady rate."""
 
     def __init__(self, loss: Loss, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
-        self._loss, self._model, self.optimizer = loss, model, optimizer
+        self._loss, self._model, self.optimizer, self._shocks = loss, model, optimizer, Shocks()
 
     def step(self, batch: Any, progress: float) -> None:
         torch.autograd.backward(self._loss(self._model, keeper.see(self._model, batch)))
+        self._shocks.is_due = readings_of(self._model).is_far
+        self._shocks.before_step(self._model.parameters())
         keeper.add_gradient(self._model, is_step=True)
         self.optimizer.step()
         self.optimizer.zero_grad()

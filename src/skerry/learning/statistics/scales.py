@@ -260,8 +260,8 @@ class FleetScales:
         return far
 
     def _dead_sensor(self) -> tuple[str, int, str] | None:
-        """Far readings in many rows, which the fleet's scales make no room for. They would drown all others."""
-        for scaler in () if self.own.kept else self._scalers:
+        """Far readings in many rows, which the fleet's scales make no room for, too late for the model to adapt."""
+        for scaler in self._scalers if self.own.late and not self.own.kept else ():
             found, spreads = scaler.meter.measures, scaler.values[1].numpy()
             is_many = (found.far_share >= DEAD_SHARE) & (spreads < ROOM_MADE * found.roomy.spread)
             if not scaler.scaling.outputs and (is_many & (_reach(found) > DEAD_SPREADS * spreads)).any():

@@ -6,6 +6,7 @@ gradients, never from its own: that would shrink exactly what the site has to te
 
 import math
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -69,6 +70,15 @@ class Preconditioner:
         rows = nn.functional.normalize(samples, dim=1, eps=coding.TINY) * math.sqrt(share / len(samples))
         if "factor" in state:
             rows = torch.cat([state["factor"].float() * math.sqrt(1 - share), rows])
-        energies, turn = torch.linalg.eigh(rows @ rows.T)
+        energies, turn = _eigh(rows @ rows.T)
         state["factor"] = turn[:, -self._directions :].T @ rows
         state["damped"] = state["factor"] * (energies[-self._directions :, None] + self._damping).rsqrt()
+
+
+def _eigh(gram: Tensor) -> list[Tensor]:
+    """Directions that no sample has fade to float32's denormals, on which LAPACK may give NaN or raise."""
+    with suppress(RuntimeError):
+        found = list(torch.linalg.eigh(gram))
+        if all(each.isfinite().all() for each in found):
+            return found
+    return [each.float() for each in torch.linalg.eigh(gram.double())]

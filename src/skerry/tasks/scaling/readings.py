@@ -33,6 +33,7 @@ class Readings:
         self.columns: dict[int, Columns] = {}
         self.has_real_targets = has_real_targets  # `target_range` vouches for the far ones
         self.measuring = False
+        self.is_far = False  # the last batch that it saw has a far value
         for batch in batches:
             self._measure(batch)
 
@@ -46,13 +47,13 @@ class Readings:
         """Returns whether it has a far value. Targets that the user has vouched for do not count."""
         if self.measuring:
             self._measure(batch)
-        has_far = False
+        self.is_far = False
         for place, values in floats_by_place(batch).items():
             columns, is_real = self.columns.get(place), self.has_real_targets and place == -1
             if columns and columns.fitted(values.shape[1:]) is columns and not is_real:
                 columns.had_far |= (far := columns.far_in(values.reshape(-1, columns.size)))
-                has_far |= bool(far.any())
-        return has_far
+                self.is_far |= bool(far.any())
+        return self.is_far
 
     def state_dict(self) -> dict[int, Any]:
         return {place: [list(each.shape), each.state_dict()] for place, each in self.columns.items()}
