@@ -14,6 +14,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [taking-turns](taking-turns.md) | One cell at a time fine-tunes the average and hands it on, with no leader | Current; its waits under steady churn are superseded by [churn](churn.md) |
 | [seal](seal.md) | One Paxos decision among all sites ships one correction, or none | Current; its rules for judging and waiting are superseded by [one-verdict](one-verdict.md) |
 | [one-verdict](one-verdict.md) | One pure function says whether a correction gains, and a scorecard lists what it could not judge | Current |
+| [huge-spikes](huge-spikes.md) | A batch with a far value is clipped against the unclipped ones, and a site with a dead sensor trains | Current |
 | [rows-as-they-are](rows-as-they-are.md) | No guess changes a row. The user says which far targets are real | Current |
 | [simulator](simulator.md) | The shipped protocol runs through seeded faults on virtual time | Current |
 | [short-visits](short-visits.md) | Many visits of one pass, each fetching only what has changed, close most of the gap to centralized training | Current; not yet in the product |
@@ -227,6 +228,7 @@ Replaced by [rows as they are](rows-as-they-are.md).
 
 - [Weights that grew 2% a step reached ten times their norm before they were rolled back](bug-15-steady-explosions.md)
 - [Bad rows were skipped on only some paths](bug-69-bad-rows-on-every-path.md)
+- [A loop with a weighted sampler had no withheld score](bug-sampler-had-no-score.md)
 - [A site that lost 98% of its rows trained on the rest at its full weight](bug-dwindling-rows-keep-their-weight.md)
 - [One bad line at a stream's end stopped an own loop at every start](bug-loop-stream-error-ends-every-start.md)
 - [A trainer whose every batch gave NaN was never replaced](bug-loss-stays-nan.md)

@@ -12,3 +12,6 @@
 **Test.** `tests/trainer/test_dwindling_rows.py`.
 
 **Cost.** An outage of the data that lasts over 512 rows now costs a restart, and the steps since the last checkpoint. A site that loses under half of its rows keeps its weight, as does a user's own loop, which states its rows.
+
+**Later.** A task's site that loses from 5% to half of its rows now weighs the share that its last 4,096 draws, or its last pass, could read. It does not restart, and its weight returns with its rows.
+Counting the rows that ever failed would take a flaky disk's site to nothing. One window of 1,024 draws gave 660 for a true 600.

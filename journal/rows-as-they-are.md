@@ -2,6 +2,7 @@
 
 **Decision:** no row is changed. Scales come from each column's usual values, with bounded room for far ones. Far targets are refused until the
 fleet file has `target_range`. This replaces the screen of [bad cells and bad sites](bad-data.md), whose panel stays.
+[Huge spikes](huge-spikes.md) has since changed the clipping, and the exclusion for a dead sensor.
 
 ## The problem
 

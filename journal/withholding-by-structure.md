@@ -32,6 +32,9 @@ Through `read_rows`, the logs of 40 and 200 turbines are cut by groups, and noth
 (`experiments/withholding/logs.py`, at 29c44de). So 89a153e added a guess that refuses: a judging row has a close copy beside its block, and none elsewhere. Of 104 cuts of real SCADA and C-MAPSS rows
 it refused two, both of 230 windows. It flags none of the built-in workloads.
 
+With 40 turbines in 12,000 rows, only 5% of the judging rows have such a copy, which is too few to tell from chance. But half of the steering rows have one. So any excess among the judging rows now refuses, if the steering rows
+show lingering states. It refused none of 90 cuts of real SCADA and C-MAPSS rows. Leaks among steering rows alone refuse nothing, since no score comes from them.
+
 Exact copies are refused only if one class has them and another hardly, or if all rows have equally many. Refusing all copies would refuse every table of alarm codes.
 That still refused a class such as "stopped", in which two rounded readings vary and the rest are 0: at 2,000 rows in whole numbers, and at 200,000 in tenths. So copies do not count where columns that agree independently would give a row half a copy.
 
