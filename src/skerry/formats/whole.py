@@ -23,7 +23,7 @@ class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     dead_zone: Annotated[float, Meta(ge=0, lt=0.5)] = 0.1  # in spacings: a change is rounded this much towards 0
     shaping: Annotated[float, Meta(ge=0)] = 0.05  # rounding spares directions this steep, against the mean; 0 is off
     state_grid: Grid = 1.0  # of the weights in a state, against the last step
-    momentum_bits: Bits = 3.0
+    momentum_bits: Bits = 5.0
 
 
 class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,7 +33,7 @@ class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
     table_rate: Positive = 0.15  # the same for a row of an embedding
     vector_rate: Positive = 0.01
     statistics_rate: Share = 0.3  # how far BatchNorm's statistics move towards those of a pass
-    momentum: Memory = 0.8
+    momentum: Memory = 0.85
     fresh: Share = 0.05  # of the newest total in a step, beside the momentum
     memory: Memory = 0.95  # of squares, from one step to the next
 
