@@ -44,6 +44,8 @@ class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     decay: Annotated[float, Meta(ge=0)] = 2.0  # how far matrices fade over all passes, as a logarithm
     decay_power: Annotated[float, Meta(ge=0, le=64)] = 12.0  # it grows by this power of withheld over trained loss
     most_decay: Annotated[float, Meta(ge=0)] = 6.0
+    harm: Positive = 0.5  # an early rise of the loss by this share takes the passes back to the average
+    caution: Annotated[float, Meta(gt=0, le=1)] = 0.15  # and they go on at this share of the rates
 
 
 class WholeSettings(Struct, frozen=True, forbid_unknown_fields=True):

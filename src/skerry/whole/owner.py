@@ -44,6 +44,9 @@ def step(state: State, messages: Mapping[int, bytes], steering: Steering) -> Ste
         received[member] *= shares[member] / whole * min(1.0, bound * median / length)
         total += received[member]
     state.rule.steps += 1
-    state.rule.step(state.weights, block.freed(total), steering.pace)
+    if steering.pace.retreats:
+        state.rule.retreat(state.weights)
+    else:
+        state.rule.step(state.weights, block.freed(total), steering.pace)
     state.weights = block.freed(state.weights)
     return Stepped({member: each / median for member, each in lengths.items() if each > bound * median}, damaged)

@@ -5,16 +5,17 @@ the `Reading` of each member of one cell at a time.
 """
 
 import math
-from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skerry.formats.whole import PaceSettings, WholeSettings
+from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import Finding, Fit, left_out
+from skerry.whole.pace import Attempt, Losses
+from skerry.whole.pace import Loss as Loss
 from skerry.whole.steps import Pace
 
 MOST_CLASSES, MOST_SITES, MOST_ROWS = 1 << 14, 1 << 16, 1 << 40
@@ -23,13 +24,8 @@ MEMORY = 0.04  # the share of all visits over which losses are averaged
 LATE, FALLING = 0.8, 0.97  # a loss that ends below this share of what it was at that progress is still falling
 
 
-class Loss(NamedTuple):
-    sum: float = 0.0
-    rows: int = 0
-
-
 class Reading(Struct, frozen=True, array_like=True, omit_defaults=True):
-    """What a member says before a visit. Its losses are from its last visit, and none is of fewer than `least_rows`."""
+    """What a member says before a visit. Its losses are from its last visit."""
 
     rows: int
     evidence: tuple[float, ...] = ()  # of its `ClassMix`
@@ -51,10 +47,15 @@ class Steering(Struct, frozen=True, array_like=True):
     rows: int = 0
     evidence: tuple[float, ...] = ()  # the mean by rows
     classes: tuple[int, ...] = ()
-    gain: tuple[float, float, float] = (0.0, 0.0, 0.0)  # fading sums: withheld loss, the average's, and their rows
-    overfit: tuple[float, float, float] = (0.0, 0.0, 0.0)  # the same for withheld and trained loss
+    gain: Losses = Losses()  # on withheld rows: of the views, and of the average
+    overfit: Losses = Losses()  # of the views: on withheld rows, and on trained ones
+    attempt: Attempt = Attempt()
     late_loss: float | None = None
     left_out: dict[int, Finding] = {}  # the members of this visit whose rows contradict the others'
+
+    @property
+    def sites(self) -> int:
+        return int.from_bytes(self.counted).bit_count()
 
     @property
     def worths(self) -> tuple[float, ...]:
@@ -63,11 +64,11 @@ class Steering(Struct, frozen=True, array_like=True):
 
     @property
     def loss(self) -> float | None:
-        return self.gain[0] / self.gain[2] if self.gain[2] else None
+        return self.gain.first / self.gain.rows if self.gain.rows else None
 
     @property
     def average_loss(self) -> float | None:
-        return self.gain[1] / self.gain[2] if self.gain[2] else None
+        return self.gain.second / self.gain.rows if self.gain.rows else None
 
 
 def steer(
@@ -83,29 +84,22 @@ def steer(
     kept, members = math.exp(-share / MEMORY), readings.values()
     now = replace(
         _surveyed(last, readings),
-        gain=_faded(last.gain, kept, ((each.withheld, each.average) for each in members)),
-        overfit=_faded(last.overfit, kept, ((each.withheld, each.trained) for each in members)),
+        gain=last.gain.plus(kept, ((each.withheld, each.average) for each in members)),
+        overfit=last.overfit.plus(kept, ((each.withheld, each.trained) for each in members)),
     )
+    losses = [each.trained if each.trained.rows else each.withheld for each in members]
+    attempt = last.attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
-        pace=_pace(settings.pace, now, progress + share / 2, share),
+        pace=attempt.pace(settings.pace, now.overfit, progress, share),
+        attempt=attempt,
         adjusts=bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows),
         shares=_shares(now, readings),
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,
         left_out=found,
     )
-
-
-def _pace(settings: PaceSettings, known: Steering, progress: float, share: float) -> Pace:
-    """The rate rises, stays and falls. The decay follows it, and grows as the model learns its rows by heart."""
-    rate = max(0.0, min(1.0, progress / settings.warm_up, (1 - progress) / settings.tail))
-    area = 1 - (settings.warm_up + settings.tail) / 2
-    withheld, trained, _ = known.overfit
-    ratio = min(2.0, withheld / trained) if withheld > trained > 0 else 1.0
-    decay = min(settings.most_decay, settings.decay * math.pow(ratio, settings.decay_power))
-    return Pace(rate, min(0.5, decay * rate * share / area))
 
 
 def _surveyed(known: Steering, readings: Mapping[int, Reading]) -> Steering:
@@ -131,7 +125,7 @@ def _surveyed(known: Steering, readings: Mapping[int, Reading]) -> Steering:
 
 
 def _shares(known: Steering, readings: Mapping[int, Reading]) -> dict[int, float]:
-    sites, worths = int.from_bytes(known.counted).bit_count(), known.worths
+    sites, worths = known.sites, known.worths
     whole = sum(rows * worth for rows, worth in zip(known.classes, worths, strict=True))
 
     def part(reading: Reading) -> float:
@@ -139,18 +133,6 @@ def _shares(known: Steering, readings: Mapping[int, Reading]) -> dict[int, float
         return min(1.0, worth / whole if worth and whole else reading.rows / known.rows)
 
     return {member: part(each) * sites / USUAL_MEMBERS for member, each in readings.items()}
-
-
-def _faded(
-    sums: tuple[float, float, float], kept: float, pairs: Iterable[tuple[Loss, Loss]]
-) -> tuple[float, float, float]:
-    """Both losses of a member count by the rows of its first, so that what sets sites apart cancels."""
-    firsts, seconds, rows = (kept * each for each in sums)
-    for first, second in pairs:
-        if first.rows > 0 and second.rows > 0 and abs(first.sum) + abs(second.sum) < 1e100:
-            firsts, seconds = firsts + first.sum, seconds + second.sum * first.rows / second.rows
-            rows += first.rows
-    return firsts, seconds, rows
 
 
 def _is_sound(member: int, reading: Reading) -> bool:

@@ -23,6 +23,7 @@ SURVEY_STEPS = 8  # in which statistics are taken as they are measured
 class Pace(NamedTuple):
     rate: float  # the share of the settings' rates
     decay: float = 0.0  # the share of each matrix that this step removes
+    retreats: bool = False  # to the base, in place of a step
 
 
 class Rule(ABC):
@@ -42,6 +43,10 @@ class Rule(ABC):
     def steep(self) -> Values | None:
         """Rows along which an error in a row of the weights costs most, if the rule knows any."""
         return None
+
+    def retreat(self, weights: Values) -> None:
+        weights[:] = self.block.base
+        self.state |= {name: np.zeros_like(each) for name, each in self.state.items() if name not in self.sizes}
 
     def _zeros(self, columns: int | None = None) -> Values:
         return np.zeros((self.block.shape[0], columns or self.block.shape[1]), np.float32)

@@ -19,7 +19,7 @@ from skerry.whole.rounding import Rounded
 from skerry.whole.shaping import shaped
 from skerry.whole.wire import Damaged, Integers
 
-WHOLE_SCALE = 4096
+WHOLE_SCALE, FROM_BASE = 4096, -1
 FINER_RUNGS = 2 * wire.LADDER  # the lattice, against a change's spacing
 RANGE_RUNGS = 22 * wire.LADDER  # a row's largest distance from the base, against its lattice
 COARSER, MOST_COARSER = 1.15, 64.0  # of a change that was too long
@@ -52,6 +52,8 @@ class View:
         if block.kind == "matrix" and (energy := float(np.vdot(self.weights, self.weights))):
             scale += round(WHOLE_SCALE * min(1, max(-1, float(np.vdot(weights - self.weights, self.weights)) / energy)))
         behind = weights - self._scaled(scale)
+        if 2 * spread(weights - block.base) < spread(behind):
+            scale, behind = FROM_BASE, weights - block.base
         while coarser <= MOST_COARSER:
             grid = coarser * settings.down_grid / block.fineness
             if steep is not None and settings.shaping and spread(steep):
@@ -59,7 +61,7 @@ class View:
                 rounded = Rounded.on(behind, int(wire.rung_of(grid * spread(behind))), shape)
             else:
                 rounded = Rounded.of(behind, grid, by_row=block.is_packed, dead_zone=settings.dead_zone)
-            if not rounded.live.any():
+            if not rounded.live.any() and scale != FROM_BASE:
                 break
             message = wire.pack(self._label, np.array([scale - WHOLE_SCALE]), *rounded.arrays)
             if most_bytes is None or len(message) <= most_bytes:
@@ -73,7 +75,7 @@ class View:
             return self
         growth, *arrays = wire.unpack(self._label, message, 1 + rounding.ARRAYS, self.block.size)
         rounded, scale = Rounded.read(arrays, self.block.shape), WHOLE_SCALE + int(wire.shaped(growth, 1)[0])
-        if not 0 <= scale <= 2 * WHOLE_SCALE:
+        if not FROM_BASE <= scale <= 2 * WHOLE_SCALE:
             raise Damaged("the scale is out of range")
         moved, rungs = self._scaled(scale) + rounded.values() - self.block.base, self.rungs.copy()
         if scale != WHOLE_SCALE:
@@ -112,7 +114,7 @@ class View:
         return b"change " + self.lineage
 
     def _scaled(self, scale: int) -> Values:
-        return self.weights * np.float32(scale / WHOLE_SCALE)
+        return self.block.base if scale == FROM_BASE else self.weights * np.float32(scale / WHOLE_SCALE)
 
     def _on(self, rungs: Integers) -> Integers:
         """Its points on another lattice, within the range of a view's."""

@@ -1,6 +1,5 @@
 import pytest
 
-from skerry.errors import BadInput
 from skerry.learning.simulate.run import run
 from skerry.learning.simulate.sweep import grid, trial_of
 
@@ -24,12 +23,9 @@ def test_deaths_missing_members_and_lost_states_cost_no_site_its_budget():
     assert found["most_models"] < found["allowed_models"] and found["progress"] > 0.9
 
 
-def test_a_closing_follows_a_gossiped_average_and_is_paid_for():
-    found = figures("method=sketch train=true steps=32 gossip=0.3 whole.closing=24")
-    assert found["passes"] > 0 and found["whole_accuracy"] > found["plain_accuracy"]
-    assert found["whole_models"] + 0.3 < found["align_models"] < 3
-    with pytest.raises(BadInput, match=r"whole\.closing"):
-        figures("whole.closing=5000")
+def test_they_improve_on_a_gossiped_average():
+    found = figures("method=sketch train=true steps=32 gossip=0.3")
+    assert found["accuracy"] > found["plain_accuracy"] + 5
 
 
 def test_a_balanced_metric_finds_rare_faults_in_raw_units(tmp_path):

@@ -8,8 +8,7 @@ from typing import TypeVar
 
 import torch
 
-from skerry.errors import BadInput
-from skerry.formats.align import Course, Turn, TurnReport
+from skerry.formats.align import Course, Turn
 from skerry.formats.withheld import pool
 from skerry.learning.align.shared import Handover
 from skerry.learning.simulate.fleet import Fleet, Shard
@@ -18,7 +17,6 @@ from skerry.learning.simulate.trial import Setup
 from skerry.learning.simulate.whole.passes import take_passes
 from skerry.merge.align.course import after, next_turn
 from skerry.merge.seal.verdict import verdict
-from skerry.planning.align import SPARE_SHARE, AlignCosts
 from skerry.tasks.model import layout_of
 from skerry.tensors.addends import add
 
@@ -27,14 +25,14 @@ Scorer = Callable[[Weights], Figures]
 Aligned = tuple[list[list[bytes]], bool, Figures]  # corrections, the best first, and whether the loss was adjusted
 T = TypeVar("T")
 
-CLOSING_SHARE = 0.1  # of aligning, after whole passes
-
 
 def align(setup: Setup, averaged: Weights, scores: Scorer) -> tuple[Weights, Figures]:
     """The final weights, and what aligning did and spent."""
     with Fleet(setup) as workers:
         run = _Run(workers, averaged, scores)
-        candidates, adjusts, figures = run.whole_passes() if setup.trial.turns == "whole" else run.sketched_turns()
+        candidates, adjusts, figures = (
+            run.whole_passes() if setup.align and setup.align.visits else run.sketched_turns()
+        )
         judged = [pool(run.each(Members.judged, each, adjusts=adjusts)) for each in candidates]
         standings = [standing for part in run.each(Members.standings) for standing in part]
     sealed = next((number for number, found in enumerate(judged) if verdict(found, setup.metric, standings).ships), 2)
@@ -83,23 +81,10 @@ class _Run:
         return [handed.correction if handed else [], *[best] * bool(best)], course.adjusts, figures | spent
 
     def whole_passes(self) -> Aligned:
-        """They get the bytes that the plan has for aligning, less those of the closing and its hand-over to all."""
-        schedule, passes, layout = self._schedule, self._trial.whole.closing, layout_of(self._setup.initial)
-        costs = AlignCosts(layout, self._setup.costs, schedule.sums.correction_bits)
-        closing_bytes = passes and passes * schedule.pass_bytes + costs.transfer_bytes(costs.correction_bytes)
-        if (allowance_bytes := schedule.allowance_bytes / (1 + SPARE_SHARE) - closing_bytes) <= 0:
-            raise BadInput(f"A closing of {passes} passes leaves no bytes for whole passes. Lower whole.closing.")
-        start = 1 - CLOSING_SHARE * bool(passes)
-        deaths = {site: death / start for site, death in self._deaths.items()}
-        passed = take_passes(self._workers, self._averaged, allowance_bytes, deaths, self._scores)
-        candidates = [self.own.correction_to(passed.weights, is_final=not passes)]
+        allowance_bytes = self._schedule.allowance_bytes - self._setup.visits.closing_bytes
+        passed = take_passes(self._workers, self._averaged, allowance_bytes, self._deaths, self._scores)
         figures = {f"whole_{name}": each for name, each in self._scores(passed.weights).items()} | passed.figures
-        figures["align_models"] = figures["most_models"] + closing_bytes / self._model_bytes
-        if not passes:
-            return candidates, passed.adjusts, figures
-        closing = Turn(1, tuple(range(len(self._setup.cells))), passes, start, 1.0)
-        closed = self._take(closing, Handover(candidates[0], [], TurnReport(0)))
-        return [closed.correction, *candidates], closed.report.adjusts, figures | {"passes": closed.report.passes}
+        return [self.own.correction_to(passed.weights)], passed.adjusts, figures
 
     def _take(self, turn: Turn, handed: Handover | None) -> Handover:
         shared, size = self.own.shared, self.own.plan.each_pass

@@ -109,10 +109,9 @@ class Members:
         for aligner, _, _ in self._members:
             aligner.apply(totals, progress)
 
-    def correction_to(self, weights: Weights, *, is_final: bool) -> list[bytes]:
+    def correction_to(self, weights: Weights) -> list[bytes]:
         load_tensors(self._model, weights)
-        bits = self.plan.final_bits if is_final else self.plan.correction_bits
-        return encode(state_of(self._model), self._average, layout_of(self._model), bits)
+        return encode(state_of(self._model), self._average, layout_of(self._model), self.plan.final_bits)
 
     def corrected(self, correction: Sequence[bytes]) -> Weights:
         load_state(

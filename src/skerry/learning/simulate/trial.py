@@ -6,14 +6,17 @@ from typing import Annotated, Literal
 import msgspec
 from blake3 import blake3
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 from torch import nn
 
 from skerry.fleet.cells import CELL_SIZE, Cells
+from skerry.fleet.config import Turns
 from skerry.formats.align import AlignSettings
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
 from skerry.formats.plan import AlignSchedule, SitePlan
 from skerry.formats.score import Metric
+from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import WholeSettings
 from skerry.planning.align import schedule_align
 from skerry.planning.costs import Costs
@@ -38,9 +41,10 @@ NOT_TRAINING = (
     "split",
     "metric",
     "turns",
+    "hours",
     "whole",
 )
-DURATION_S, ROUND_TRIP_S, LINK_BYTES_S = 6 * 3600.0, 0.1, 62_500.0  # of the reference fleet
+ROUND_TRIP_S, LINK_BYTES_S = 0.1, 62_500.0  # of the reference fleet
 
 
 class Faults(Struct, frozen=True, forbid_unknown_fields=True):
@@ -66,10 +70,8 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
-    rows: Count = 256  # of a member in a pass
-    closing: Annotated[int, Meta(ge=0)] = 0  # sketched passes of all sites, at the end
     lost: Share = 0.0  # the chance that all copies of a block's state are lost in a pass
-    settings: WholeSettings = WholeSettings()
+    settings: WholeSettings = WholeSettings()  # the planner may choose smaller blocks
     device: str = ""  # for gradients; by default a GPU, if there is one
 
 
@@ -84,6 +86,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     batch: Count = 32
     budget: Annotated[float, Meta(ge=0)] = 0.0  # in models. With one, the planner sets the next, and the commit rounds
     gossip: Annotated[float, Meta(ge=0)] = 1.6  # the allowance on the wire, in models
+    hours: Annotated[float, Meta(gt=0)] = 6.0  # that the run is planned for
     split: Split = Split()
     cell_size: Count = CELL_SIZE
     method: Literal["sketch", "whole", "none", "server"] = "sketch"  # a server averages all sites, once for each model
@@ -96,7 +99,7 @@ class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     faults: Faults = Faults()
     align: Aligning = Aligning()
     metric: str = ""  # that the seal judges by. For "balanced_accuracy", whole passes count all classes alike
-    turns: Literal["sketch", "whole"] = "sketch"  # the passes before the closing
+    turns: Turns = "auto"
     whole: WholePasses = WholePasses()
     workers: Count = 1  # processes that share the sites; only random draws in sketched passes depend on their number
     threads: Count = 1  # of each worker in sketched passes
@@ -120,6 +123,13 @@ class Setup:
         return Metric.named(self.trial.metric) if self.trial.metric else None
 
     @property
+    def visits(self) -> VisitPlan:
+        """Of a plan that has whole passes, with the trial's settings."""
+        assert self.align and self.align.visits
+        planned, settings = self.align.visits, self.trial.whole.settings
+        return replace(planned, settings=replace(settings, side=min(settings.side, planned.settings.side)))
+
+    @property
     def training_digest(self) -> str:
         fields = {name: value for name, value in msgspec.to_builtins(self.trial).items() if name not in NOT_TRAINING}
         rounds = self.trial.gossip if self.trial.method == "server" else self.gossip
@@ -137,12 +147,13 @@ def set_up(trial: Trial) -> Setup:
         sites=(site,) * trial.sites,
         layout=layout,
         initial_digest="",
-        duration_s=DURATION_S,
+        duration_s=3600 * trial.hours,
         round_trip_s=ROUND_TRIP_S,
         steps=trial.planned_steps or trial.steps,
         gossip_method=method,
         gossip_core=trial.core,
         align=trial.align.on,
+        turns=trial.turns,
         split=trial.split,
         most_passes=trial.align.most_passes,
         cell_size=trial.cell_size,
