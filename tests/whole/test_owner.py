@@ -1,3 +1,4 @@
+import functools
 from contextlib import suppress
 
 import numpy as np
@@ -131,8 +132,17 @@ def test_members_follow_the_weights_and_refuse_changes_out_of_order(block):
         view = view.changed(each)
         with pytest.raises(Damaged):
             view.changed(each)
-    assert spread(view.weights - state.weights) < 0.3 * spread(block.base - state.weights)
+    assert spread(view.weights - state.weights) < 0.4 * spread(block.base - state.weights)
     assert View.read(block, view.write()).weights.tobytes() == view.weights.tobytes()
+
+
+@pytest.mark.parametrize("block", KINDS)
+def test_a_retreat_takes_state_and_view_back_to_the_base_exactly(block):
+    view = functools.reduce(View.changed, passes(state := State(block, SETTINGS), range(4)), View.first(block))
+    owner.step(state, sent(noise(1, block.shape), block=block), Steering(Pace(0, retreats=True), shares={0: 1}))
+    change = owner.change_for(view, state := handed_on(state))
+    assert np.array_equal(view.changed(change).weights, block.base) and len(change) < 200
+    assert not state.rule.state["momentum"].any()
 
 
 def test_changes_of_another_owner_or_block_do_not_mix_in():
@@ -176,10 +186,10 @@ def test_a_state_that_is_handed_on_at_every_pass_goes_where_one_that_stays_would
     assert spread(moving.weights - staying.weights) < 0.35 * spread(block.base - staying.weights)
 
 
-def test_a_state_takes_about_ten_bits_a_weight_and_keeps_the_weak_directions_of_its_momentum():
+def test_a_state_takes_about_eleven_bits_a_weight_and_keeps_the_weak_directions_of_its_momentum():
     passes(state := State(BLOCK, SETTINGS), range(40))
     momentum = state.rule.state["momentum"] = STRONG + 0.02 * noise(3)
-    assert 8 < bits(state.write()) < 10
+    assert 10 < bits(state.write()) < 12
     wanted, found = orthogonal(momentum), orthogonal(handed_on(state).rule.state["momentum"])
     plain = orthogonal(Rounded.of(momentum, spacing_for(3), by_row=False).values())
     assert spread(found - wanted) < spread(plain - wanted) / 4

@@ -19,7 +19,7 @@ class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     slope: Share = 0.6  # a direction's precision goes by this power of its strength
     kept: Share = 1.0  # of what those leave out, for the member's next pass
     row_grid: Grid = 1.0  # of an embedding's gradient
-    down_grid: Grid = 1.45  # of the change to a view. This costs about 1.5 bits a weight
+    down_grid: Grid = 1.75  # of the change to a view. This costs about 1.3 bits a weight
     dead_zone: Annotated[float, Meta(ge=0, lt=0.5)] = 0.1  # in spacings: a change is rounded this much towards 0
     shaping: Annotated[float, Meta(ge=0)] = 0.05  # rounding spares directions this steep, against the mean; 0 is off
     state_grid: Grid = 1.0  # of the weights in a state, against the last step
@@ -28,7 +28,7 @@ class CodingSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
     bound: Annotated[float, Meta(ge=1)] = 8.0  # a member's gradient counts for at most this many of the median's length
-    rate: Positive = 0.07  # the spread of a matrix's step, against that of its weights in the average
+    rate: Positive = 0.06  # the spread of a matrix's step, against that of its weights in the average
     end_share: Positive = 0.5  # of that rate, for a small first or last layer
     table_rate: Positive = 0.15  # the same for a row of an embedding
     vector_rate: Positive = 0.01
@@ -41,8 +41,8 @@ class StepSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class PaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     warm_up: Annotated[float, Meta(gt=0, le=0.5)] = 0.03  # the share of the passes over which the rate rises
     tail: Annotated[float, Meta(gt=0, le=1)] = 0.9  # and over which it falls to nothing
-    decay: Annotated[float, Meta(ge=0)] = 2.0  # how far matrices fade over all passes, as a logarithm
-    decay_power: Annotated[float, Meta(ge=0, le=64)] = 12.0  # it grows by this power of withheld over trained loss
+    decay: Annotated[float, Meta(ge=0)] = 0.3  # how far matrices fade over all passes, as a logarithm
+    decay_slope: Annotated[float, Meta(ge=0)] = 50.0  # and how that grows with the withheld loss over the trained one
     most_decay: Annotated[float, Meta(ge=0)] = 6.0
     harm: Positive = 0.5  # an early rise of the loss by this share takes the passes back to the average
     caution: Annotated[float, Meta(gt=0, le=1)] = 0.15  # and they go on at this share of the rates

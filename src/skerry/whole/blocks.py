@@ -92,7 +92,7 @@ def cut(base: Arrays, side: int, tables: Collection[str] = (), statistics: Colle
 
     for name in matrices:
         shape = shapes[name]
-        size = max(spreads[name], LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
+        size = max(min(spreads[name], _usual(base[name][free[name]])), LEAST_MATRIX_SPREAD / math.sqrt(shape[1]))
         fineness = END_FINENESS if name in (matrices[0], matrices[-1]) and math.prod(shape) < small else 1
         for there in itertools.product(_parts(shape[0], side), _parts(shape[1], side)):
             rows, columns = (each.stop - each.start for each in there)
@@ -113,6 +113,11 @@ def spread(values: Values) -> float:
     """The root mean square."""
     flat = values.ravel()
     return math.sqrt(float(flat @ flat) / max(1, flat.size))
+
+
+def _usual(values: NDArray[Any]) -> float:
+    """The spread of a bell with their median size. A few large weights then do not lengthen the steps of all."""
+    return 1.5 * float(np.median(np.abs(values.astype(np.float32)))) if len(values) else 0.0
 
 
 def _taken(pieces: Collection[Piece], shape: tuple[int, int], arrays: Arrays) -> Values:

@@ -16,6 +16,7 @@ from skerry.formats.whole import PaceSettings
 from skerry.whole.steps import Pace
 
 WILDEST = 16.0  # in medians of its cell: no member's loss counts for more
+CHANCE_RATIO = 1.02  # of withheld to trained loss, which the draw of the rows alone can give
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: for how long a rate is on trial, and the latest that one can fail
 LOST_GAIN = 0.25  # of what the loss had fallen by. A smaller rise is no harm, however near to 0 the loss was
 SETTLING_LAPS = 1.3  # until the losses that members report are those of a new attempt
@@ -51,23 +52,26 @@ class Attempt(Struct, frozen=True, array_like=True):
     number: int = 0
     start: float = 0.0  # its progress
     visits: int = 0
-    laps: float = 0.0
+    laps: float = 0.0  # with losses that count, or until there are any
     loss: Losses = Losses()  # on trained rows, since learning those by heart is no reason for a lower rate
     extremes: tuple[float, float] | None = None  # the first such loss, and the lowest
 
     def after(self, settings: PaceSettings, losses: Sequence[Loss], laps: float, progress: float) -> "Attempt":
         """With a visit's roll call, which has this share of the fleet."""
         now = replace(self, visits=self.visits + 1, laps=self.laps + laps * any(each.rows for each in losses))
-        if progress > min(self.start + TRIAL, LAST_RETREAT) or (self.number and now.laps < SETTLING_LAPS):
+        if progress > min(self.start + TRIAL, LAST_RETREAT) or now.laps < 0:
             return now
         now = replace(now, loss=self.loss.plus(math.exp(-2 * laps), ((each, each) for each in losses)))
-        if not now.loss.rows or now.laps < SETTLING_LAPS * bool(self.number) + FIRST_LAPS:
+        if not now.loss.rows or now.laps < FIRST_LAPS:
             return now
         loss = now.loss.first / now.loss.rows
         first, lowest = self.extremes or (loss, loss)
         if loss - lowest > max(settings.harm * abs(lowest), LOST_GAIN * (first - lowest)):
-            return Attempt(self.number + 1, progress)
+            return Attempt(self.number + 1, progress, laps=-SETTLING_LAPS)
         return replace(now, extremes=(first, min(lowest, loss)))
+
+    def with_another_loss(self) -> "Attempt":
+        return Attempt(self.number, self.start, self.visits, -SETTLING_LAPS if self.laps else 0.0)
 
     def pace(self, settings: PaceSettings, overfit: Losses, progress: float, share: float) -> Pace:
         """The decay follows the rate, and grows with the withheld loss over the trained one."""
@@ -76,8 +80,8 @@ class Attempt(Struct, frozen=True, array_like=True):
         done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(settings.caution, self.number)
         rate = max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
-        ratio = min(2.0, overfit.first / overfit.second) if overfit.first > overfit.second > 0 else 1.0
-        decay = min(settings.most_decay, settings.decay * math.pow(ratio, settings.decay_power))
+        ratio = overfit.first / overfit.second if overfit.first > overfit.second > 0 else 1.0
+        decay = min(settings.most_decay, settings.decay + settings.decay_slope * max(0.0, ratio - CHANCE_RATIO))
         return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * share / area))
 
 

@@ -88,13 +88,15 @@ def steer(
         overfit=last.overfit.plus(kept, ((each.withheld, each.trained) for each in members)),
     )
     losses = [each.trained if each.trained.rows else each.withheld for each in members]
-    attempt = last.attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
+    adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
+    attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
+    attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
         pace=attempt.pace(settings.pace, now.overfit, progress, share),
         attempt=attempt,
-        adjusts=bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows),
+        adjusts=adjusts,
         shares=_shares(now, readings),
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,
         late_loss=late_loss,

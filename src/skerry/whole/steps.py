@@ -17,6 +17,7 @@ from skerry.whole.blocks import Block, spread
 TINY = 1e-30
 NEWTON_SCHULZ = (3.4445, -4.775, 2.0315)  # Muon's coefficients
 LONGEST_STEP = 3.0  # of one weight under Adam, in rates
+SHORTEST_ROW = 0.02  # against the usual row of a step: a shorter one is not made as long
 SURVEY_STEPS = 8  # in which statistics are taken as they are measured
 
 
@@ -58,7 +59,10 @@ class Rule(ABC):
 
 
 class Muon(Rule):
-    """The momentum, with all its singular values made about equal (Jordan et al. 2024)."""
+    """The momentum, with all its singular values made about equal (Jordan et al. 2024), and then its rows.
+
+    Every pass's total counts alike, however long it is.
+    """
 
     def __init__(self, block: Block, settings: StepSettings) -> None:
         super().__init__(block, settings)
@@ -76,7 +80,9 @@ class Muon(Rule):
         return self.state["momentum"]
 
     def _direction(self, total: Values) -> Values:
-        return orthogonal(self._with_momentum(total))
+        step = orthogonal(self._with_momentum(total / np.float32(spread(total) + TINY)))
+        lengths = np.sqrt(np.vecdot(step, step))[:, None]
+        return np.asarray(step / np.maximum(lengths, SHORTEST_ROW * spread(lengths) + TINY))
 
 
 class RowAdam(Rule):

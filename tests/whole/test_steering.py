@@ -1,0 +1,97 @@
+import math
+
+import msgspec
+import numpy as np
+import pytest
+
+from skerry.formats.whole import WholeSettings
+from skerry.whole.class_mix import ClassMix
+from skerry.whole.steering import Loss, Reading, Steering, steer
+
+SETTINGS, CELLS, MEMBERS, VISITS = WholeSettings(), 10, 8, 360
+
+
+def visits(reading_of):
+    """`reading_of` is given a site, and the progress and steering of its last visit, if it has had one."""
+    steerings = [Steering()]
+    for visit in range(VISITS):
+        last = ((visit - CELLS) / VISITS, steerings[-CELLS]) if visit >= CELLS else None
+        readings = {site: reading_of(site, last) for site in range(visit % CELLS, CELLS * MEMBERS, CELLS)}
+        written = msgspec.msgpack.encode(steer(SETTINGS, steerings[-1], readings, visit / VISITS, 1 / VISITS))
+        steerings.append(msgspec.msgpack.decode(written, type=Steering))
+    return steerings[1:]
+
+
+def with_losses(trained_at, overfit=1.0, wild=None):
+    def reading_of(site, last):
+        if not last:
+            return Reading(100)
+        loss = trained_at(last[0], last[1].pace.rate) * (1 + site % 3)
+        withheld = wild if wild and site == 7 else overfit * loss
+        return Reading(100, trained=Loss(90 * loss, 90), withheld=Loss(10 * withheld, 10), average=Loss(30.0, 10))
+
+    return visits(reading_of)
+
+
+def falling(progress, _):
+    return math.exp(-3 * progress)
+
+
+def decay_of(steerings):
+    return sum(each.pace.decay for each in steerings)
+
+
+def test_the_rate_rises_and_falls_and_only_overfitting_brings_much_decay():
+    sound, overfit = with_losses(falling), with_losses(falling, overfit=1.3)
+    rates = [each.pace.rate for each in sound]
+    assert rates[0] < 0.1 and max(rates) == 1 and 0 < rates[-1] < 0.01
+    assert decay_of(sound) < 0.5 and decay_of(overfit) > 5
+    assert sound[-1].is_falling and sound[-1].loss < 0.2 and sound[-1].average_loss == pytest.approx(3)
+    assert not with_losses(lambda *_: 1.0)[-1].is_falling
+
+
+@pytest.mark.parametrize("wild", [math.nan, math.inf, 1e30])
+def test_one_sites_absurd_loss_does_not_drown_the_others(wild):
+    assert with_losses(falling, wild=wild)[-1].loss < 1.5 * with_losses(falling)[-1].loss
+
+
+def test_a_rate_that_harms_a_good_start_is_undone_and_lowered():
+    steerings = with_losses(lambda _, rate: 0.1 + rate**2)
+    last = max(at for at, each in enumerate(steerings) if each.pace.retreats)
+    assert last < 0.1 * VISITS and steerings[-1].attempt.number == 1
+    assert max(each.pace.rate for each in steerings[last:]) == SETTINGS.pace.caution
+
+
+@pytest.mark.parametrize(
+    "loss_at",
+    [
+        lambda progress, _: max(0.001, 1 - 10 * progress) * (2 + math.sin(99 * progress)) ** (progress > 0.1),
+        lambda progress, _: -1 - progress,
+        lambda progress, _: 1 + 9 * (0.4 < progress < 0.45),
+    ],
+    ids=["noisy near 0", "negative", "a late spike"],
+)
+def test_other_losses_bring_no_retreat(loss_at):
+    assert not with_losses(loss_at)[-1].attempt.number
+
+
+def test_members_count_by_rows_or_else_by_the_rarity_of_their_classes():
+    shares = visits(lambda site, _: Reading(100 + 200 * (site == 9)))[-1].shares
+    assert shares[9] == pytest.approx(3 * shares[19])
+    last = visits(lambda site, _: Reading(100, classes={0: 90, 2: 10} if site == 9 else {0: 100}))[-1]
+    assert last.classes == (7990, 0, 10) and last.shares[9] > 50 * last.shares[19]
+
+
+@pytest.mark.parametrize("reading", [Reading(0), Reading(9, (math.nan,) * 35), Reading(9, classes={1 << 30: 1})])
+def test_an_unsound_reading_has_no_share(reading):
+    assert list(steer(SETTINGS, Steering(), {0: reading, 1: Reading(9)}, 0, 0.1).shares) == [1]
+
+
+@pytest.mark.parametrize("scores_all_classes", [True, False])
+def test_the_loss_is_adjusted_only_where_sites_are_scored_on_another_mix(scores_all_classes):
+    def reading_of(site, _):
+        own = np.array([700, *np.roll([280, 10, 10], site)])
+        mix = ClassMix(own, np.full(4, 250) if scores_all_classes else own)
+        return Reading(1000, tuple(mix.evidence(1000).tolist()))
+
+    assert visits(reading_of)[-1].adjusts == scores_all_classes
