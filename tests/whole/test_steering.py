@@ -8,7 +8,7 @@ from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import ClassMix
 from skerry.whole.steering import Loss, Reading, Steering, steer
 
-SETTINGS, CELLS, MEMBERS, VISITS = WholeSettings(), 10, 8, 360
+SETTINGS, CELLS, MEMBERS, VISITS = WholeSettings(), 10, 8, 700
 
 
 def visits(reading_of):
@@ -22,13 +22,13 @@ def visits(reading_of):
     return steerings[1:]
 
 
-def with_losses(trained_at, overfit=1.0, wild=None):
+def with_losses(trained_at, overfit=1.0, wild=None, average=30):
     def reading_of(site, last):
         if not last:
             return Reading(100)
         loss = trained_at(last[0], last[1].pace.rate) * (1 + site % 3)
         withheld = wild if wild and site == 7 else overfit * loss
-        return Reading(100, trained=Loss(90 * loss, 90), withheld=Loss(10 * withheld, 10), average=Loss(30.0, 10))
+        return Reading(100, trained=Loss(90 * loss, 90), withheld=Loss(10 * withheld, 10), average=Loss(10 * average, 10))
 
     return visits(reading_of)
 
@@ -46,13 +46,14 @@ def test_the_rate_rises_and_falls_and_only_overfitting_brings_much_decay():
     rates = [each.pace.rate for each in sound]
     assert rates[0] < 0.1 and max(rates) == 1 and 0 < rates[-1] < 0.01
     assert decay_of(sound) < 0.5 and decay_of(overfit) > 5
-    assert sound[-1].is_falling and sound[-1].loss < 0.2 and sound[-1].average_loss == pytest.approx(3)
+    assert decay_of(with_losses(falling, overfit=1.03)) == decay_of(sound)
+    assert sound[-1].is_falling and sound[-1].loss < 0.2 and sound[-1].average_loss == pytest.approx(30)
     assert not with_losses(lambda *_: 1.0)[-1].is_falling
 
 
 @pytest.mark.parametrize("wild", [math.nan, math.inf, 1e30])
 def test_one_sites_absurd_loss_does_not_drown_the_others(wild):
-    assert with_losses(falling, wild=wild)[-1].loss < 1.5 * with_losses(falling)[-1].loss
+    assert with_losses(falling, wild=wild)[-1].loss < 1
 
 
 def test_a_rate_that_harms_a_good_start_is_undone_and_lowered():
@@ -60,6 +61,11 @@ def test_a_rate_that_harms_a_good_start_is_undone_and_lowered():
     last = max(at for at, each in enumerate(steerings) if each.pace.retreats)
     assert last < 0.1 * VISITS and steerings[-1].attempt.number == 1
     assert max(each.pace.rate for each in steerings[last:]) == SETTINGS.pace.caution
+
+
+def test_passes_that_only_learn_their_rows_by_heart_go_back_to_a_better_average():
+    assert with_losses(lambda *_: 0.01, overfit=50, average=0.5)[-1].attempt.number
+    assert not with_losses(lambda *_: 0.01, overfit=50, average=0.9)[-1].attempt.number
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,8 @@ from skerry.formats.whole import PaceSettings
 from skerry.whole.steps import Pace
 
 WILDEST = 16.0  # in medians of its cell: no member's loss counts for more
-CHANCE_RATIO = 1.02  # of withheld to trained loss, which the draw of the rows alone can give
+CHANCE = 3.0  # standard errors
+FEWEST_VISITS = 650  # fewer get only their share of the decay, since their steps could not make up for more
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: for how long a rate is on trial, and the latest that one can fail
 LOST_GAIN = 0.25  # of what the loss had fallen by. A smaller rise is no harm, however near to 0 the loss was
 SETTLING_LAPS = 1.3  # until the losses that members report are those of a new attempt
@@ -29,12 +30,20 @@ class Loss(NamedTuple):
     rows: int = 0
 
 
+Report = tuple[Loss, Loss, Loss]  # of one member: trained, withheld, and the average's on those withheld rows
+
+
 class Losses(NamedTuple):
     """Fading sums of two losses. Both count by the rows of a member's first, so that what sets sites apart cancels."""
 
     first: float = 0.0
     second: float = 0.0
     rows: float = 0.0
+
+    @property
+    def chance(self) -> float:
+        """The share by which the draw of the rows alone may set them apart."""
+        return CHANCE / math.sqrt(self.rows or 1)
 
     def plus(self, kept: float, pairs: Iterable[tuple[Loss, Loss]]) -> Self:
         means = [(a.sum / a.rows, b.sum / b.rows, a.rows) for a, b in pairs if _is_sound(a) and _is_sound(b)]
@@ -53,36 +62,53 @@ class Attempt(Struct, frozen=True, array_like=True):
     start: float = 0.0  # its progress
     visits: int = 0
     laps: float = 0.0  # with losses that count, or until there are any
-    loss: Losses = Losses()  # on trained rows, since learning those by heart is no reason for a lower rate
-    extremes: tuple[float, float] | None = None  # the first such loss, and the lowest
+    trained: Losses = Losses()
+    gain: Losses = Losses()  # on withheld rows: of the views, and of the average
+    extremes: tuple[float, float] | None = None  # the first trained loss, and the lowest
 
-    def after(self, settings: PaceSettings, losses: Sequence[Loss], laps: float, progress: float) -> "Attempt":
-        """With a visit's roll call, which has this share of the fleet."""
+    def after(self, settings: PaceSettings, reports: Sequence[Report], laps: float, progress: float) -> "Attempt":
+        """With a visit's roll call, which has this share of the fleet.
+
+        It fails if its trained loss rises early on, or if its withheld loss is far above the average's.
+        """
+        losses = [trained if trained.rows else withheld for trained, withheld, _ in reports]
         now = replace(self, visits=self.visits + 1, laps=self.laps + laps * any(each.rows for each in losses))
-        if progress > min(self.start + TRIAL, LAST_RETREAT) or now.laps < 0:
+        if progress > LAST_RETREAT or now.laps < 0:
             return now
-        now = replace(now, loss=self.loss.plus(math.exp(-2 * laps), ((each, each) for each in losses)))
-        if not now.loss.rows or now.laps < FIRST_LAPS:
+        trained = self.trained.plus(math.exp(-2 * laps), ((each, each) for each in losses))
+        gain = self.gain.plus(math.exp(-laps), (each[1:] for each in reports))
+        now = replace(now, trained=trained, gain=gain)
+        if not trained.rows or now.laps < FIRST_LAPS:
             return now
-        loss = now.loss.first / now.loss.rows
+        loss = trained.first / trained.rows
         first, lowest = self.extremes or (loss, loss)
-        if loss - lowest > max(settings.harm * abs(lowest), LOST_GAIN * (first - lowest)):
+        has_risen = loss - lowest > max(settings.harm * abs(lowest), LOST_GAIN * (first - lowest))
+        is_worse = gain.first > (1 + settings.harm + gain.chance) * gain.second > 0
+        if is_worse or (has_risen and progress < self.start + TRIAL):
             return Attempt(self.number + 1, progress, laps=-SETTLING_LAPS)
         return replace(now, extremes=(first, min(lowest, loss)))
 
     def with_another_loss(self) -> "Attempt":
         return Attempt(self.number, self.start, self.visits, -SETTLING_LAPS if self.laps else 0.0)
 
-    def pace(self, settings: PaceSettings, overfit: Losses, progress: float, share: float) -> Pace:
-        """The decay follows the rate, and grows with the withheld loss over the trained one."""
+    def pace(self, settings: PaceSettings, decay: float, progress: float, share: float) -> Pace:
+        """`decay` is for all visits together. It follows the rate."""
         if self.number and self.visits < RETREAT_VISITS:
             return Pace(0.0, retreats=True)
         done, boldness = (progress + share / 2 - self.start) / (1 - self.start), math.pow(settings.caution, self.number)
         rate = max(0.0, min(1.0, done / settings.warm_up, (1 - done) / settings.tail))
         area = 1 - (settings.warm_up + settings.tail) / 2
-        ratio = overfit.first / overfit.second if overfit.first > overfit.second > 0 else 1.0
-        decay = min(settings.most_decay, settings.decay + settings.decay_slope * max(0.0, ratio - CHANCE_RATIO))
-        return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * share / area))
+        return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
+
+
+def decay_for(settings: PaceSettings, overfit: Losses, classes: Sequence[int]) -> float:
+    """It grows with the withheld loss over the trained one. Those do not compare if rare `classes` are drawn more."""
+    if classes and max(classes) > 2 * median(classes):
+        return settings.balanced_decay
+    if not overfit.first > overfit.second > 0:
+        return settings.decay
+    excess = max(0.0, overfit.first / overfit.second - 1 - overfit.chance)
+    return min(settings.most_decay, settings.decay + settings.decay_slope * excess)
 
 
 def _is_sound(loss: Loss) -> bool:

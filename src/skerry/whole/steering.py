@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import Finding, Fit, left_out
-from skerry.whole.pace import Attempt, Losses
+from skerry.whole.pace import Attempt, Losses, decay_for
 from skerry.whole.pace import Loss as Loss
 from skerry.whole.steps import Pace
 
@@ -87,14 +87,14 @@ def steer(
         gain=last.gain.plus(kept, ((each.withheld, each.average) for each in members)),
         overfit=last.overfit.plus(kept, ((each.withheld, each.trained) for each in members)),
     )
-    losses = [each.trained if each.trained.rows else each.withheld for each in members]
+    losses = [(each.trained, each.withheld, each.average) for each in members]
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
     attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
     attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
-        pace=attempt.pace(settings.pace, now.overfit, progress, share),
+        pace=attempt.pace(settings.pace, decay_for(settings.pace, now.overfit, now.classes), progress, share),
         attempt=attempt,
         adjusts=adjusts,
         shares=_shares(now, readings),

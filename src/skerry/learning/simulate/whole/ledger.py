@@ -1,7 +1,7 @@
 """What each site has left for whole passes, in bytes as billed: with frames, packets and acknowledgements."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -29,7 +29,9 @@ class Ledger:
             self._charge(purpose, receiver, costs.packets.ack_bytes(size_bytes, costs.acks_a_segment))
             self._charge("calls", receiver, costs.call_bytes)
 
-    def fetch_state(self, holder: int, owner: int, size_bytes: int) -> None:
+    def fetch_state(self, holders: Sequence[tuple[int, int]], owner: int) -> None:
+        """From the first that can pay for its bytes. On real nodes an older one would also cost a step."""
+        holder, size_bytes = next((each for each in holders if self.left(each[0]) > each[1]), holders[-1])
         self.send("state", holder, owner, size_bytes)
         self._charge("calls", owner, self._costs.handshake_bytes)
 

@@ -63,7 +63,7 @@ class _Run:
         fleet.scatter(worker.call, [(Worker.begin, blocks) for blocks in self._hosted])
         self.course, self.steering = rules.first(self._plan, len(self._cells)), Steering()
         self._spared: dict[int, float] = {}  # by each site, at its last roll call
-        self._holders: dict[int, tuple[int, int]] = {}  # of each part's state, with its bytes
+        self._holders: dict[int, list[tuple[int, int]]] = {}  # of each part's newest states, with their bytes
         self._counts = Counter[str]()
 
     def visit(self, cell: int) -> bool:
@@ -107,7 +107,7 @@ class _Run:
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
         ledger.call_roll(shares)
         for owner, part in ((lot.owners[0], part) for lot in lots for part in lot.parts if part in self._holders):
-            ledger.fetch_state(self._holders[part][0], owner, self._holders[part][1])
+            ledger.fetch_state(self._holders[part], owner)
         changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
         sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering)
@@ -120,7 +120,9 @@ class _Run:
             for site in present:
                 ledger.send("up", site, owner, sum(len(sent[site].messages[block]) for block in blocks))
             ledger.spread(lot, senders, sum(len(changes[block]) for block in blocks))
-            self._holders |= {part: (owner, sum(stepped[b][1] for b in self._parts[part])) for part in lot.parts}
+            for part in lot.parts:
+                size_bytes = sum(stepped[block][1] for block in self._parts[part])
+                self._holders[part] = [(owner, size_bytes), *self._holders.get(part, [])[:2]]
         self._counts.update(bounded=sum(len(each.bounded) for each, _ in stepped.values()), lost_states=len(lost))
 
     def _gather(self, *call: Any) -> dict[int, Any]:
