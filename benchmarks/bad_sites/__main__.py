@@ -23,7 +23,7 @@ from skerry.learning.simulate.trial import Trial
 from skerry.tasks.loading import SiteInfo, load_task
 from skerry.workloads.spoiling import ABSENT, UNUSUAL, bad_sites, kinds_for
 
-FLEET = "sites=120 seed=1 method=none train=false turns=whole align.models=3.2 cell_size=15 whole.rows=128"
+FLEET = "sites=120 seed=1 method=none train=false turns=whole align.models=3.2 cell_size=15 split.visit_rows=128"
 
 
 def kinds_of(workload: str, wanted: list[str] | None) -> list[str]:

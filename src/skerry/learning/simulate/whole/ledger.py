@@ -29,11 +29,14 @@ class Ledger:
             self._charge(purpose, receiver, costs.packets.ack_bytes(size_bytes, costs.acks_a_segment))
             self._charge("calls", receiver, costs.call_bytes)
 
-    def fetch_state(self, holders: Sequence[tuple[int, int]], owner: int) -> None:
-        """From the first that can pay for its bytes. On real nodes an older one would also cost a step."""
-        holder, size_bytes = next((each for each in holders if self.left(each[0]) > each[1]), holders[-1])
-        self.send("state", holder, owner, size_bytes)
-        self._charge("calls", owner, self._costs.handshake_bytes)
+    def fetch_state(self, holders: Sequence[tuple[int, int]], owner: int, closing_bytes: int) -> bool:
+        """From the first that can pay for its bytes, if any can. On real nodes an older one would also cost a step."""
+        for holder, size_bytes in holders:
+            if self.left(holder) + closing_bytes > self._costs.packets.sent_bytes(size_bytes):
+                self.send("state", holder, owner, size_bytes)
+                self._charge("calls", owner, self._costs.handshake_bytes)
+                return True
+        return False
 
     def spread(self, lot: Lot, takers: Collection[int], size_bytes: int) -> None:
         """A site that has run out serves nobody, and the member with the most to spare takes its place."""

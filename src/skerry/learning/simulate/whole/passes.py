@@ -17,6 +17,7 @@ from skerry.learning.simulate.whole.worker import Sent, Worker
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
 from skerry.merge.visits.dealing import deal, means
+from skerry.merge.visits.states import HOLDERS
 from skerry.tasks.model import layout_of
 from skerry.whole.owner import Stepped
 from skerry.whole.steering import Reading, Steering, steer
@@ -107,7 +108,8 @@ class _Run:
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
         ledger.call_roll(shares)
         for owner, part in ((lot.owners[0], part) for lot in lots for part in lot.parts if part in self._holders):
-            ledger.fetch_state(self._holders[part], owner)
+            if not ledger.fetch_state(self._holders[part], owner, self._plan.closing_bytes):
+                lost += self._parts[part]
         changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
         sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering)
@@ -122,7 +124,7 @@ class _Run:
             ledger.spread(lot, senders, sum(len(changes[block]) for block in blocks))
             for part in lot.parts:
                 size_bytes = sum(stepped[block][1] for block in self._parts[part])
-                self._holders[part] = [(owner, size_bytes), *self._holders.get(part, [])[:2]]
+                self._holders[part] = [(owner, size_bytes), *self._holders.get(part, [])][:HOLDERS]
         self._counts.update(bounded=sum(len(each.bounded) for each, _ in stepped.values()), lost_states=len(lost))
 
     def _gather(self, *call: Any) -> dict[int, Any]:
