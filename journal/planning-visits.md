@@ -39,3 +39,17 @@ So visits fill at most 62.5% of their time, where half the pace still makes four
 | Until the seal begins | 1,761 s | 1,703 s |
 | kB a site for passes, hand-overs and the seal | 8,812, 1,483, 1,087 | 8,741, 1,486, 1,072 |
 | For upkeep | 332 | 518 |
+
+## When "auto" takes them
+
+The same bytes buy several times as many sketched passes, so whole ones win only where there are enough of them. Each figure is one run of the learning simulator, on seed 1 and 5 models.
+
+| Sites | Whole passes | `wakes`, whole and sketched | `gearbox` | `turbine` |
+| --- | --- | --- | --- | --- |
+| 96 | 112 | 64.6, 76.9 | 73.4, 74.2 | 85.9, 90.3 |
+| 200 | 200 to 224 | 79.7, 82.5 | 85.8, 83.5 | 90.6, 91.4 |
+| 600 | Over 550 | 96, 87 | 98, 93 | 92.5, 92.4 |
+
+So "auto" takes them from 128 sites and 300 planned passes on, or from 200 passes with 512 sites and 500,000 weights. `provinces`, which is smaller, lost with 12 laps.
+A run with a parent, or with a tenth of its values frozen, keeps sketched turns, which stop early and so keep a good start. That is a precaution, and was not measured.
+A rehearsal chooses by its own plan, so one of few sites, or one so short that processors limit the passes, can take sketched turns where the real fleet would not.

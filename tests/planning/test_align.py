@@ -16,7 +16,7 @@ def request(sites, shapes=((1000, 1000),), models=5.0, rate_bytes_s=62_500, **ch
     layout = Layout(tuple(TensorSpec(f"w{index}", shape, "float32") for index, shape in enumerate(shapes)))
     budget_bytes = round(models * layout.model_bytes)
     roster = tuple(SitePlan(f"s{index}", "", budget_bytes, rate_bytes_s, rate_bytes_s) for index in range(sites))
-    fields = {"duration_s": 100 * HOUR_S, "round_trip_s": 0.1} | changes
+    fields = {"duration_s": 100 * HOUR_S, "round_trip_s": 0.1, "turns": "sketch"} | changes
     return PlanRequest(name="run", sites=roster, layout=layout, initial_digest="", **fields)
 
 

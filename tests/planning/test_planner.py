@@ -64,11 +64,11 @@ def test_a_small_fleet_gets_more_bits():
 
 
 def test_a_larger_budget_is_put_to_use():
-    assert forecast(plan_for(request(models=30, duration_s=6 * 3600))).sent_bytes > 25 * M
+    assert forecast(plan_for(request(models=30, duration_s=6 * 3600, turns="sketch"))).sent_bytes > 25 * M
 
 
 def test_gossip_passes_the_merge_when_told_to():
-    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole")))
+    told = forecast(plan_for(request(models=30, gossip_bytes=20 * M, gossip_method="whole", turns="sketch")))
     assert told.bytes_by_purpose["gossip"] > 18 * M
 
 

@@ -1,8 +1,11 @@
+import dataclasses
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from skerry.errors import BadInput
+from skerry.formats.layout import Layout, TensorSpec
 from skerry.planning.forecast import forecast
 from skerry.planning.planner import plan_for
 from tests.planning.test_align import HOUR_S, northwake, request
@@ -56,3 +59,27 @@ def test_whole_passes_that_cannot_work_are_refused_with_the_remedy(sites, wrong,
     with pytest.raises(BadInput, match=f"merge.turns: .*{words}"):
         plan_for(request(sites, turns="whole", **wrong))
     assert not remedy or plan_for(request(sites, turns="whole", **remedy)).align.visits
+
+
+@pytest.mark.parametrize(
+    ("sites", "changes", "turns"),
+    [
+        (600, {}, "whole"),
+        (2000, {}, "whole"),
+        (200, {"models": 20}, "whole"),
+        (200, {}, "sketch"),
+        (96, {"models": 30}, "sketch"),
+        (16, {}, "sketch"),
+        (600, {"parent": "last-month"}, "sketch"),
+        (600, {"duration_s": 1800}, "sketch"),
+        (600, {"models": 2}, "sketch"),
+    ],
+)
+def test_auto_takes_whole_passes_where_enough_of_them_fit(sites, changes, turns):
+    assert plan_for(request(sites, turns="auto", **changes)) == plan_for(request(sites, turns=turns, **changes))
+
+
+def test_auto_keeps_sketched_passes_for_a_frozen_backbone():
+    usual = request(600, turns="auto")
+    layout = Layout((*usual.layout.tensors, TensorSpec("backbone", (500, 500), "float32", trainable=False)))
+    assert not plan_for(dataclasses.replace(usual, layout=layout)).align.visits

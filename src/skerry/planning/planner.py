@@ -3,6 +3,7 @@
 import bisect
 import dataclasses
 import math
+from contextlib import suppress
 
 import msgspec
 
@@ -20,6 +21,9 @@ from skerry.planning.core import with_core
 from skerry.planning.options import Option, Options
 from skerry.planning.request import PlanRequest, request_of
 
+ENOUGH_VISITS, ENOUGH_VISITS_IF_LARGE = 300, 200  # for "auto" to choose them: see journal/planning-visits.md
+FEWEST_VISITED, LARGE_SITES, LARGE_VALUES = 128, 512, 500_000
+FROZEN_SHARE = 0.1  # of a model's values. Less is taken for buffers
 LEAST_SHARE = 0.05  # of gossip and aligning, that the poorest site must be able to take on
 LEAST_ROUNDS = 16  # and of gossip's rounds
 LEAST_ROWS = 48  # that hide one of them from a peer: see journal/small-sites.md
@@ -34,6 +38,32 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
 
 
 def plan_for(request: PlanRequest) -> Plan:
+    if (
+        request.turns == "auto"
+        and request.align
+        and len(request.sites) >= FEWEST_VISITED
+        and not _has_good_start(request)
+    ):
+        with suppress(BadInput):
+            if _are_enough_visits(plan := _plan_as_asked(dataclasses.replace(request, turns="whole"))):
+                return plan
+    return _plan_as_asked(request)
+
+
+def _has_good_start(request: PlanRequest) -> bool:
+    """Sketched passes take small steps and stop early, so they keep what a parent or a frozen backbone knows."""
+    layout = request.layout
+    return bool(request.parent) or layout.plain.trained < (1 - FROZEN_SHARE) * layout.size
+
+
+def _are_enough_visits(plan: Plan) -> bool:
+    """The same bytes buy several times as many sketched passes, which win where whole ones would be few."""
+    assert plan.align
+    is_large = len(plan.sites) >= LARGE_SITES and plan.layout.plain.trained >= LARGE_VALUES
+    return plan.align.passes(len(plan.cells)) >= (ENOUGH_VISITS_IF_LARGE if is_large else ENOUGH_VISITS)
+
+
+def _plan_as_asked(request: PlanRequest) -> Plan:
     option = _option(request, min(site.budget_bytes for site in request.sites), _bits(request))
     if not option.fits:
         raise BadInput(_refusal(request, option))
