@@ -9,6 +9,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -29,6 +30,7 @@ WITNESSES, MOST_FAILURES = 3, 3
 GRACE_SHARE = 0.3  # of the time that most have taken
 GREETINGS_REMEMBERED, PROMPT_GREETINGS = 15, 3
 HOLD_PATIENCES = 2
+STUCK_VISITS, LEAST_STUCK_S = 5, 120.0
 GONE_PATIENCES = 2  # for which a peer is not asked again, unless it is heard
 
 
@@ -39,6 +41,7 @@ class Calls:
         self._greeting: dict[int, tuple[float, asyncio.Task[None]]] = {}
         self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
         self._greeted = Signal()
+        self.visit_s = 0.0  # how long one has lately taken
         self._gone_at: dict[int, float] = {}
         self.back_at = self._timed_at = -math.inf  # when the site's own last outage ended, and its last timed greeting
 
@@ -55,7 +58,7 @@ class Calls:
         return max(dialling_s, self._link.patience_s / 3, PROMPT_GREETINGS * usual_s)
 
     async def fetch(self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0) -> Payloads | None:
-        """None if the peer will have none, or is gone. An outage of the site's own is waited out."""
+        """None if the peer will have none, is gone, or is stuck with bulk. The site waits out its own outages."""
         if self._is_gone(peer):
             return None
         found: list[Payloads | None] = []
@@ -63,7 +66,9 @@ class Calls:
         async def ask() -> None:
             found.append(await self._ask(peer, request, int(size_bytes)))
 
-        await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STUCK_VISITS * self.visit_s + LEAST_STUCK_S if size_bytes else None):
+                await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
         return found[0] if found else None
 
     async def fetch_patiently(self, peer: int, request: Fetch, away_s: float) -> Payloads | None:

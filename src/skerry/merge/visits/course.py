@@ -66,13 +66,11 @@ def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
 
 def ended(course: Course, senders: Iterable[int], took_s: float) -> Course:
     """`senders` had a gradient in some step."""
-    if not (senders := list(senders)):
-        return course
-    took_s = min(took_s, LONGEST * course.visit_s)
+    senders, took_s = list(senders), min(took_s, LONGEST * course.visit_s)
     finishers = senders if course.progress > FINISHING or min(course.affords) < 2 <= course.progress * 4 else []
     return replace(
         course,
-        passes=course.passes + 1,
+        passes=course.passes + bool(senders),
         visit_s=_towards(course, course.visit_s, took_s),
         elapsed_s=course.elapsed_s + took_s,
         shaped_by=bitmap([*marked(course.shaped_by), *senders]),

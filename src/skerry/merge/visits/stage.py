@@ -152,7 +152,7 @@ class Visits:
                 purpose = BULK.get(request.wanted) if found.payloads else None
                 size_bytes += int(self._visit.owed_bytes()) if self._visit and purpose is Purpose.PASSES else 0
                 is_affordable = not purpose or self._context.account.affords(size_bytes, purpose, bulk=True)
-                return found if is_affordable else Fetched()
+                return found if is_affordable and not (purpose and self._is_stalled(size_bytes)) else Fetched()
             case _:  # so that it does not take this site's place
                 await self._around.trade_end(peer)
         return Fetched()
@@ -162,6 +162,10 @@ class Visits:
         has_payloads = isinstance(answer, Fetched) and bool(answer.payloads)
         purpose = BULK.get(request.wanted) if isinstance(request, Fetch) and has_payloads else None
         return purpose or self._calls.purpose, purpose is not None
+
+    def _is_stalled(self, size_bytes: int) -> bool:
+        """As when the site cannot reach a quorum of its cell."""
+        return self._context.account.would_stall(size_bytes, self._context.patience_s)
 
     def _spare_bytes(self) -> int:
         kept_bytes = self._plan.closing_bytes + self._may_end * self._plan.result_bytes
@@ -185,7 +189,7 @@ class Visits:
         self._was_awaited &= reading is None
         is_coming = reading is None and not self._was_awaited and self._around.is_trainer_coming()
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
-        is_slow |= bool(self._store.failure)
+        is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
         return Presence(known, True, tuple(lineages or ()), reading, is_coming, spare_bytes, lap_bytes, is_slow)
 
     async def _call(self, offer: Offer) -> Fetched:
@@ -208,6 +212,7 @@ class Visits:
         if baton.number < self.ring.baton.number or (self._visit and baton.number <= self._visit.number):
             return
         self.ring.hear(baton)
+        self._calls.visit_s = baton.course.visit_s
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)
@@ -239,8 +244,9 @@ class Visits:
         else:
             owners, senders = await visit.steps()
             took_s = now() - began + CALLING_ROUND_TRIPS * context.plan.link.round_trip_s
+            course = rules.ended(baton.course, senders, took_s) if roster.lots else baton.course
             holders = states.with_holders(baton, len(roster.views), owners)
-            await self.ring.pass_on(replace(baton, course=rules.ended(baton.course, senders, took_s), holders=holders))
+            await self.ring.pass_on(replace(baton, course=course, holders=holders))
         visit.pass_on()
         self._visit_tasks.spawn(visit.catch_up())
         return ()
