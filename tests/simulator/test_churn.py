@@ -104,3 +104,10 @@ def test_a_small_budget_keeps_its_passes_when_a_third_of_the_sites_are_gone():
         for site in range(0, 32, 3):
             trouble.crash(site, power_loss=True)
         assert not first_final(fleet, HOUR_S).cut_short
+
+
+def test_a_far_fleet_meets_its_deadline_though_a_site_leaves_every_few_seconds():
+    """Passes that waited out a timeout for each would end long after it."""
+    plan = Setting(12, passes=24, linger_s=HOUR_S, duration_s=1.25 * HOUR_S, **FAR).plan()
+    with simulate(plan, seed=0) as fleet:
+        assert not weather.endure(fleet, weather.Weather(20, from_s=plan.cutoff_s - 160), Random(0), plan.duration_s)
