@@ -2,11 +2,12 @@
 
 Usage: python -m experiments.whole.exposure
 
-The owner's guesses are the rows and the directions of the first layer's message. Each figure is the share of messages
-in which some guess has a cosine above 0.95 with some row. In brackets it is the same for rows that were not in it.
+The owner's guesses are the rows and the directions of the first layer's message. The figures are the share of messages
+in which some guess has a cosine above 0.95 with some row, and the median of the best cosines.
 """
 
 import itertools
+from functools import partial
 
 import numpy as np
 import torch
@@ -36,36 +37,53 @@ def trained(centres, steps):
     return model
 
 
-def guesses(model, features, labels, loudest):
-    """No row counts for more than the one with that rank."""
+def bounded(errors):
+    """No row counts for more than the 16th loudest."""
+    lengths = errors.norm(dim=1, keepdim=True)
+    return errors * (lengths.flatten().topk(16).values[-1] / (lengths + 1e-30)).clamp_max(1)
+
+
+def blurred(errors, strength):
+    """Each row's error is also given to the others of its batch, with random weights whose mean is 0."""
+    return torch.cat([e + strength * torch.randn(len(e), len(e)) @ e / len(e) ** 0.5 for e in errors.split(64)])
+
+
+WAYS = {"plain": lambda errors: errors, "bounded": bounded}
+WAYS |= {f"blurred by {each}": partial(blurred, strength=each) for each in (1, 2)}
+
+
+def guesses(model, features, labels, way):
     outputs = model(features)
     (errors,) = torch.autograd.grad(cross_entropy(outputs, labels), outputs, retain_graph=True)
-    lengths = errors.norm(dim=1, keepdim=True)
-    bounded = errors * (lengths.flatten().topk(loudest).values[-1] / (lengths + 1e-30)).clamp_max(1)
-    (gradient,) = torch.autograd.grad(outputs, model[0].weight, bounded)
+    (gradient,) = torch.autograd.grad(outputs, model[0].weight, way(errors))
     (block,) = cut({"weight": model[0].weight.detach().numpy()}, UNITS)
     got = torch.from_numpy(gradients.read(block, gradients.Sender(block, CodingSettings()).send(gradient.numpy())))
     return torch.cat([got, torch.linalg.svd(got, full_matrices=False).Vh[:16]])
 
 
-def shows(guesses, rows):
-    return float((normalize(guesses, dim=1) @ normalize(rows, dim=1).T).abs().max()) > READ
+def sketched(model, features, labels):
+    """What a sketched pass shows a site's parent in a tree, here along four random directions."""
+    return torch.randn(4, UNITS) @ torch.autograd.grad(cross_entropy(model(features), labels), model[0].weight)[0]
+
+
+def figures(found, rows):
+    cosines = [float((normalize(a) @ normalize(b).T).abs().max()) for a, b in zip(found, rows, strict=True)]
+    return f"{np.mean(np.array(cosines) > READ):.0%}, {np.median(cosines):.2f}"
 
 
 def main():
-    print("features | accuracy | rows | plain | bounded by the 4th loudest row | by the 16th")
+    print("features", "accuracy", "rows", *WAYS, "sketched", "other rows", sep=" | ")
     for features, (apart, steps) in itertools.product((32, 256), [(3, 0), (2, 400), (3, 400), (4.5, 400)]):
         torch.manual_seed(0)
         model = trained(centres := apart * normalize(torch.randn(CLASSES, features)), steps)
         others, labels = rows_of(4096, centres)
         accuracy = (model(others).argmax(1) == labels).float().mean()
         for count in (48, 256, 1024):
-            batches, cells = [rows_of(count, centres) for _ in range(TRIALS)], []
-            for loudest in (1, 4, 16):
-                found = [(guesses(model, *batch, loudest), batch[0]) for batch in batches]
-                shares = np.mean([(shows(each, rows), shows(each, others[:count])) for each, rows in found], axis=0)
-                cells.append("{:.0%} ({:.0%})".format(*shares))
-            print(features, f"{accuracy:.1%}", count, *cells, sep=" | ", flush=True)
+            batches = [rows_of(count, centres) for _ in range(TRIALS)]
+            found = [[guesses(model, *batch, way) for batch in batches] for way in WAYS.values()]
+            found.append([sketched(model, *batch) for batch in batches])
+            cells = [figures(each, [rows for rows, _ in batches]) for each in found]
+            print(features, f"{accuracy:.0%}", count, *cells, figures(found[0], [others[:count]] * TRIALS), sep=" | ")
 
 
 if __name__ == "__main__":
