@@ -1,16 +1,26 @@
-"""What a keeper can read in a contribution. journal/small-sites.md has the measurements."""
+"""What a peer can read in a contribution or a gradient. See journal/small-sites.md and gradients-show-rows.md."""
 
 import pytest
 import torch
 from torch.nn.functional import normalize
 
 from skerry.data.batches import Rows, shuffled
+from skerry.formats.whole import CodingSettings
+from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.recipe import Recipe
+from skerry.learning.whole.member import Member
+from skerry.learning.whole.replica import Replica
+from skerry.learning.whole.task_source import TaskSource
 from skerry.planning.planner import LEAST_ROWS
+from skerry.tasks.loading import SiteInfo, load_task
 from skerry.tasks.model import layout_of, state_of
 from skerry.tensors.codec import Codec
+from skerry.whole import gradients
+from skerry.whole.steering import Steering
+from tests.trainer.sites import TASK
 
 SHOWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unit that only one row excites holds that row")
+LOUD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gradient is mostly the rows that are got wrong")
 
 
 @pytest.mark.parametrize("least_rows", [LEAST_ROWS, pytest.param(16, marks=SHOWS)])
@@ -28,3 +38,24 @@ def test_a_contribution_without_gossip_shows_no_row_of_the_smallest_site(least_r
     )
     guesses = normalize(torch.from_numpy(change), dim=1)
     assert (guesses @ normalize(features, dim=1).T).abs().max() < 0.95
+
+
+@pytest.mark.parametrize("steps", [0, pytest.param(300, marks=LOUD)], ids=["untrained", "accurate"])
+def test_a_whole_pass_shows_its_owner_no_row_of_the_smallest_site(steps):
+    def draw(count):
+        labels = torch.arange(count) % 4
+        return 4 * torch.eye(4, 32)[labels] + torch.randn(count, 32), labels
+
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(32, 512), torch.nn.ReLU(), torch.nn.Linear(512, 4))
+    optimizer, rows = torch.optim.Adam(model.parameters()), Rows(*draw(LEAST_ROWS))
+    for features, labels in map(draw, [128] * steps):
+        torch.nn.functional.cross_entropy(model(features), labels).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    source = TaskSource(TaskGradients(load_task(TASK), model, rows, SiteInfo(0, 600, "", "", 0)), model, 0, None)
+    member = Member(replica := Replica(model, 512), source, CodingSettings(), LEAST_ROWS, LEAST_ROWS)
+    with pytest.raises(StopIteration) as sent:
+        next(member.send(Steering(), LEAST_ROWS))
+    guesses = normalize(torch.from_numpy(gradients.read(replica.blocks[0], sent.value.value[0])))
+    assert (guesses @ normalize(rows.features).T).abs().max() < 0.95

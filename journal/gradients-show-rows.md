@@ -1,0 +1,40 @@
+# A gradient shows the rows that an accurate model gets wrong
+
+**Decision:** nothing hides them, and the docs say so. Both cures that we tried cost rare faults much, and neither hid a row well.
+
+A member's gradient reaches the owner of each part unsummed. We had expected `least_rows` to hide a row in it, as it does in a contribution. It does so only while the model is poor.
+A row weighs as much as its error, so the gradient of an accurate classifier is a few rows, however many it was taken on.
+
+`python -m experiments.whole.exposure` plays the owner of a first layer of 512 units, who guesses the rows and directions of one real message. Each cell has the share of 40 messages with a guess
+at a cosine above 0.95 to some row, and the median of the best cosines. There are 256 features, and rows that were not in the gradient reach 0.24 to 0.35. With 32 features the shares are much the same.
+
+| Accuracy | Rows | **As it is sent** | Bounded | Blurred by 1 | Blurred by 2 | Four random directions |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10% | 48 | 0%, 0.64 | 0%, 0.64 | 0%, 0.75 | 0%, 0.78 | 0%, 0.45 |
+| 69% | 48 | **12%**, 0.92 | 5%, 0.87 | 0%, 0.83 | 0%, 0.79 | 0%, 0.59 |
+| 90% | 48 | **100%**, 1.00 | 22%, 0.90 | 2%, 0.90 | 0%, 0.81 | 2%, 0.77 |
+| 90% | 256 | 0%, 0.78 | 0%, 0.74 | 0%, 0.66 | 0%, 0.56 | 0%, 0.50 |
+| 99% | 48 | **100%**, 1.00 | 12%, 0.91 | 18%, 0.93 | 0%, 0.83 | 85%, 0.99 |
+| 99% | 256 | **100%**, 1.00 | 5%, 0.86 | 5%, 0.89 | 0%, 0.75 | 18%, 0.88 |
+| 99% | 1,024 | **15%**, 0.93 | 0%, 0.81 | 0%, 0.77 | 0%, 0.62 | 0%, 0.62 |
+
+The last column stands in for a sketched pass, whose addend reaches a parent in a tree unsummed too. It is no real message, but it shows that those passes have the same weakness.
+
+## The cures
+
+Both change the error at the model's outputs, so they reach every layer. *Bounded*: no row counts for more than the 16th loudest.
+*Blurred*: each row's error is also given to 63 others with random weights, which is noise without bias, that many times as long as the error.
+
+These are single runs of the learning simulator, with that hook added. It had 48 sites and 14 models, and an MLP learned eight classes of twelve Gaussian clusters each. Scores are balanced accuracy.
+
+| Sites' rows | As it is sent | Bounded | Blurred by 1 | Blurred by 2 |
+| --- | --- | --- | --- | --- |
+| 2,000, even classes | 96.2 | 96.2 | 96.3 | 95.9 |
+| 100, even classes | 83.4 | 83.1 | 82.3 | **78.6** |
+| 2,000, 1% faults | 48.8 | **12.5** | 48.6 | **42.0** |
+| The same, drawn by their worths | 76.6 | 76.6 | 76.5 | 77.1 |
+
+The rows that show are the rows that teach. Bounding learned no fault at all, and scored 22.9 when the gradient was scaled back to its length. A blur that passes our test still leaves a cosine of 0.83.
+It would also miss a model whose outputs are no single tensor, without a word.
+
+Not tried: sums under masks that cancel, which would hide a member among thirty. Factors do not add up, so a message would take several bits a weight in place of 0.6.
