@@ -79,6 +79,8 @@ Each file records one design decision or one bug: the problem, every option that
 | [turns](turns.md) | What turns gain in accuracy, and how the fleet finds their shape | Current |
 | [step](step.md) | A pass sketches a whitened gradient with error feedback, at 2 bits a value | Current |
 | [gap](gap.md) | Tuning that step and its schedule did not close the gap to centralized training | Current |
+| [desk](desk.md) | The daemon holds the views and takes the owners' steps of whole passes | Current |
+| [gradients-show-rows](gradients-show-rows.md) | A gradient shows the rows that an accurate model gets wrong | Open |
 | [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current; in the learning simulator only |
 | [churn](churn.md) | Under churn a pass goes on with what has come | Current |
 | [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
