@@ -73,7 +73,9 @@ def _headlines(run: RunData) -> list[Headline]:
     if manifest and plan.align:
         note = describe_losses(manifest.corrections[0]) if manifest.corrections else "no correction was sealed"
         turns = max((s.snapshot.site.align.turn for s in run.sites if s.snapshot and s.snapshot.site.align), default=0)
-        headlines.append(Headline("Aligning", f"{run.passes:,} passes", f"in {turns} turns; " * (1 < turns < run.passes) + note))
+        headlines.append(
+            Headline("Aligning", f"{run.passes:,} passes", f"in {turns} turns; " * (1 < turns < run.passes) + note)
+        )
     if (window_s := run.window_s) is not None:
         floor_s, model_s = merge_floor_s(plan, run.passes), forecast(plan).model_time_s
         note = f"{window_s / model_s:.2f} T; the floor is {floor_s / model_s:.2f} T"
