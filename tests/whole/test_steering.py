@@ -22,12 +22,12 @@ def visits(reading_of):
     return steerings[1:]
 
 
-def with_losses(trained_at, overfit=1.0, wild=None, average=30):
+def with_losses(trained_at, overfit=1.0, wild=None, average=30, harder=0):
     def reading_of(site, last):
         if not last:
             return Reading(100)
         loss = trained_at(last[0], last[1].pace.rate) * (1 + site % 3)
-        withheld = wild if wild and site == 7 else overfit * loss
+        withheld = wild if wild and site == 7 else (overfit if last[0] > 0.1 else 1) * loss + harder
         return Reading(
             100, trained=Loss(90 * loss, 90), withheld=Loss(10 * withheld, 10), average=Loss(10 * average, 10)
         )
@@ -47,10 +47,14 @@ def test_the_rate_rises_and_falls_and_only_overfitting_brings_much_decay():
     sound, overfit = with_losses(falling), with_losses(falling, overfit=1.3)
     rates = [each.pace.rate for each in sound]
     assert rates[0] < 0.1 and max(rates) == 1 and 0 < rates[-1] < 0.01
-    assert decay_of(sound) < 0.5 and decay_of(overfit) > 5
+    assert decay_of(sound) < 0.5 and decay_of(overfit) > 4
     assert decay_of(with_losses(falling, overfit=1.03)) == decay_of(sound)
     assert sound[-1].is_falling and sound[-1].loss < 0.2 and sound[-1].average_loss == pytest.approx(30)
     assert not with_losses(lambda *_: 1.0)[-1].is_falling
+
+
+def test_withheld_rows_that_were_always_harder_bring_no_decay():
+    assert decay_of(with_losses(falling, harder=0.8)) < 1
 
 
 @pytest.mark.parametrize("wild", [math.nan, math.inf, 1e30])

@@ -18,6 +18,7 @@ from skerry.whole.steps import Pace
 WILDEST = 16.0  # in medians of its cell: no member's loss counts for more
 CHANCE = 3.0  # standard errors
 FEWEST_VISITS = 650  # fewer get only their share of the decay, since their steps could not make up for more
+EARLY, ALIKE = 0.085, 1.05  # withheld rows that are so much harder by this progress are unlike the trained ones
 TRIAL, LAST_RETREAT = 0.25, 0.6  # of the progress: for how long a rate is on trial, and the latest that one can fail
 LOST_GAIN = 0.25  # of what the loss had fallen by. A smaller rise is no harm, however near to 0 the loss was
 SETTLING_LAPS = 1.3  # until the losses that members report are those of a new attempt
@@ -101,11 +102,19 @@ class Attempt(Struct, frozen=True, array_like=True):
         return Pace(boldness * rate, min(0.5, boldness**2 * decay * rate * min(share, 1 / FEWEST_VISITS) / area))
 
 
-def decay_for(settings: PaceSettings, overfit: Losses, classes: Sequence[int]) -> float:
-    """It grows with the withheld loss over the trained one. Those do not compare if rare `classes` are drawn more."""
+def are_unlike(overfit: Losses) -> bool:
+    """Only early on, when little can have been learned by heart."""
+    return overfit.first > (ALIKE + overfit.chance) * overfit.second > 0
+
+
+def decay_for(settings: PaceSettings, overfit: Losses | None, classes: Sequence[int]) -> float:
+    """It grows with the withheld loss over the trained one. Those do not compare if rare `classes` are drawn more.
+
+    Decay gains 2 points where a model learns noisy rows by heart, and can lose 15 elsewhere. So in doubt it is low.
+    """
     if classes and max(classes) > 2 * median(classes):
         return settings.balanced_decay
-    if not overfit.first > overfit.second > 0:
+    if not overfit or not overfit.first > overfit.second > 0:
         return settings.decay
     excess = max(0.0, overfit.first / overfit.second - 1 - overfit.chance)
     return min(settings.most_decay, settings.decay + settings.decay_slope * excess)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from skerry.formats.whole import WholeSettings
 from skerry.whole.class_mix import NO_EVIDENCE, wants_adjustment
 from skerry.whole.contradiction import Finding, Fit, left_out
-from skerry.whole.pace import Attempt, Losses, decay_for
+from skerry.whole.pace import EARLY, Attempt, Losses, are_unlike, decay_for
 from skerry.whole.pace import Loss as Loss
 from skerry.whole.steps import Pace
 
@@ -49,6 +49,7 @@ class Steering(Struct, frozen=True, array_like=True):
     classes: tuple[int, ...] = ()
     gain: Losses = Losses()  # on withheld rows: of the views, and of the average
     overfit: Losses = Losses()  # of the views: on withheld rows, and on trained ones
+    is_unlike: bool = False  # those two were apart from the start
     attempt: Attempt = Attempt()
     late_loss: float | None = None
     left_out: dict[int, Finding] = {}  # the members of this visit whose rows contradict the others'
@@ -91,11 +92,14 @@ def steer(
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
     attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
     attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
+    is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
+    decay = decay_for(settings.pace, None if is_unlike else now.overfit, now.classes)
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
-        pace=attempt.pace(settings.pace, decay_for(settings.pace, now.overfit, now.classes), progress, share),
+        pace=attempt.pace(settings.pace, decay, progress, share),
         attempt=attempt,
+        is_unlike=is_unlike,
         adjusts=adjusts,
         shares=_shares(now, readings),
         is_falling=now.loss is not None and late_loss is not None and now.loss < FALLING * late_loss,

@@ -10,17 +10,17 @@ def figures(line=""):
     return {name: value for name, value in run(trial_of(next(grid(f"{FLEET} {line}")))).items() if name != "s"}
 
 
-def test_whole_passes_learn_on_nearly_all_of_their_bytes_whatever_the_number_of_workers():
+def test_whole_passes_learn_on_most_of_their_bytes_whatever_the_number_of_workers():
     found = figures()
     assert found["candidate"] == 0 and found["accuracy"] > found["plain_accuracy"] + 35
-    assert 0.85 * found["allowed_models"] < found["whole_models"] < found["allowed_models"] and found["most_models"] < 3
+    assert 0.8 * found["allowed_models"] < found["whole_models"] < found["most_models"] < found["allowed_models"] < 3
     assert figures("workers=2") == pytest.approx(found, rel=1e-3)
 
 
 def test_deaths_missing_members_and_lost_states_cost_no_site_its_budget():
     found = figures("align.dead=0.2 align.late=0.15 whole.lost=0.03")
     assert found["lost_states"] > 3 and found["accuracy"] > found["plain_accuracy"] + 35
-    assert found["most_models"] < 3 and found["progress"] > 0.9
+    assert found["most_models"] < found["allowed_models"] and found["progress"] > 0.9
 
 
 def test_they_improve_on_a_gossiped_average():

@@ -1,7 +1,7 @@
 """What each site has left for whole passes, in bytes as billed: with frames, packets and acknowledgements."""
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 import numpy as np
 
@@ -29,14 +29,9 @@ class Ledger:
             self._charge(purpose, receiver, costs.packets.ack_bytes(size_bytes, costs.acks_a_segment))
             self._charge("calls", receiver, costs.call_bytes)
 
-    def fetch_state(self, holders: Sequence[tuple[int, int]], owner: int, closing_bytes: int) -> bool:
-        """From the first that can pay for its bytes, if any can. On real nodes an older one would also cost a step."""
-        for holder, size_bytes in holders:
-            if self.left(holder) + closing_bytes > self._costs.packets.sent_bytes(size_bytes):
-                self.send("state", holder, owner, size_bytes)
-                self._charge("calls", owner, self._costs.handshake_bytes)
-                return True
-        return False
+    def fetch_state(self, holder: int, size_bytes: int, owner: int) -> None:
+        self.send("state", holder, owner, size_bytes)
+        self._charge("calls", owner, self._costs.handshake_bytes)
 
     def spread(self, lot: Lot, takers: Collection[int], size_bytes: int) -> None:
         """A site that has run out serves nobody, and the member with the most to spare takes its place."""

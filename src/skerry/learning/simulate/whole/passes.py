@@ -10,14 +10,14 @@ from typing import Any, NamedTuple
 from torch import Tensor
 
 from skerry.fleet.cells import rotated
+from skerry.formats.visit_messages import Lot
 from skerry.learning.simulate.fleet import Fleet
 from skerry.learning.simulate.whole import worker
 from skerry.learning.simulate.whole.ledger import Ledger
 from skerry.learning.simulate.whole.worker import Sent, Worker
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.caller import GRADIENT_MARGIN
-from skerry.merge.visits.dealing import deal, means
-from skerry.merge.visits.states import HOLDERS
+from skerry.merge.visits.dealing import deal, means, owning_bytes, unusable_bytes
 from skerry.tasks.model import layout_of
 from skerry.whole.owner import Stepped
 from skerry.whole.steering import Reading, Steering, steer
@@ -64,7 +64,7 @@ class _Run:
         fleet.scatter(worker.call, [(Worker.begin, blocks) for blocks in self._hosted])
         self.course, self.steering = rules.first(self._plan, len(self._cells)), Steering()
         self._spared: dict[int, float] = {}  # by each site, at its last roll call
-        self._holders: dict[int, list[tuple[int, int]]] = {}  # of each part's newest states, with their bytes
+        self._holders: dict[int, tuple[int, int]] = {}  # of each part's state, with its bytes
         self._counts = Counter[str]()
 
     def visit(self, cell: int) -> bool:
@@ -73,18 +73,23 @@ class _Run:
         alive = (site for site in self._cells[cell] if self._deaths.get(site, 2) > self.course.progress)
         spares = {site: ledger.left(site) for site in alive if site in self._readings}
         costs = [self._spared[site] - spare for site, spare in spares.items() if site in self._spared]
-        before = rules.counted(self.course, cell, spares.values(), costs)
-        if rules.is_over(plan, before):
-            return False
+        sizes = [sum(part.values()) for part in self._parts.values()]
+        unusable = max(0.0, unusable_bytes(plan, sizes, len(spares)) - rules.CAUTION * plan.visit_bytes)
+        before = rules.counted(self.course, cell, [each - unusable for each in spares.values()], costs)
         senders = [site for site, spare in spares.items() if spare >= GRADIENT_MARGIN * plan.gradient_bytes]
-        if before.affords[cell] < 1 or not senders:
-            self.course = rules.skipped(before, cell)
-            return True
+        senders, laps = rotated(senders, before.passes), before.affords[cell]
+        lots = deal(plan, sizes, means(plan, spares, laps), senders) if laps >= 1 and senders else []
+        if not lots or any(spares[lot.owners[0]] < owning_bytes(plan, sizes, lot, len(senders)) for lot in lots):
+            before, lots = rules.skipped(before, cell), []
+        self.course = before
+        if (is_over := rules.is_over(plan, before)) or not lots:
+            return not is_over
+        ledger.call_roll(spares)
         self._spared |= spares
         after, readings = rules.begun(plan, before, cell), {site: self._readings[site] for site in senders}
         self.steering = steer(plan.settings, self.steering, readings, before.progress, after.progress - before.progress)
         self._counts.update(f"left_out_{site}" for site in self.steering.left_out)
-        self._pass(cell, rotated(senders, after.passes), means(plan, spares, before.affords[cell]))
+        self._pass(cell, senders, lots)
         self.course = rules.ended(after, senders, plan.visit_s)
         return True
 
@@ -102,14 +107,12 @@ class _Run:
         counts["retreats"] = self.steering.attempt.number
         return counts | self._counts | {f"{name}_models": each / model_bytes for name, each in (sizes | means).items()}
 
-    def _pass(self, cell: int, senders: list[int], shares: Mapping[int, float]) -> None:
+    def _pass(self, cell: int, senders: list[int], lots: list[Lot]) -> None:
         """A member that misses the pass still needs its changes."""
-        ledger, lots = self._ledger, deal(self._plan, [sum(p.values()) for p in self._parts.values()], shares, senders)
+        ledger = self._ledger
         lost = [block for block in self._blocks if self._random.random() < self._trial.whole.lost]
-        ledger.call_roll(shares)
         for owner, part in ((lot.owners[0], part) for lot in lots for part in lot.parts if part in self._holders):
-            if not ledger.fetch_state(self._holders[part], owner, self._plan.closing_bytes):
-                lost += self._parts[part]
+            ledger.fetch_state(*self._holders[part], owner)
         changes: dict[int, bytes] = self._gather(Worker.changes_for, cell, lost)
         present = [site for site in senders if self._random.random() >= self._trial.align.late]
         sent: dict[int, Sent] = self._gather(Worker.send, cell, changes, present, self.steering)
@@ -122,9 +125,7 @@ class _Run:
             for site in present:
                 ledger.send("up", site, owner, sum(len(sent[site].messages[block]) for block in blocks))
             ledger.spread(lot, senders, sum(len(changes[block]) for block in blocks))
-            for part in lot.parts:
-                size_bytes = sum(stepped[block][1] for block in self._parts[part])
-                self._holders[part] = [(owner, size_bytes), *self._holders.get(part, [])][:HOLDERS]
+            self._holders |= {part: (owner, sum(stepped[b][1] for b in self._parts[part])) for part in lot.parts}
         self._counts.update(bounded=sum(len(each.bounded) for each, _ in stepped.values()), lost_states=len(lost))
 
     def _gather(self, *call: Any) -> dict[int, Any]:
