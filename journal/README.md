@@ -17,7 +17,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [huge-spikes](huge-spikes.md) | A batch with a far value is clipped against the unclipped ones, and a site with a dead sensor trains | Current |
 | [rows-as-they-are](rows-as-they-are.md) | No guess changes a row. The user says which far targets are real | Current |
 | [simulator](simulator.md) | The shipped protocol runs through seeded faults on virtual time | Current |
-| [short-visits](short-visits.md) | Many visits of one pass, each fetching only what has changed, close most of the gap to centralized training | Current; not yet in the product |
+| [short-visits](short-visits.md) | Many visits of one pass, each fetching only what has changed, close most of the gap to centralized training | Current |
 
 ## Training and gossip
 
@@ -81,7 +81,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [gap](gap.md) | Tuning that step and its schedule did not close the gap to centralized training | Current |
 | [desk](desk.md) | The daemon holds the views and takes the owners' steps of whole passes | Current |
 | [gradients-show-rows](gradients-show-rows.md) | A gradient shows the rows that an accurate model gets wrong | Open |
-| [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current; in the learning simulator only |
+| [whole-passes](whole-passes.md) | The arithmetic of passes that send a gradient to the owners of its blocks | Current |
 | [churn](churn.md) | Under churn a pass goes on with what has come | Current |
 | [pass-traffic](pass-traffic.md) | How a pass's slices are spread over a long link | Current |
 
@@ -100,6 +100,8 @@ Each file records one design decision or one bug: the problem, every option that
 | File | Decision | State |
 | --- | --- | --- |
 | [planning-visits](planning-visits.md) | How many visits a plan pays for | Current |
+| [visits](visits.md) | The owners of a whole pass are among its members, and one state travels from cell to cell | Current |
+| [visits-on-machines](visits-on-machines.md) | Whole passes on 600 real nodes, calm and in a storm | Current |
 | [uneven-fleets](uneven-fleets.md) | A poor or slow site takes a smaller part | Current |
 | [budget-split](budget-split.md) | How the planner shares the budget between gossip and the merge | Current; its preview is superseded by [merge-order](merge-order.md) |
 | [least-budget](least-budget.md) | Which budgets are too small to plan | Current |
