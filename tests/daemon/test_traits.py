@@ -59,5 +59,13 @@ def test_a_sound_site_is_not_named(change):
     assert not named(change)
 
 
+def test_a_site_at_a_standstill_is_not_named():
+    def stand_still(features, labels):
+        features[:, :4] = torch.tensor([1, 0, 0, 50])
+        labels.zero_()
+
+    assert not named(stand_still)
+
+
 def test_three_sites_name_nobody():
     assert not named(lambda x, y: (x[:, 3].fill_(51), y.zero_()), sites=3)

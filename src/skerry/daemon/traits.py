@@ -14,6 +14,8 @@ from skerry.whole.contradiction import FEWEST_MEMBERS, Fit, columns_of, contradi
 FEW = 0.12  # of the sites, which may all have one fault
 FAR_OUT = 1.5  # times the range of the other sites
 OTHER_UNIT = 2.5  # times the usual spread
+IMAGE_AXES = 3  # a pixel is no sensor: how it varies depends on what a site's images show
+NO_SPREAD = -1000.0  # in place of the logarithm of 0
 SURELY_SEEN = 12  # other labels, that a site would have at the rate of one of the quietest
 
 Floats = NDArray[np.float64]
@@ -34,7 +36,7 @@ def by_traits(traits: Mapping[str, Traits]) -> Iterator[Suspect]:
     """The most direct evidence comes first."""
     alike, fits = defaultdict[tuple[int, ...], dict[str, bytes]](dict), {site: x.fit for site, x in traits.items()}
     for site, each in traits.items():
-        if each.shape and len(each.columns) == 4 * len(columns_of(each.shape)):
+        if 0 < len(each.shape) < IMAGE_AXES and len(each.columns) == 4 * len(columns_of(each.shape)):
             alike[each.shape][site] = each.columns
     for shape, columns in alike.items():
         yield from _by_columns(shape, columns) if len(columns) >= FEWEST_MEMBERS else ()
@@ -46,22 +48,22 @@ def by_traits(traits: Mapping[str, Traits]) -> Iterator[Suspect]:
 def _by_columns(shape: tuple[int, ...], columns: Mapping[str, bytes]) -> Iterator[Suspect]:
     """A column in which sound sites differ widely, as a rating or a rare state does, names nobody."""
     tables = np.array([np.frombuffer(each, "<f2").reshape(2, -1) for each in columns.values()], np.float64)
-    spreads, levels = np.nan_to_num(tables, neginf=-1000).transpose(1, 0, 2)
+    spreads, levels = np.nan_to_num(tables, neginf=NO_SPREAD).transpose(1, 0, 2)
     (spread, spread_range), (level, level_range) = _usual(spreads), _usual(levels)
     is_far = np.abs(spreads - spread) > np.maximum(math.log(OTHER_UNIT), FAR_OUT * spread_range)
-    is_far &= spread_range < math.log(OTHER_UNIT)
+    is_far &= (spread_range < math.log(OTHER_UNIT)) & (spread > NO_SPREAD)
+    is_far &= (spreads == NO_SPREAD) | (np.abs(levels - level) < level_range / 2 + 0.2)  # a unit scales the mean too
+    is_far &= is_far.mean(1, keepdims=True) <= 0.5  # or else the whole site is calm, as at a standstill
     is_mirrored = (np.abs(level) > np.maximum(1, level_range)) & (np.abs(levels + level) < np.abs(level) / 2)
     for number, site in enumerate(columns):
         for column in np.flatnonzero(is_far[number] | is_mirrored[number])[:1]:
             gap, place = spreads[number, column] - spread[column], np.unravel_index(columns_of(shape)[column], shape)
             if is_mirrored[number, column]:
                 found = "mirrors the other sites'. Check its sign"
-            elif gap < -100:
+            elif spreads[number, column] == NO_SPREAD:
                 found = "never varies, as it does at the other sites. Check whether that sensor is stuck"
-            elif gap < 100:
-                found = f"varies {math.exp(gap):.2g} times as widely as at the other sites. Check its unit"
             else:
-                continue
+                found = f"varies {math.exp(gap):.2g} times as widely as at the other sites. Check its unit"
             yield Suspect(site, f"its feature [{', '.join(map(str, place))}] {found}")
 
 

@@ -1,0 +1,27 @@
+"""What sites with random labels cost a simulated fleet."""
+
+import pytest
+
+from benchmarks.bad_sites.tasks import write_task
+from skerry.learning.simulate.run import run
+from skerry.learning.simulate.sweep import grid, trial_of
+from skerry.workloads.spoiling import bad_sites
+
+SITES, SHARE = 24, 0.125
+
+
+def figures(folder, kind, turns):
+    task = write_task(folder, "tiny", kind, SHARE, is_small=True)
+    line = f"task={task} sites={SITES} seed=1 method=none train=false align.models=3 turns={turns} cell_size=12"
+    return run(trial_of(next(grid(line))))
+
+
+def test_whole_passes_leave_out_the_sites_with_random_labels_and_no_other(tmp_path):
+    found = figures(tmp_path, "random", "whole")
+    assert [site for site in range(SITES) if f"left_out_{site}" in found] == bad_sites(SITES, SHARE, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole passes leave a site out")
+def test_in_sketched_passes_random_labels_cost_little_more_than_absent_sites(tmp_path):
+    absent, random = (figures(tmp_path, kind, "sketch")["accuracy"] for kind in ("absent", "random"))
+    assert random > absent - 1.5
