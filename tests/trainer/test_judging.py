@@ -414,13 +414,7 @@ def test_held_out_rows_do_not_judge_a_loop_that_scales_its_inputs(scale, noise, 
     assert end.value.value.final and bool(end.value.value.heldout) == judges
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize(
-    "random_rows", [0, pytest.param(6000, marks=open_bug("errors name a suspect only among quantities"))]
-)
+@pytest.mark.parametrize("random_rows", [0, 6000])
 def test_a_site_whose_newest_labels_are_random_is_a_suspect(judge, random_rows):
     labels = torch.multinomial(torch.tensor([0.94, 0.02, 0.02, 0.02]).expand(4, 4), 18_000, replacement=True)
     features, model = torch.eye(4)[labels] + 0.2 * torch.randn(4, 18_000, 4), linear(torch.eye(4).tolist())

@@ -89,6 +89,22 @@ def test_shuffled_labels_show_before_the_model_has_learned_anything():
     assert [*left_out(dict(enumerate(fits)), 0.5)] == [0]
 
 
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_labels_that_only_the_model_can_read_are_judged_on_withheld_rows(is_sound):
+    """It may have learned random ones by heart."""
+
+    class Subtle(nn.Linear):
+        def forward(self, features):
+            return torch.sin(1000 * features[:, :4])
+
+    torch.manual_seed(0)
+    model, features = Subtle(1, 1), torch.randn(320, 8)
+    labels = model(features).argmax(1)
+    unseen = features[256:], labels[256:].roll(0 if is_sound else 1)
+    odd = fit_of(Objective("classes"), model, [(features[:256], labels[:256])], 48, unseen=unseen)
+    assert bool(left_out(dict(enumerate([odd, *(fit("classes") for _ in range(7))])), 0.5)) != is_sound
+
+
 def test_it_reads_on_for_rare_faults():
     torch.manual_seed(0)
     features = torch.randn(8, 16, 256, 8) + 4 * torch.eye(8)[0]

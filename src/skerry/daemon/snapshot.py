@@ -14,7 +14,7 @@ from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores
 from skerry.formats.status import SiteStatus
-from skerry.formats.suspects import by_errors, by_rollbacks
+from skerry.formats.suspects import by_accuracy, by_errors, by_rollbacks
 from skerry.formats.withheld import Withheld, pool
 from skerry.storage.records import Record
 
@@ -112,7 +112,7 @@ def suspects_of(snapshots: Collection[Snapshot], card: Scorecard | None = None) 
     found = [Suspect(each.site.site, each.trainer.suspicion) for each in snapshots if each.trainer.suspicion]
     found += by_rollbacks({each.site.site: each.trainer.rollbacks for each in snapshots})
     found += by_traits({x.site.site: msgspec.msgpack.decode(x.traits, type=Traits) for x in snapshots if x.traits})
-    found += by_errors(card) if card else ()
+    found += (*by_errors(card), *by_accuracy(card)) if card else ()
     return tuple(sorted({each.site: each for each in reversed(found)}.values(), key=lambda each: each.site))
 
 

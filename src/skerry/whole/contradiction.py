@@ -45,6 +45,8 @@ class Fit(Struct, frozen=True, array_like=True):
     error: float  # the standard error of that
     reverse: float  # the slope of the outputs on the targets, which a site's mix of classes does not change
     dependence: float  # of the targets on anything in the features or the outputs, in standard errors
+    of_features: float  # the same without the outputs, which may have learned random labels by heart
+    fails_unseen: bool = False  # on withheld rows, the model does worse than that constant
     visit: int = 0  # tells models apart: a member that has missed a visit has measured an older one
     classes: bytes = b""  # a bit for each class or flag that occurs. Quantities have none
     features: bytes = b""  # with quantities: the means and then the spreads of `columns_of`, in bfloat16
@@ -73,7 +75,8 @@ class _Usual(NamedTuple):
     loss: float
     slope: float
     reverse: float
-    dependence: float  # for each row
+    dependence: float  # for each row, as is the next
+    of_features: float
     visit: int
 
 
@@ -138,16 +141,19 @@ def _usual(fits: Collection[Fit]) -> _Usual:
         of_most([fit.slope for fit in learned]),
         of_most([fit.reverse for fit in learned]),
         of_most([fit.dependence / fit.rows for fit in fits if fit.dependence > SURE]),
+        of_most([fit.of_features / fit.rows for fit in fits if fit.of_features > SURE]),
         mode(fit.visit for fit in fits),
     )
 
 
 def _finding(fit: Fit, usual: _Usual) -> Finding | None:
     loss, slope, doubt = fit.loss / usual.loss, fit.slope / usual.slope, SURE * fit.error / usual.slope
-    if fit.dependence < SURE and min(fit.loss, fit.constant) > NO_EASIER * usual.loss:
+    if min(fit.loss, fit.constant) > NO_EASIER * usual.loss:
         is_ignored = abs(slope) < HARDLY and slope + doubt < 1 and fit.reverse < HARDLY * usual.reverse
         would_show = fit.rows * usual.dependence > PLAINLY and fit.slope < SURE * fit.error
-        return Finding("unrelated", loss) if would_show or (is_ignored and loss > MORE_LOSS) else None
+        is_by_heart = fit.fails_unseen and fit.of_features < SURE and fit.rows * usual.of_features > PLAINLY
+        if is_by_heart or (fit.dependence < SURE and (would_show or (is_ignored and loss > MORE_LOSS))):
+            return Finding("unrelated", loss)
     if fit.classes or fit.visit != usual.visit or not slope * fit.reverse > AS_CLOSELY * usual.reverse:
         return None
     if loss > LOSS_OF_SIGN and slope + doubt < MIRRORED:

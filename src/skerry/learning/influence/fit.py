@@ -24,11 +24,17 @@ LEAST_VARYING = 16  # rows. Fewer could hide a dependence, and give a row away
 
 
 def fit_of(
-    objective: Objective, model: nn.Module, batches: Iterable[Any], least_rows: int, enough_rows: int = 256
+    objective: Objective,
+    model: nn.Module,
+    batches: Iterable[Any],
+    least_rows: int,
+    enough_rows: int = 256,
+    unseen: Any = None,
 ) -> Fit | None:
     """None if the rows are too few, their targets hardly vary, or the outputs' meaning is unknown.
 
     If nearly all of the first rows are of one class, it reads on for rows of the others, which may be rare faults.
+    `unseen` is a batch of withheld rows.
     """
     with tolerated(), evaluating(model):
         parts, readings, rows, labels = [], [], 0, Counter[int]()
@@ -50,9 +56,14 @@ def fit_of(
         if parts and rows >= least_rows:
             with torch.autocast("cpu", enabled=False):
                 features, outputs, targets = map(torch.cat, zip(*parts, strict=True))
-                if (fit := _measured(objective, features, outputs, targets)) and objective.kind == "quantities":
-                    return replace(fit, features=_summed_up(torch.cat(readings)))
-                return fit
+                fit = _measured(objective, features, outputs, targets)
+            if fit and objective.kind == "quantities":
+                fit = replace(fit, features=_summed_up(torch.cat(readings)))
+            if fit and unseen is not None:
+                arguments, targets = split(for_model(unseen, model))  # type: ignore[misc]
+                loss = objective.of_outputs(*_lined_up(objective, None, model(*arguments), targets)[1:])
+                fit = replace(fit, fails_unseen=bool(loss > fit.constant))
+            return fit
     return None
 
 
@@ -110,10 +121,9 @@ def _measured(objective: Objective, features: Tensor, outputs: Tensor, targets: 
         return None
     slope = together / of_guesses
     error = float((guesses * (wanted - slope * guesses)).sum(1).square().sum().sqrt()) / of_guesses
-    dependence = _dependence(targets, features, outputs)
-    return Fit(
-        rows, loss, _constant_loss(objective, targets), slope, error, together / of_targets, dependence, classes=classes
-    )
+    of_features, constant = _dependence(targets, features), _constant_loss(objective, targets)
+    dependence = max(of_features, _dependence(targets, outputs))
+    return Fit(rows, loss, constant, slope, error, together / of_targets, dependence, of_features, classes=classes)
 
 
 def _constant_loss(objective: Objective, targets: Tensor) -> float:
@@ -123,11 +133,11 @@ def _constant_loss(objective: Objective, targets: Tensor) -> float:
     return float((entropy(shares) + entropy(1 - shares) if objective.kind == "flags" else targets.var(0)).mean())
 
 
-def _dependence(targets: Tensor, *causes: Tensor) -> float:
+def _dependence(targets: Tensor, causes: Tensor) -> float:
     """Whether rows that are alike have like targets: the largest distance covariance, in standard errors."""
     of_targets = _distances(targets)
-    standard = [(each - each.mean(0)) / each.std(0).clamp(min=1e-20) for each in causes]
-    products = (_distances(each) * of_targets for each in (*standard, *map(_whitened, standard)))
+    standard = (causes - causes.mean(0)) / causes.std(0).clamp(min=1e-20)
+    products = (_distances(each) * of_targets for each in (standard, _whitened(standard)))
     return max(float((each.sum() / (2 * each.square().sum()).sqrt()).nan_to_num()) for each in products)
 
 

@@ -13,7 +13,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
-from skerry.data.batches import row_count
+from skerry.data.batches import row_count, take
 from skerry.data.devices import tolerated
 from skerry.data.nested import rows_in
 from skerry.formats.score import Metric
@@ -84,7 +84,10 @@ class TaskSource:
             count = math.ceil(row_count(gradients.training_rows) / self._batch_rows)
             drawn = batches(gradients.training_rows, self._batch_rows, (self._visit, self._site), self._chances)
             some = gradients.sample if gradients.is_stream else islice(drawn, count)
-            found = fit_of(gradients.objective, self._model, some, least_rows)
+            steering = torch.from_numpy(gradients.cut.steering)
+            spread = steering[:: len(steering) // self._batch_rows + 1]
+            unseen = take(gradients.judging_rows.dataset, spread) if len(spread) else None
+            found = fit_of(gradients.objective, self._model, some, least_rows, unseen=unseen)
         return found and replace(found, visit=self._visit)
 
     @cached_property
