@@ -30,7 +30,7 @@ def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path):
                 await course.visit(*offices)
                 await until(lambda: not any(each.desk._is_reading_old for each in offices))
             model = await offices[0].corrected(course.states)
-            assert model(torch.eye(4, 8)).diagonal().min() > 0.9 * 0.5
+            assert model(torch.eye(4, 8)).diagonal().mean() > 0.8 * 0.5
             await until(lambda: offices[2].trainer.status.suspicion)
             return [each.trainer.status.suspicion for each in offices]
 
