@@ -450,3 +450,13 @@ def test_a_loop_of_4000_rows_has_a_withheld_score_with_or_without_a_weighted_sam
     pooled = pool(map(judged, range(4)))
     assert (scores := report(pooled, least_rows=LEAST_ROWS)), pooled.vote
     assert scores.final > 90
+
+
+@pytest.mark.parametrize(
+    "sign",
+    [1, pytest.param(-1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that site judges too"))],
+)
+def test_a_flipped_site_does_not_outweigh_the_gain_of_the_sound_ones(judge, sign):
+    features = torch.randn(4, 4000, 1)
+    sites = [Rows(each, each * factor) for each, factor in zip(features, (1, 1, 1, sign), strict=True)]
+    assert verdicts.judged(pool(judge(sites, linear([[0.5]]), linear([[1.0]])))).ships

@@ -1,0 +1,74 @@
+# Sites with wrong data: a slope, and whether targets depend on anything
+
+**The problem.** 5% of sites have flipped signs, stuck sensors, wrong units, shuffled labels or missed faults. They trained like any other, and only gross errors in quantities were named.
+
+**Chosen** (7d7af5e, 35ddfeb, b6b0ee0, d346e62). Each member of a whole pass measures a `Fit`, and `whole/contradiction.py` compares those of one cell. It remembers nothing.
+Naming is apart from that: every finished site reports `Traits`, which the observer compares over the fleet.
+
+Every figure is one run of `python -m benchmarks.bad_sites` on seed 1, on which the bounds were also chosen: 120 sites, 6 of them bad, small models, about 270 passes from the initial weights.
+Scores are balanced accuracy or 100 × R². **These models are far from converged, and a point may be chance.** Nothing was run at 600 sites.
+
+## What each kind costs without a rule
+
+In points. "Absent" takes the six sites away, which is all that leaving them out can reach. A blank was not run, or does not apply.
+
+| Workload | Score | Absent | Flipped sensors | Stuck | Sensors × 3.6 | Shuffled | Random | Missed | Flipped targets | Targets × 3.6 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `tiny` | 88.3 | 0.2 | 0.8 | 0.3 | 0.5 | 2.3 | 2.2 | 2.6 | | |
+| `narrow_gearbox` | 71.2 | 2.7 | 2.8 | 2.2 | 1.8 | 2.1 | 3.9 | 4.3 | | |
+| `pumps` | 23.0 | 1.2 | 2.5 | 0.5 | 3.7 | 1.8 | 14.2 | 0.6 | | |
+| `wakes` | 48.3 | -0.1 | 0.0 | -0.8 | -0.4 | 0.4 | | | 3.4 | 2.2 |
+| `temperatures` | 98.3 | 0.1 | 1.2 | 0.1 | 0.2 | 1.2 | | | 3.4 | 0.4 |
+| `tiny`, 60 sites, gossip and sketched passes | 87.4 | -0.1 | 0.5 | 0.4 | -0.1 | 1.4 | 2.8 | 1.5 | | |
+| `temperatures`, likewise | 95.5 | 0.2 | 0.8 | 0.0 | 0.1 | 0.2 | | | 1.0 | 1.2 |
+
+Under a balanced metric, sites with random labels hold most of the fleet's "faults", and so most of the weight. These runs skip gossip, and so the refusal of far readings, which `pumps`' sensors might have met.
+
+## With the rule
+
+The passes changed meanwhile, so each loss is against a sound fleet on the same code. The rows span the four commits.
+
+| Workload | Kind | Loses | Left out | Named |
+| --- | --- | --- | --- | --- |
+| `tiny` | Random; shuffled | 0.5; 0.3 | 6; 6 | 6; not run |
+| `temperatures` | Flipped targets; × 3.6; shuffled | 0.4; 1.0; 0.9 | 6; 6; 6 | 6; 6; not run |
+| `wakes` | The same | 1.4; 1.0; 1.3 | 6; 6; 4 | Not run |
+| `flags` | Random | 0.6 | 6 | 6 |
+| `narrow_gearbox` | Random | **2.1** | 6 | 6 |
+| `loads`; `provinces` | Shuffled | 0.4; -0.5 | 6; 5 | 6; 6 |
+| `logbooks`; `modes`, 60 sites | Shuffled | 0.1; -0.1 | 3 of 3; 3 | 3; 3 |
+| `alarms`, 60 sites, before it read on for rare faults | Shuffled | **3.7** | 0 of 3 | 3 |
+| `echoes`, 60 sites, which learned next to nothing | Shuffled | 0.3 | 0 of 3 | **0** |
+| `pumps`, 240 sites | Random | **1.6** | 12 of 12 | 12 |
+| `tiny` | Stuck | 0.5 | 0 | 6 |
+| `tiny`; `flags`; `temperatures`; `narrow_gearbox`; `provinces`; `loads`; `signals`; `pumps` | Flipped sensors | 0.9; 1.3; **2.1; 2.4; 2.0**; 0.7; 0.4; 1.4 | 0 | **3; 3; 2; 0; 1; 0; 0**; 5 |
+
+Every case in which a sound site was named or left out is below. Not all workloads were run again after the last rule. `tones`, `places`, `turbine` and `tones_transformer` were not run.
+
+## What failed
+
+- **The loss beside the peers'.** Sound sites of `temperatures` reach 5.2 times the median, and shuffled ones of `wakes` only 2.2.
+- **The loss beside that of mismatched rows.** It is 1 for shuffled labels, but also for any site with one class, and 0.5 for a wrong unit.
+  The slope of targets on outputs separates all three: near 0, near -1 or near 3.6, and 0.8 to 1.5 for sound sites of quantities once the model fits, however noisy.
+- **The slope alone.** `pumps` learns its makes one by one, so 3 sound sites of 120 were left out at times, and no random one, since with those it learned nothing.
+  A distance covariance between features and targets needs no model. On standardised features, sound sites of `pumps` had only 2 standard errors. On whitened ones they have 6.7 at least, and shuffled ones 2.9 at most.
+  It sees nothing in `vibration`, `tones` or codes, so there the slope must decide.
+- **Sign and unit by the slope alone** left out all three sound consumers of a fleet, before the model had learned to tell them apart. Asking that no feature set the site apart spared 12 of 12 in fleets of 120, and still caught 12 of 12 bad ones. Such sites are still named, as are up to 5 of 6 sound ones of a make of their own.
+- **Measuring only rows that train.** On ten real nodes, gossip had learned a site's random labels by heart, so it was named but kept its share. Withheld rows now decide that.
+  In a like simulated fleet it is left out, but still costs 7.5 points where its absence costs 3.7.
+- **Naming any site without faults** named 1 sound site of 60 in `alarms`. Now the model must find faults in its rows.
+- **Naming misfits while the model fitted nobody** named 4 sound sites of 228 in `pumps`. It now waits for a usual R² of 0.1.
+- **Naming by columns** named 3 sound sites of 60 in `digits`, for pixels. Images are now skipped.
+- Owners see each member's gradient, but that was not tried: it would cost a comparison for each block, and an unusual site's gradient also opposes the others'.
+
+## The gauge's false suspects
+
+In `experiments/influence/precise.py` a sound site's gradients reach 11, 23 and 42 times its peers', layer by layer. It was scaled down and named, and the held-out loss was 4.96.
+Outside classifiers, a factor that all layers share is now excused up to 16 with a smaller loss, and up to 2 otherwise. The loss is 4.89, and nobody is named. A fault of 16 times in `unusual.py` is still found.
+That moves a bound, and is still a guess. The gauge stays, since it answers wrong arithmetic, which no `Fit` shows.
+
+## Left open
+
+- Sketched passes and own loops leave nobody out. So one flipped site of four still ruins a small fleet.
+- A site that is left out still judges, and can outweigh the others' gain.
+- Missed faults cost up to 4.3 points. On `tiny` the model soon fits such a site, so no contradiction is left to see.
