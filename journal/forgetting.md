@@ -133,5 +133,6 @@ What remains:
 
 - The passes can take a few points of an absent class, and that adds up. In `faults` on four sites it went from 92.9 to 91.8, 87.8 and 87.5 in three months, all in the passes, while the new class had 93 to 97.
   In that second month the first design's correction had 88.8, but was not sealed. Twice the weight in the passes gave 87.0, four times throughout 90.5, and less sure made rows 91.6, each in one run.
+- In `flags` on eight sites, two absent flags went from 78.9 and 87.5 to 79.9 and 86.1 in the average, and to 73.2 and 79.3 in the passes. The first design was not measured on this parent, so half the weight may be why.
 - A new class is still learned more slowly. With embeddings it has 93.6 in three seeds, for 90.4 before and 96.5 in plain training. A bound of 0.3 gave no more.
 - A step of the tests' small MLP takes 3.9 ms, for 3.7 before and 0.5 without keeping. A profile shows no one cause. A task pays that once an update, however many batches it has, and a loop at every `step()`.
