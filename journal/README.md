@@ -39,7 +39,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [bad-sites](bad-sites.md) | Whole passes give no share to a site whose rows contradict its cell's | Current |
 | [own-scores](own-scores.md) | An absent site can lose what its own model got right | Current |
 | [classes-without-rows](classes-without-rows.md) | The seal checks a class that nobody has on rows made from the parent | Current |
-| [hardly-trained-sites](hardly-trained-sites.md) | A contribution with under half of its peers' training weighs less | Current |
+| [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows, however little it has trained. A lower weight lost | Current |
 | [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Current |
 
 ## Rows, tasks and users' own loops

@@ -1,6 +1,6 @@
-# A contribution that has hardly trained weighs less
+# A contribution that has hardly trained keeps its weight
 
-**Decision:** a site whose steps and whose model's age are both under half of its peers' lowers its own weight, with the square of that share, to no less than a sixteenth of its rows (`merge/weighing.py`).
+**Decision:** a contribution weighs as its site's rows, however little it has trained. A lower weight was built in f8901e0, and taken out. The loss is a [known issue](../docs/known-issues.md).
 
 ## The problem
 
@@ -30,9 +30,13 @@ Only the last was built.
 | Weigh by age | A site that trains while cut off hardly ages, and knows something of its own |
 | Compare with the plan | In a fleet that is slow or was down, all weights would change |
 | Weigh once all records are decided | A contribution is rounded for its weight, and sums begin before that |
-| **The site compares both with the records that it is asked to keep** | No new message. Only a site with under half of the planned age waits for them, for one timeout or half of the time to store |
+| The site compares both with the records that it is asked to keep | No new message. Only a site with under half of the planned age waits for them, for one timeout or half of the time to store |
 
-If fewer than two records come in that time, the weight stays whole. Either way the record has the weight that all sites use. The seal still counts the site by its rows.
+## Why the last one lost
 
-Where all sites but one were down, most are alike, so nothing changes. The survivor's model may be better or far worse, and only scoring it at the others could tell.
-Without gossip nothing changes either, since a site's own model is then its only part in the average.
+A site whose steps and whose model's age were both under half of its peers' lowered its own weight, with the square of that share, to no less than a sixteenth of its rows.
+By the table, where a site stops within the first eighth, that gains the average 0.3 to 0.8 points on `tiny` and 2.5 to 8.9 on `flags`. Its gain after aligning was not measured.
+
+- A weight depended on which records a site happened to see before a timeout.
+- The audit could no longer check that a weight equals the site's rows.
+- Steps and age only suggest that a model is poor, and a guess may never change a weight.

@@ -33,10 +33,7 @@ def digests(record):
 
 
 def listed(record):
-    """Each site is in the manifest once, and a contributor with what it froze and with its rows as its weight.
-
-    Only one with under half of another's steps may weigh less, and no less than the square of twice that share.
-    """
+    """Each site is in the manifest once, and a contributor with what it froze and with its rows as its weight."""
     names = [entry["site"] for entry in record.manifest["contributors"] + record.manifest["excluded"]]
     if sorted(names) != sorted(record.names):
         yield f"the manifest lists {names}"
@@ -44,9 +41,7 @@ def listed(record):
     for site, entry in record.contributors.items():
         if (site, entry["digest"], entry["weight"], entry["steps"]) not in frozen:
             yield f"{site} never froze {entry}"
-        rows, most_steps = site_rows(site, record.settings["skewed"]), max([1, *(each[-1] for each in frozen)])
-        least = rows * max(1 / 16, min(1, 2 * entry["steps"] / most_steps) ** 2)
-        if entry.get("rows", entry["weight"]) != rows or not least <= entry["weight"] <= rows:
+        if entry["weight"] != site_rows(site, record.settings["skewed"]):
             yield f"{site} has the weight {entry['weight']}"
 
 
@@ -91,7 +86,7 @@ def own_models(record):
             errors = [{name: np.abs(weights[f"weights/{name}"] - held[name]) for name in held} for *_, weights in lasts]
             nearest = np.nanargmin([sum(np.square(each).sum() for each in error.values()) for error in errors])
         owner, label, _ = lasts[nearest]
-        if (owner, label["steps"], label["weight"]) != (site, entry["steps"], entry.get("rows", entry["weight"])):
+        if (owner, label["steps"], label["weight"]) != (site, entry["steps"], entry["weight"]):
             yield f"the contribution of {site} is nearest to the checkpoint of {owner}: {label}"
         spacings = arithmetic.spacings(record.plan, pieces)
         for name, error in errors[nearest].items():

@@ -65,7 +65,7 @@ def held_by_a_quorum(record):
 
 def judged(record):
     """By more than half of the weight."""
-    weights = {site: entry.get("rows", entry["weight"]) for site, entry in record.contributors.items()}
+    weights = {site: entry["weight"] for site, entry in record.contributors.items()}
     judged_weight = record.manifest.get("judged_weight", 0)
     if record.corrections and not sum(weights.values()) / 2 < judged_weight <= sum(weights.values()):
         yield f"the correction was judged by a weight of {judged_weight}, out of {sum(weights.values())}"

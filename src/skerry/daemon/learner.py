@@ -186,7 +186,6 @@ class FolderLearner:
             label.classes,
             label.left_out,
             label.own_scores,
-            label.age,
         )
 
 

@@ -46,8 +46,6 @@ class Record(Struct, frozen=True, array_like=True, tag=0):
     classes: bytes = b""  # see `formats.class_shares`; empty where they are unknown
     left_out: int = 0
     own_scores: OwnScores | None = None
-    age_percent: int = 0  # of the planned training, which has gone into it
-    rows: int = 0  # as in a `Contributor`
 
 
 class Exclusion(Struct, frozen=True, array_like=True, tag=1):
@@ -85,7 +83,6 @@ class Contributor(Struct, frozen=True):
     keepers: tuple[str, ...]
     correction: str | None = None  # in version 2, the id of one of the manifest's corrections
     left_out: int = 0  # rows whose targets are outside `target_range`
-    rows: int = 0  # only if its weight is less, since it had hardly trained. The seal counts it by these
 
 
 class Excluded(Struct, frozen=True):
@@ -177,7 +174,6 @@ def average_manifest(
                 tuple(names[k] for k in r.keepers),
                 r.correction.id if r.correction else None,
                 r.left_out,
-                r.rows,
             )
             for r in records
         ),

@@ -44,9 +44,7 @@ class Commit:
         self._context = context
         self._voter, self._member, self._clock, self._piece_store = voter, member, clock, piece_store
         self.copies = Copies(context, piece_store, voter, offload)
-        self.store = Store(
-            context, piece_store, voter, member, self.copies, learner, codec, offload, self._share_trained
-        )
+        self.store = Store(context, piece_store, voter, member, self.copies, learner, codec, offload)
         self._learner, self._traced = learner, dict[int, int]()
         self.decide = Decide(context, voter, member, self.copies, control_db, self.store.is_stuck, self._traced)
         self.sum = Sum(context, piece_store, self.copies, codec, offload)
@@ -161,15 +159,11 @@ class Commit:
             context.tasks.spawn(self._recall_gossip())
         await self.decide.keep_time()
 
-    def _share_trained(self) -> float:
-        """Of the planned time, which an early finish cuts short."""
-        return max(self._clock.cutoff_s, 1) / max(self._context.plan.cutoff_s, 1)
-
     async def _recall_gossip(self) -> None:
         """With no seal to tell the next run what an excluded site has put into the model, its exclusion does."""
         await asyncio.sleep(self._context.plan.merge.grace_s / 2)
         if self.decide.undecided():
-            gossiped = await self._learner.gossiped(self._share_trained())
+            gossiped = await self._learner.gossiped(max(self._clock.cutoff_s, 1) / self._context.plan.cutoff_s)
             self._traced |= {site: round(met.weight(gossiped.age or 1)) for site, met in gossiped.met.items()}
 
     async def _call_roll(self) -> None:

@@ -30,7 +30,6 @@ class Trained:
     classes: bytes = b""  # their shares of its rows
     left_out: int = 0  # rows whose targets are outside `target_range`
     own_scores: OwnScores | None = None
-    age: float | None = None  # the share of the planned training that has gone into it, here or at peers
 
 
 @dataclass(frozen=True)

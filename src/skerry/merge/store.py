@@ -7,7 +7,6 @@ one of its keepers takes over. If its pieces go bad, it makes them again from it
 
 import asyncio
 import math
-from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -15,7 +14,6 @@ import msgspec
 from skerry.cell.context import Context
 from skerry.cell.member import Member
 from skerry.cell.voter import Voter
-from skerry.fleet.cells import KEEPERS
 from skerry.formats.manifest import Record, contribution_digest
 from skerry.formats.series import copy_series
 from skerry.formats.status import Waiting
@@ -23,7 +21,6 @@ from skerry.merge.keeping.copies import Copies
 from skerry.merge.keeping.placement import Placement
 from skerry.merge.learner import Learner, NothingToContribute, Offload, Trained
 from skerry.merge.pieces.piece_store import PieceStore
-from skerry.merge.weighing import FULL_FROM, weight_beside
 from skerry.tensors.codec import Codec
 from skerry.tensors.fidelity import Unfit
 from skerry.waiting import now, race, until
@@ -43,11 +40,9 @@ class Store:
         learner: Learner,
         codec: Codec,
         offload: Offload,
-        share_trained: Callable[[], float],
     ) -> None:
         self._context, self._piece_store, self._voter, self._member = context, piece_store, voter, member
         self._copies, self._learner, self._codec, self._offload = copies, learner, codec, offload
-        self._share_trained = share_trained
         self._frozen: Record | None = None
         self._due_at = -math.inf  # when its contribution should be on its disk
         self.saved = False
@@ -128,56 +123,38 @@ class Store:
         self._due_at = math.inf
         try:
             trained = await self._learner.freeze()
-            weight = await self._weigh(trained)
         finally:
             self._due_at = now() + self._context.plan.merge.store_s
-        pieces, digest = await self._encode(trained, weight)
+        pieces, digest = await self._encode(trained)
         record = Record(
             self._context.me,
             digest,
-            weight,
+            trained.weight,
             trained.steps,
             (),
             trained.correction,
             trained.classes,
             trained.left_out,
             trained.own_scores,
-            int(100 * (trained.age or 0)),
-            trained.weight * (weight < trained.weight),
         )
         await self._piece_store.put(copy_series(record.site, digest), dict(enumerate(pieces)))
         await self._piece_store.put(FROZEN, {0: msgspec.msgpack.encode(record)})
         return record
 
-    async def _weigh(self, trained: Trained) -> int:
-        """A site with a young model waits a little for the records that it is to keep, since all may be as young."""
-        context, plan, copies = self._context, self._context.plan, self._copies
-        is_young = trained.age is not None and trained.age < FULL_FROM * self._share_trained()
-        if not (is_young and plan.gossip.rounds and plan.version > 2):  # before, a light site enlarged the sums
-            return trained.weight
-
-        def peers() -> list[Record]:
-            by_site = {each.record.site: each.record for each in copies.by_series.values()}
-            return [each for site, each in by_site.items() if site != context.me]
-
-        longest_s = max(context.patience_s, plan.merge.store_s / 2)
-        await until(lambda: len(peers()) >= KEEPERS, copies.changed, timeout_s=longest_s)
-        return weight_beside(trained, peers())
-
     async def _encode_again(self, record: Record) -> list[bytes]:
         """Nothing, unless the site's checkpoint still gives the very bytes that were decided."""
         with suppress(NothingToContribute):
             if trained := await self._learner.checkpoint(record.steps):
-                pieces, digest = await self._encode(trained, record.weight)
+                pieces, digest = await self._encode(trained)
                 return pieces if digest == record.digest else []
         return []
 
-    async def _encode(self, trained: Trained, weight: int) -> tuple[list[bytes], bytes]:
+    async def _encode(self, trained: Trained) -> tuple[list[bytes], bytes]:
         context, initial = self._context, await self._learner.initial()
         seed = context.plan.seed * len(context.plan.sites) + context.me
         try:
             pieces = await self._offload(
-                lambda: self._codec.encode(trained.state, initial, weight, trained.typical_weight, seed)
+                lambda: self._codec.encode(trained.state, initial, trained.weight, trained.typical_weight, seed)
             )
         except Unfit as error:
             raise NothingToContribute(str(error)) from error

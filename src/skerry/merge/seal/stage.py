@@ -66,7 +66,7 @@ class Sealing:
         """Align, and return the decision once it is on disk. A latecomer may hear of it at any time."""
         context = self._context
         records = {each.site: each for each in decisions if isinstance(each, Record)}
-        weights = [each.rows or each.weight if each else 0 for each in map(records.get, range(len(context.plan.sites)))]
+        weights = [records[site].weight if site in records else 0 for site in range(len(context.plan.sites))]
         self._records = records
         self._assessor.begin(weights)
         is_over = self._voter.seal() or context.peers.sealed
