@@ -13,6 +13,8 @@ Whole passes gain 0.15 to 0.3 points for each tenth more bytes, so every reserve
 Sketched turns end in passes of all sites, after which each holds the correction. After visits only one cell does, so every site passes it on once, which takes what the seal's reserve had for a latecomer.
 A site with fewer than 32 neighbours keeps enough for a quarter of them to serve one. Not tried: a correction of 6 bits for 8, which would buy 2% more visits.
 
+Gossip gets a tenth, which is free: its core makes the commit so cheap that visits get 3.8 M, against 3.3 M with no gossip (`wakes` at 200 sites: 87.5 against 83.0). Closing passes lost 0.2 to 0.5 points, so there are none.
+
 ## Time
 
 A visit takes as long as its busiest link. A model of 1M has four parts of 512 by 512, so each owner receives eight whole gradients. The planner halves the side when that buys 30% more laps.
@@ -48,8 +50,10 @@ The same bytes buy several times as many sketched passes, so whole ones win only
 | --- | --- | --- | --- | --- |
 | 96 | 112 | 64.6, 76.9 | 73.4, 74.2 | 85.9, 90.3 |
 | 200 | 200 to 224 | 79.7, 82.5 | 85.8, 83.5 | 90.6, 91.4 |
+| 300 | 345 | 88.9, 84.2 | | 92.1, 91.7 |
 | 600 | Over 550 | 96, 87 | 98, 93 | 92.5, 92.4 |
 
-So "auto" takes them from 128 sites and 300 planned passes on, or from 200 passes with 512 sites and 500,000 weights. `provinces`, which is smaller, lost with 12 laps.
+So "auto" takes them from 128 sites and 300 planned passes on, or from 200 passes with 512 sites. The model must train 500,000 weights: `provinces`, with 230,000, scored 80 against 88 even with 36 laps.
+It must have no BatchNorm: `vibration` scored 80.9 against 88.7 at 200 sites, and was not measured at 600.
 A run with a parent, or with a tenth of its values frozen, keeps sketched turns, which stop early and so keep a good start. That is a precaution, and was not measured.
 A rehearsal chooses by its own plan, so one of few sites, or one so short that processors limit the passes, can take sketched turns where the real fleet would not.

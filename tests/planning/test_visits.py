@@ -73,13 +73,15 @@ def test_whole_passes_that_cannot_work_are_refused_with_the_remedy(sites, wrong,
         (600, {"parent": "last-month"}, "sketch"),
         (600, {"duration_s": 1800}, "sketch"),
         (600, {"models": 2}, "sketch"),
+        (600, {"shapes": [(480, 480)], "models": 20}, "sketch"),
     ],
 )
 def test_auto_takes_whole_passes_where_enough_of_them_fit(sites, changes, turns):
     assert plan_for(request(sites, turns="auto", **changes)) == plan_for(request(sites, turns=turns, **changes))
 
 
-def test_auto_keeps_sketched_passes_for_a_frozen_backbone():
+@pytest.mark.parametrize(("name", "shape"), [("backbone", (500, 500)), ("norm.running_var", (64,))])
+def test_auto_keeps_sketched_passes_for_a_frozen_backbone_and_for_batchnorm(name, shape):
     usual = request(600, turns="auto")
-    layout = Layout((*usual.layout.tensors, TensorSpec("backbone", (500, 500), "float32", trainable=False)))
+    layout = Layout((*usual.layout.tensors, TensorSpec(name, shape, "float32", trainable=False)))
     assert not plan_for(dataclasses.replace(usual, layout=layout)).align.visits

@@ -38,29 +38,23 @@ def make_plan(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | N
 
 
 def plan_for(request: PlanRequest) -> Plan:
-    if (
-        request.turns == "auto"
-        and request.align
-        and len(request.sites) >= FEWEST_VISITED
-        and not _has_good_start(request)
-    ):
+    """The same bytes buy several times as many sketched passes, which win where whole ones would be few."""
+    if request.turns == "auto" and _may_suit_visits(request):
+        enough = ENOUGH_VISITS_IF_LARGE if len(request.sites) >= LARGE_SITES else ENOUGH_VISITS
         with suppress(BadInput):
-            if _are_enough_visits(plan := _plan_as_asked(dataclasses.replace(request, turns="whole"))):
+            plan = _plan_as_asked(dataclasses.replace(request, turns="whole"))
+            if plan.align and plan.align.passes(len(plan.cells)) >= enough:
                 return plan
     return _plan_as_asked(request)
 
 
-def _has_good_start(request: PlanRequest) -> bool:
-    """Sketched passes take small steps and stop early, so they keep what a parent or a frozen backbone knows."""
-    layout = request.layout
-    return bool(request.parent) or layout.plain.trained < (1 - FROZEN_SHARE) * layout.size
-
-
-def _are_enough_visits(plan: Plan) -> bool:
-    """The same bytes buy several times as many sketched passes, which win where whole ones would be few."""
-    assert plan.align
-    is_large = len(plan.sites) >= LARGE_SITES and plan.layout.plain.trained >= LARGE_VALUES
-    return plan.align.passes(len(plan.cells)) >= (ENOUGH_VISITS_IF_LARGE if is_large else ENOUGH_VISITS)
+def _may_suit_visits(request: PlanRequest) -> bool:
+    """Sketched passes keep what a parent or a frozen backbone knows, and win on small models and with BatchNorm."""
+    layout, trained = request.layout, request.layout.plain.trained
+    has_good_start = request.parent or trained < (1 - FROZEN_SHARE) * layout.size
+    has_statistics = any(tensor.name.endswith("running_var") for tensor in layout.tensors)
+    is_large = len(request.sites) >= FEWEST_VISITED and trained >= LARGE_VALUES
+    return is_large and not (has_good_start or has_statistics)
 
 
 def _plan_as_asked(request: PlanRequest) -> Plan:
