@@ -1,5 +1,6 @@
 """Whole passes at a real site honour what its task or its loop asks for."""
 
+import io
 import json
 
 import pytest
@@ -110,6 +111,40 @@ async def test_an_odd_model_learns_and_keeps_its_mask_its_frozen_layer_and_its_c
     assert model(torch.arange(30)).argmax(1).equal(torch.arange(30) % 4)
     assert model.last.weight.min() >= 0 > before["last.weight"].min()
     assert float(model.norm.running_mean.mean()) == pytest.approx(3, abs=0.5)
+
+
+@pytest.mark.parametrize("habit", ["validates", "pickles"])
+@in_loop
+async def test_a_loops_other_work_neither_fails_nor_shapes_the_statistics(tmp_path, habit):
+    def loop(bundle):
+        odd = site_task(bundle)
+        model, codes = odd.build_model(), torch.arange(400) % 30
+        optimizer = torch.optim.SGD(model.parameters())
+        with skerry.join(bundle, model, optimizer, rows=len(codes)) as run:
+            for batch in run.batches(DataLoader(TensorDataset(codes, codes % 4), 64, shuffle=True)):
+                optimizer.zero_grad()
+                odd.loss(model, batch).backward()
+                optimizer.step()
+                if habit == "pickles":
+                    torch.save(vars(model), io.BytesIO())  # its class cannot be imported
+                if habit == "validates":
+                    with torch.no_grad():
+                        model.norm.eval()(torch.full((8, 24), -100.0))
+            run.final_model()
+
+    (path := tmp_path / "odd.py").write_text(ODD)
+    async with Office(write_sites(tmp_path, path)[0], loop) as office:
+        restore(model := await office.corrected((await Course.of(10, office)).states))
+    assert float(model.norm.running_mean.mean()) == pytest.approx(3, abs=0.5)
+
+
+@in_loop
+async def test_a_batchnorm_that_trains_in_eval_mode_keeps_its_statistics(tmp_path):
+    held = "    def train(self, mode=True):\n        return super().train(False)\n\n    def forward"
+    (path := tmp_path / "odd.py").write_text(ODD.replace("    def forward", held))
+    async with Office(write_sites(tmp_path, path)[0]) as office:
+        restore(model := await office.corrected((await Course.of(3, office)).states))
+    assert not model.norm.running_mean.any() and model.norm.bias.any()
 
 
 async def rows_of_passes(tmp_path, within_s, **training):

@@ -13,17 +13,24 @@ import torch
 from torch import Tensor, nn
 
 from skerry.tasks.batchnorm import BatchNorm
+from skerry.tasks.model import layout_of
 
 MOST_CHANGE = 4.0  # of a mean in deviations, and of a deviation as a factor, that one member can ask for in a pass
 
 
 class Norms:
     def __init__(self, model: nn.Module) -> None:
-        self._layers = {
+        layout = layout_of(model)
+        is_traced = layout.structure and not layout.untraced
+        held = {
+            name for each in layout.tensors if is_traced and not each.changes for name in (each.name, *each.aliases)
+        }
+        layers = {
             f"{name}." if name else "": module
             for name, module in model.named_modules()
             if isinstance(module, BatchNorm) and module.track_running_stats and _trains(module)
         }
+        self._layers = {prefix: layer for prefix, layer in layers.items() if prefix + "running_var" not in held}
         self.means = {prefix + "running_mean" for prefix in self._layers}
         self.variances = {prefix + "running_var" for prefix in self._layers}
         self._seen: dict[str, list[Tensor]] = {}
@@ -46,6 +53,8 @@ class Norms:
         return errors
 
     def _see(self, prefix: str, layer: BatchNorm, arguments: tuple[Tensor, ...]) -> None:
+        if not (torch.is_grad_enabled() and arguments):  # a loop may score other rows between its steps
+            return
         assert layer.running_mean is not None and layer.running_var is not None
         deviation = (layer.running_var.float() + layer.eps).sqrt()
         values = arguments[0].detach().float().movedim(1, -1).flatten(0, -2) - layer.running_mean

@@ -77,14 +77,14 @@ class Follower:
             return Offer()
         if isinstance(order, Errand):
             self._visitor = self._visitor or Visitor(self._bundle, trainee, self._average(), gradients)
-            with trainee.model.register_forward_hook(lambda *_: self._report()):
+            with trainee.model.register_forward_hook(_Pulse(self._report)):
                 return (yield from self._visitor.obey(order, _timer))
         self._visitor = None
         if isinstance(order, Score):
             model = average = self._average()
             model = average if order.correction is None else correction.apply(average, order.correction, plan.layout)
             judging = judge(self._bundle, trainee.model, trainee.rows, gradients, average, model, adjusts=order.adjusts)
-            with trainee.model.register_forward_hook(lambda *_: self._report()):
+            with trainee.model.register_forward_hook(_Pulse(self._report)):
                 return Offer(scores=(yield from judging))
         aligner = self._aligner = self._aligner or self._start(schedule)
         match order:
@@ -122,6 +122,19 @@ class Follower:
 
     def _average(self) -> State:
         return StoredState(StateFolder(self._bundle.state_dir).average)
+
+
+class _Pulse:
+    """A hook that shows life. A loop may pickle or copy its model meanwhile, and the copy's does nothing."""
+
+    def __init__(self, report: Callable[[], None] = lambda: None) -> None:
+        self._report = report
+
+    def __call__(self, *_: object) -> None:
+        self._report()
+
+    def __reduce__(self) -> tuple[type["_Pulse"], tuple[()]]:
+        return _Pulse, ()
 
 
 def _timer(seconds: float) -> Callable[[], bool]:
