@@ -4,14 +4,15 @@ import pytest
 
 from simulator import visit_faults, weather
 from simulator.broken import Broken
+from simulator.desk import StandInDesk
 from simulator.plans import HOUR_S, planned_passes
 from simulator.visit_checks import mean_steps
 from skerry.merge.visits import states
 from tests.simulator.telling import DAY_S, run_to, story
 
 
-def visiting():
-    return story(15, cell_size=5, turns="whole", passes=8, steps=8, duration_s=3 * HOUR_S)
+def visiting(sites=15, cell_size=5):
+    return story(sites, cell_size=cell_size, turns="whole", passes=8, steps=8, duration_s=3 * HOUR_S)
 
 
 def site_at(fleet, moment, number=8):
@@ -52,11 +53,42 @@ def test_nor_does_a_site_that_is_wiped_at_any_moment(moment):
         assert has_all_steps(fleet)
 
 
-def test_the_seal_waits_for_the_only_cell_that_has_the_result():
-    with visiting() as (fleet, trouble):
-        members = fleet.topology.members(site_at(fleet, "visits_over"))
+def test_the_seal_waits_for_the_only_cells_that_have_the_result():
+    with visiting(20, cell_size=4) as (fleet, trouble):
+        site_at(fleet, "visits_over")
+        (name,) = map(bytes.fromhex, fleet.annals.corrections)
+        holders = [each.site for each in fleet.machines if each.incarnation.site.align._chunks.holds(name)]
         fleet.run_for(1)
-        lose_power(trouble, members, for_s=900)
+        lose_power(trouble, {member for site in holders for member in fleet.topology.members(site)}, for_s=900)
+        assert has_all_steps(fleet)
+
+
+def test_the_result_outlives_the_cell_that_made_it():
+    with visiting() as (fleet, trouble):
+        for site in fleet.topology.members(site_at(fleet, "visits_over")):
+            trouble.crash(site, power_loss=True)
+        assert has_all_steps(fleet)
+
+
+def test_a_full_disk_at_the_site_that_makes_the_result_stops_nobody(monkeypatch):
+    async def correction(desk, states, original=StandInDesk.correction):
+        heals.append(heals[0] if heals else trouble.fill_disk(desk._site))
+        return await original(desk, states)
+
+    heals = []
+    monkeypatch.setattr(StandInDesk, "correction", correction)
+    with visiting() as (fleet, trouble):
+        assert fleet.run_until(lambda: fleet.finals, fleet.plan.duration_s)
+        heals[0]()
+        assert has_all_steps(fleet)
+
+
+def test_nor_does_an_owner_that_answers_but_has_no_quorum_to_release_its_bytes():
+    with visiting() as (fleet, trouble):
+        site = site_at(fleet, "visit_followed")
+        heal = trouble.isolate([site], [each for each in fleet.topology.members(site) if each != site][1:])
+        assert fleet.run_until(lambda: fleet.finals, fleet.plan.duration_s - fleet.now_s)
+        heal()
         assert has_all_steps(fleet)
 
 
