@@ -13,6 +13,7 @@ from skerry.formats.visits import Lineage
 class Holder(NamedTuple):
     site: Count
     number: Count  # of the visit in which it made its state
+    steps: Count  # that led to it
 
 
 class Course(Message, frozen=True):
@@ -21,7 +22,8 @@ class Course(Message, frozen=True):
     affords: tuple[float, ...]  # the visits that each cell can still pay for
     visit_bytes: float  # what a lap has lately cost a member
     visit_s: float  # and how long a visit has taken
-    passes: Count = 0  # visits in which a part took a step
+    tries: Count = 0  # visits that had owners
+    passes: Count = 0  # the steps that led to the mean weight's newest state
     progress: float = 0.0
     elapsed_s: float = 0.0  # without long outages
     is_ordered: bool = False  # to close
@@ -72,6 +74,7 @@ class Presence(Message, frozen=True):
     lineages: tuple[Lineage, ...] = ()  # none unless it can own and relay
     reading: bytes | None = None  # None unless it can give a gradient
     is_coming: bool = False  # it expects to, later
+    was_awaited: bool = False  # in vain, for an earlier visit
     spare_bytes: int = 0
     lap_bytes: Count = 0  # what its last lap cost it, if it knows
     is_slow: bool = False
@@ -102,7 +105,7 @@ class Wanted(IntEnum):
     VIEWS = 1  # what takes the asker's views of these parts to the peer's, as they are
     UPDATES = 2  # the same, once the peer has this visit's changes of a lot
     GRADIENTS = 3  # for a lot
-    STEPPED = 4  # the members whose gradients were in the peer's step of a lot
+    STEPPED = 4  # the members whose gradients were in the peer's step of a lot, and each part's steps
     PASSED = 5  # nothing, once the baton has gone on
     MADE = 6  # in the last visit: the `Candidate` that the peer has made
     KEPT = 7  # nothing, once the peer has its chunks, and has passed them on

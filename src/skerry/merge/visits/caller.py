@@ -23,7 +23,7 @@ GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient,
 
 
 async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Callable[[], bool]) -> Payloads | None:
-    """None if the cell has no majority, as far as this site can tell."""
+    """None if the cell has no majority, as far as this site can tell, or if all of its trainers are yet to come."""
     context, calls, began = setting.context, setting.calls, now()
     quorum, waits = majority(len(context.members)), context.backoff(1 / 8, growth=1.5)
     while True:
@@ -39,8 +39,11 @@ async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Ca
             return None
         present = {site: each for site, each in answers.items() if each.is_promised}
         ready = sum(each.reading is not None for each in present.values())
-        expected = ready + sum(each.is_coming for each in present.values())
-        is_ready = ready >= READY_SHARE * expected or (ready and now() - began > LONGEST_WAIT_S) or is_ordered()
+        expected = ready + sum(each.is_coming and not each.was_awaited for each in present.values())
+        is_starting = not ready and any(each.is_coming for each in present.values()) and not is_ordered()
+        if is_starting and (not expected or now() - began > context.patience_s):
+            return None
+        is_ready = ready >= READY_SHARE * expected or now() - began > LONGEST_WAIT_S or is_ordered()
         if len(present) >= quorum and is_ready:
             break
         await waits.sleep()

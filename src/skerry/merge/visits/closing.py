@@ -87,7 +87,7 @@ class Closing:
         course, parts = roster.baton.course, range(len(setting.sizes))
         try:
             states = await setting.states_of(roster, parts, must=True)
-            chunks = await setting.desk.correction([states[part] for part in parts])
+            chunks = await setting.desk.correction([states[part].message for part in parts])
         except ValueError:
             return None
         if chunks is None:

@@ -4,6 +4,7 @@ Each visit takes an even share of the progress that is left, among the visits th
 follows the bytes that cells have left, what a lap really costs, and the time. So the rate has fallen when they end.
 """
 
+import math
 from collections.abc import Collection, Iterable
 from statistics import fmean, median
 
@@ -64,13 +65,14 @@ def begun(plan: VisitPlan, course: Course, cell: int) -> Course:
     return replace(_affording(course, cell, course.affords[cell] - 1), progress=progress, trouble=trouble)
 
 
-def ended(course: Course, senders: Iterable[int], took_s: float) -> Course:
-    """`senders` had a gradient in some step."""
+def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | None = None) -> Course:
+    """`senders` had a gradient in some step. The mean weight has now had `steps`: by default, one more."""
     senders, took_s = list(senders), min(took_s, LONGEST * course.visit_s)
     finishers = senders if course.progress > FINISHING or min(course.affords) < 2 <= course.progress * 4 else []
     return replace(
         course,
-        passes=course.passes + bool(senders),
+        tries=course.tries + 1,
+        passes=course.passes + 1 if steps is None else math.ceil(steps),
         visit_s=_towards(course, course.visit_s, took_s),
         elapsed_s=course.elapsed_s + took_s,
         shaped_by=bitmap([*marked(course.shaped_by), *senders]),
@@ -85,8 +87,8 @@ def cut_short(plan: VisitPlan, course: Course) -> str | None:
 
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
     planned = plan.laps * len(course.affords)
-    in_time = max((plan.duration_s - course.elapsed_s) / course.visit_s, LEAST_SHARE * planned - course.passes)
-    return {None: MOST_SHARE * planned - course.passes, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
+    in_time = max((plan.duration_s - course.elapsed_s) / course.visit_s, LEAST_SHARE * planned - course.tries)
+    return {None: MOST_SHARE * planned - course.tries, SHORT_OF_BYTES: sum(map(int, course.affords)), LATE: in_time}
 
 
 def _affording(course: Course, cell: int, visits: float) -> Course:

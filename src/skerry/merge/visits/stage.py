@@ -187,10 +187,12 @@ class Visits:
         if self._spared:
             lap_bytes = max(0, self._spared[1] - spare_bytes) * len(context.plan.cells) // (number - self._spared[0])
         self._was_awaited &= reading is None
-        is_coming = reading is None and not self._was_awaited and self._around.is_trainer_coming()
+        is_coming = reading is None and self._around.is_trainer_coming()
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
         is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
-        return Presence(known, True, tuple(lineages or ()), reading, is_coming, spare_bytes, lap_bytes, is_slow)
+        return Presence(
+            known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes, lap_bytes, is_slow
+        )
 
     async def _call(self, offer: Offer) -> Fetched:
         async def call() -> Payloads | None:
@@ -244,8 +246,10 @@ class Visits:
         else:
             owners, senders = await visit.steps()
             took_s = now() - began + CALLING_ROUND_TRIPS * context.plan.link.round_trip_s
-            course = rules.ended(baton.course, senders, took_s) if roster.lots else baton.course
             holders = states.with_holders(baton, len(roster.views), owners)
+            sizes = self._setting.sizes or [1] * len(holders)
+            steps = sum(size * each[0].steps for size, each in zip(sizes, holders, strict=False) if each)
+            course = rules.ended(baton.course, senders, took_s, steps / sum(sizes)) if roster.lots else baton.course
             await self.ring.pass_on(replace(baton, course=course, holders=holders))
         visit.pass_on()
         self._visit_tasks.spawn(visit.catch_up())

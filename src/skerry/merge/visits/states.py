@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,11 +17,16 @@ DOWNLOADS = 4  # at a time, since an outage loses those under way
 HOLDERS = 4  # that a baton lists for each part
 
 
-def with_holders(baton: Baton, parts: int, owners: Mapping[int, int]) -> tuple[tuple[Holder, ...], ...]:
+class State(NamedTuple):
+    message: bytes = b""
+    steps: int = 0
+
+
+def with_holders(baton: Baton, parts: int, owners: Mapping[int, Holder]) -> tuple[tuple[Holder, ...], ...]:
     """`owners` have the states that the baton's visit has made, by part."""
     holders = list(baton.holders or ((),) * parts)
-    for part, site in owners.items():
-        holders[part] = (Holder(site, baton.number), *(each for each in holders[part] if each.site != site))[:HOLDERS]
+    for part, owner in owners.items():
+        holders[part] = (owner, *(each for each in holders[part] if each.site != owner.site))[:HOLDERS]
     return tuple(holders)
 
 
@@ -30,8 +36,8 @@ class States:
         self._unsaved: dict[int, bytes] = {}
         self._changed = Signal()
 
-    def put(self, number: int, states: Mapping[int, bytes]) -> None:
-        self._unsaved |= {part: msgspec.msgpack.encode((number, state)) for part, state in states.items()}
+    def put(self, number: int, states: Mapping[int, State]) -> None:
+        self._unsaved |= {part: msgspec.msgpack.encode((number, state.message)) for part, state in states.items()}
         self._changed.fire()
 
     async def keep_saving(self) -> None:
@@ -47,17 +53,17 @@ class States:
         states = tuple(state for made_in, state in held if made_in >= number)
         return states if len(states) == len(parts) else None
 
-    async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float]) -> dict[int, bytes]:
+    async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float]) -> dict[int, State]:
         """The newest state in reach, of each of those parts that has any."""
         holders = {part: list(baton.holders[part]) if baton.holders else [] for part in sizes_bytes}
-        states = {part: b"" for part in sizes_bytes if not holders[part]}
+        states = {part: State() for part in sizes_bytes if not holders[part]}
         downloads = asyncio.Semaphore(DOWNLOADS)
 
         async def ask(parts: Sequence[int], holder: Holder) -> None:
             request = Fetch(Wanted.STATES, holder.number, which=tuple(parts), is_urgent=True)
             async with downloads:
                 found = await self._calls.fetch(holder.site, request, sum(sizes_bytes[part] for part in parts))
-            states.update(zip(parts, found or (), strict=False))
+            states.update((part, State(each, holder.steps)) for part, each in zip(parts, found or (), strict=False))
             await ask_next(parts)
 
         async def ask_next(parts: Sequence[int]) -> None:

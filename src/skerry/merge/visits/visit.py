@@ -10,17 +10,18 @@ from contextlib import suppress
 from dataclasses import dataclass
 from statistics import median
 
+import msgspec
 from msgspec.structs import replace
 
 from skerry.cell.context import Context
 from skerry.fleet.cells import rotated
 from skerry.formats.align import bitmap, marked
-from skerry.formats.visit_messages import Fetch, Fetched, Roster, Wanted
+from skerry.formats.visit_messages import Fetch, Fetched, Holder, Roster, Wanted
 from skerry.formats.visits import VisitPlan
 from skerry.merge.desk import Desk
 from skerry.merge.visits.calls import Calls, Payloads, held
 from skerry.merge.visits.dealing import STATE_MARGIN
-from skerry.merge.visits.states import States
+from skerry.merge.visits.states import State, States
 from skerry.waiting import Background, now
 
 MOST_UPDATES, MOST_GRADIENTS, MOST_STEPS = 0.85, 0.7, 0.85  # the shares that are waited for without limit
@@ -43,7 +44,7 @@ class Setting:
     def share(self, parts: Iterable[int]) -> float:
         return sum(self.sizes[part] for part in parts) / sum(self.sizes) if self.sizes else 1.0
 
-    async def states_of(self, roster: Roster, parts: Sequence[int], *, must: bool) -> dict[int, bytes]:
+    async def states_of(self, roster: Roster, parts: Sequence[int], *, must: bool) -> dict[int, State]:
         """A view stands in for a state that has long been out of reach, or for a while if it `must`."""
         baton, sizes_bytes = roster.baton, {part: self.plan.state_bytes * self.share([part]) for part in parts}
         states = await self.states.fetch(baton, sizes_bytes)
@@ -54,7 +55,8 @@ class Setting:
         for part in (part for part in parts if part not in states):
             if must or baton.number - baton.holders[part][0].number > max(LOST_VISITS, len(self.context.plan.cells)):
                 self.context.emit("visit_state_lost", number=baton.number, part=part)
-                states[part] = await self.desk.state_of_view(part)
+                steps = max(0, baton.holders[part][0].steps - len(self.context.plan.cells))
+                states[part] = State(await self.desk.state_of_view(part), steps)
         return states
 
     async def updates_since(self, parts: Sequence[int], request: Fetch) -> Payloads | None:
@@ -109,14 +111,15 @@ class Visit:
     async def until_sent(self) -> None:
         await asyncio.wait([self._updated if self._context.me in self.roster.line[:2] else self._gradients])
 
-    async def steps(self) -> tuple[dict[int, int], set[int]]:
+    async def steps(self) -> tuple[dict[int, Holder], set[int]]:
         """Who has stepped each part, and whose gradients they had."""
-        owners, senders = dict[int, int](), set[int]()
+        owners, senders = dict[int, Holder](), set[int]()
 
         async def ask(lot: int) -> None:
             for site in self.roster.lots[lot].owners:
                 if found := await self._calls.fetch(site, self.request(Wanted.STEPPED, [lot])):
-                    owners.update(dict.fromkeys(self.roster.lots[lot].parts, site))
+                    made = (Holder(site, self.number, n) for n in msgspec.msgpack.decode(found[1], type=list[int]))
+                    owners.update(zip(self.roster.lots[lot].parts, made, strict=True))
                     return senders.update(marked(found[0]))
 
         asking = {self._tasks.spawn(ask(lot)): self._share(lot) for lot in range(len(self.roster.lots))}
@@ -196,7 +199,7 @@ class Visit:
         if self.is_passed or not states or len(states) < len(parts):
             return None
         for part in parts:
-            await self._desk.follow(part, states[part])
+            await self._desk.follow(part, states[part].message)
         self.owned += self._share(lot)
         self._context.emit("visit_followed", number=self.number, parts=len(parts))
         self._steps[lot] = self._tasks.spawn(self._step(lot, states))
@@ -221,7 +224,7 @@ class Visit:
         states = await self._setting.states_of(self.roster, each.parts, must=False)
         return await self._step(lot, states) if len(states) == len(each.parts) else None
 
-    async def _step(self, lot: int, states: dict[int, bytes]) -> Payloads | None:
+    async def _step(self, lot: int, states: dict[int, State]) -> Payloads | None:
         roster, parts, request = self.roster, self.roster.lots[lot].parts, self.request(Wanted.GRADIENTS, [lot])
         size_bytes = self._plan.gradient_bytes * self._share(lot)
         await asyncio.wait([self._updated])
@@ -233,10 +236,11 @@ class Visit:
         sent = {site: found for site, task in came.items() if (found := task.result()) and len(found) == len(parts)}
         for place, part in enumerate(parts if sent else ()):
             gradients = {site: found[place] for site, found in sent.items()}
-            states[part] = await self._desk.step(part, states[part], gradients, roster.baton.steering)
+            message = await self._desk.step(part, states[part].message, gradients, roster.baton.steering)
+            states[part] = State(message, states[part].steps + 1)
         self._setting.states.put(self.number, states)
         self._context.emit("visit_stepped", number=self.number, parts=len(parts), members=len(sent))
-        return (bitmap(sent),)
+        return bitmap(sent), msgspec.msgpack.encode([states[part].steps for part in parts])
 
     async def _await_updates(self) -> float:
         """Returns the share of the model that has this visit's change."""
