@@ -53,3 +53,13 @@ def test_an_order_ends_the_visits_and_is_named():
     course = rules.ordered(rules.first(PLAN, CELLS))
     assert rules.is_over(PLAN, rules.counted(course, 0, [], []))
     assert rules.cut_short(PLAN, rules.skipped(course, 1)) == ORDERED
+
+
+def test_visits_whose_steps_are_lost_still_end_and_say_so():
+    course = rules.first(PLAN, CELLS)
+    for number in range(2 * LAPS * CELLS):
+        course = rules.counted(course, number % CELLS, [LAPS * VISIT_BYTES], [])
+        if rules.is_over(PLAN, course):
+            break
+        course = rules.ended(rules.begun(PLAN, course, number % CELLS), [], 10, steps=number / 2)
+    assert (course.tries, rules.cut_short(PLAN, course)) == (225, rules.LOST_STEPS)

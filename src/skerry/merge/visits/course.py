@@ -16,6 +16,7 @@ from skerry.formats.visits import VisitPlan
 
 LATE = "passes took longer than planned, so fewer were made, to end in time"
 DARK, NO_TRAINERS = "a cell was dark", "no trainer took part in a cell's passes"
+LOST_STEPS = "sites kept leaving, or could not reach each other, so steps were lost"
 NO_RESULT = "no site could write the result of the passes"
 MOST_SHARE, LEAST_SHARE = 1.25, 0.5  # of the planned passes: what spare bytes can buy, and what no lack of time can cut
 WHOLE_SHARE = 0.9  # trouble that leaves this many has not cut aligning short
@@ -81,8 +82,10 @@ def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | 
 
 
 def cut_short(plan: VisitPlan, course: Course) -> str | None:
-    is_whole = course.passes >= WHOLE_SHARE * plan.laps * len(course.affords)
-    return ORDERED if course.is_ordered else None if is_whole else course.trouble or SHORT_OF_BYTES
+    planned = plan.laps * len(course.affords)
+    if course.is_ordered or course.passes >= WHOLE_SHARE * planned:
+        return ORDERED if course.is_ordered else None
+    return LOST_STEPS if course.tries - course.passes > planned - course.tries else course.trouble or SHORT_OF_BYTES
 
 
 def _limits(plan: VisitPlan, course: Course) -> dict[str | None, float]:
