@@ -68,7 +68,8 @@ def compare_budgets(
                 trials.append(Trial(budget_bytes, str(refusal).removeprefix(f"{fleet.path}: ")))
                 continue
             duration_s = duration_s or min(fleet.run.duration_s, fitting_duration_s(fleet))
-            summary = rehearse(fleet, folder, Options(duration_s=duration_s, baseline=baseline is None), screen)
+            options = Options(duration_s=duration_s, baseline=baseline is None, budget=Budget(budget_bytes))
+            summary = rehearse(fleet, folder, options, screen)
             if not summary.finished:
                 raise RunFailed(f"No site finished; see `skerry verify {folder}`.")
             baseline = baseline or (folder / BASELINE_FILE).read_bytes()

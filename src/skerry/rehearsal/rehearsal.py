@@ -23,6 +23,7 @@ from skerry.rehearsal.capacity_check import allow_for_crowding, capacity_warning
 from skerry.rehearsal.faults import Faults
 from skerry.rehearsal.forks import Job, in_fork
 from skerry.rehearsal.launcher import LateStart, Launcher, Setup
+from skerry.rehearsal.likeness import plan_like_real, real_whole_passes
 from skerry.rehearsal.links import KernelLinks, Links
 from skerry.rehearsal.loop import Loop
 from skerry.rehearsal.progress import Display
@@ -59,9 +60,12 @@ class Options:
 
 def rehearse(fleet: Fleet, out: Path, options: Options, screen: Console) -> Summary:
     speedup = fleet.run.duration_s / (options.duration_s or fleet.run.duration_s)
-    fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
     task = survey(fleet, own_loop=options.loop is not None)
-    plan = task.plan(fleet)
+    real_passes = real_whole_passes(fleet, options.budget, task.plan)
+    fleet = sped_up(with_budget(fleet, options.budget) if options.budget else fleet, speedup)
+    plan, difference = plan_like_real(fleet, real_passes, task.plan)
+    if difference:
+        screen.print(difference, markup=False)
     return run_plan(fleet, plan, task, out, replace(options, faults=replace(options.faults, speedup=speedup)), screen)
 
 
@@ -105,13 +109,15 @@ def sped_up(fleet: Fleet, speedup: float) -> Fleet:
     def shorter(table: object, *keys: str) -> dict[str, float]:
         return {key: value / speedup for key in keys if (value := getattr(table, key))}
 
+    # A timeout that shrank with the rest would be shorter than this machine's own delays: the planner picks anew.
+    timeouts = {"grace_s": None, "linger_s": None} if speedup > 1 else {}
+    align_time = (span := fleet.merge.align_time) and replace(span, seconds=span.seconds / speedup)
     return replace(
         fleet,
         run=fleet.run.model_copy(update=shorter(fleet.run, "duration_s")),
         training=fleet.training.model_copy(update=shorter(fleet.training, "checkpoint_every_s")),
         link=fleet.link.model_copy(update=shorter(fleet.link, "round_trip_s")),
-        # A timeout that shrank with the rest would be shorter than this machine's own delays: the planner picks anew.
-        merge=fleet.merge.model_copy(update={"grace_s": None, "linger_s": None} if speedup > 1 else {}),
+        merge=fleet.merge.model_copy(update={"align_time": align_time, **timeouts}),
         sites=tuple(
             replace(site, up_bytes_s=site.up_bytes_s * speedup, down_bytes_s=site.down_bytes_s * speedup)
             for site in fleet.sites
