@@ -20,3 +20,4 @@ def test_honest_skew_is_not_taken_for_an_outlier(name):
     sites = (task.site_data(SiteInfo(index, 600, "", "", 2)) for index in range(7, 600, 50))
     panel.add(profiles := [profile_of(index, data)[1] for index, data in enumerate(sites)])
     assert not any(map(panel.far_column, profiles))
+    assert not any(map(panel.dwarfed_column, profiles))

@@ -18,6 +18,7 @@ from msgspec import Struct
 from skerry.learning.coding import BadTurn
 from skerry.tasks.scaling.meter import Measures
 from skerry.tasks.scaling.moments import SPARSE_VARIANCE, Moments
+from skerry.tensors.masks import Flags
 from skerry.tensors.scales import Floats, is_identity
 
 ENOUGH_JUDGES, MOST_JUDGES, PANEL_BYTES = 15, 63, 16_000  # a panel has more than enough if their profiles are small
@@ -130,7 +131,7 @@ class Panel:
             if (excess := distance * usual.spread / usual.widest).max() > FAR_SPREADS:
                 column = int(excess.argmax())
                 return part, column, f"is {distance[column]:,.0f} of the fleet's spreads away from it"
-            is_alike = np.abs(mean * usual.spread - usual.mean * spread) < np.abs(usual.mean * spread) / 2
+            is_alike = _is_alike(mean, spread, usual.mean, usual.spread)
             if (has_shrunk := is_alike & (usual.narrowest > SMALLER_UNIT * profile.with_far(part)[2])).any():
                 column = int(has_shrunk.argmax())
                 return part, column, f"is {usual.spread[column] / spread[column]:,.0f} times smaller than the fleet's"
@@ -139,6 +140,17 @@ class Panel:
     def voters(self) -> list[Profile]:
         near = [profile for profile in self.profiles if not self.far_column(profile, is_strict=True)]
         return [profile for profile in near if not profile.late] or near
+
+    def dwarfed_column(self, profile: Profile) -> tuple[str, int, int] | None:
+        """The first part and column that is as if in a smaller unit at sites that set the scales, and at how many."""
+        voters = self.voters()
+        for part in profile.parts:
+            (mean, spread), real = profile.table(part), profile.with_far(part)[2]
+            means, spreads, *_ = _tables(voters, part, len(mean)).transpose(1, 0, 2)
+            counts = (_is_alike(mean, spread, means, spreads) & (spreads > SMALLER_UNIT * real)).sum(0)
+            if counts.any():
+                return part, int(counts.argmax()), int(counts.max())
+        return None
 
     def _usual_of(self, part: str, size: int) -> _Usual | None:
         if (part, size) not in self._usual and (
@@ -151,6 +163,11 @@ class Panel:
                 mean, ordered[count // 2], widest, ordered[few], np.sort(real, 0)[-1 - few]
             )
         return self._usual.get((part, size))
+
+
+def _is_alike(mean: Floats, spread: Floats, other_mean: Floats, other_spread: Floats) -> Flags:
+    """Whether each mean is about as many of its spreads as the other, which a change of unit leaves as it is."""
+    return np.abs(mean * other_spread - other_mean * spread) < np.abs(other_mean * spread) / 2
 
 
 def far_reason(column: str, how: str) -> str:

@@ -20,6 +20,7 @@ from skerry.learning.coding import decode
 from skerry.learning.statistics.panel import (
     LEAST_JUDGES,
     REFUSED_READINGS,
+    SMALLER_UNIT,
     Panel,
     Profile,
     far_reason,
@@ -42,6 +43,7 @@ NO_GOSSIP = GossipPlan()
 UNJUDGED = f"{REFUSED_READINGS} in raw units, and it never compared them with another site's"
 FAR_READINGS = "{} is far from its usual values in {} of the rows. They train as they are, so mask a fault"
 STUCK = "{} is stuck far from what the parent knew. The model takes that for normal, and misreads it once it is back"
+DWARFED = "{} is over {:g} times larger at {} of {} sites compared, and may be learned poorly here. Check its unit"
 CHANGED_SPREADS = 3.0  # a column whose mean has moved by more, or whose spread by a larger factor, holds other data
 DEAD_SHARE, DEAD_SPREADS, ROOM_MADE = 0.03, 256.0, 0.6  # of the rows, of the fleet's spreads, and of what they need
 MOST_NOTES = 3
@@ -63,6 +65,7 @@ class FleetScales:
         self._is_new = True  # its scales come from nowhere yet
         self._began: float | None = None
         self._progress = 0.0
+        self._dwarfed: tuple[str, int, int] | None = None
         self._checks_left, self.has_new_data = 0, False  # see `check_anew`
         self._forget()
         self.vote(self.own)
@@ -101,6 +104,9 @@ class FleetScales:
         }
         stuck = ((each.scaling.name, int(column)) for each in self._scalers for column in np.flatnonzero(each.stuck))
         notes = [STUCK.format(column_name(self._model, *each)) for each in stuck]
+        if found := self._dwarfed:
+            name = column_name(self._model, *found[:2])
+            notes.append(DWARFED.format(name, SMALLER_UNIT, found[2], len(self._panel.profiles)))
         return [
             *notes,
             *(
@@ -280,6 +286,7 @@ class FleetScales:
             self._adopt()
             far = self._dead_sensor()
         self.refusal = (self.refusal or far_reason(column_name(self._model, *far[:2]), far[2])) if far else None
+        self._dwarfed = None if far else self._panel.dwarfed_column(self.own)
 
     def _adopt(self) -> None:
         voters = self._panel.voters()
