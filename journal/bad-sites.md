@@ -45,6 +45,19 @@ The passes changed meanwhile, so each loss is against a sound fleet on the same 
 
 Every case in which a sound site was named or left out is below. Not all workloads were run again after the last rule. `tones`, `places`, `turbine` and `tones_transformer` were not run.
 
+At 7c2cad6, with all rules and that commit's passes:
+
+| Workload | Kind | Loses | Left out | Named |
+| --- | --- | --- | --- | --- |
+| `tiny`, 87.8 | Random; shuffled; sensors × 3.6; missed | 0.1; 0.2; 0.4; **3.0** | 6; 6; 0; 0 | 6 each, and 1 sound site with the last |
+| `temperatures`, 97.2 | Shuffled; flipped targets; sensors × 3.6 | -0.1; 0.2; -0.1 | 6; 6; 0 | 6 each |
+| `pumps`, 19.3 | Random; shuffled; sensors × 3.6; missed | **4.0**; 1.0; **3.7**; 0.8 | 6; 3; 0; 0, but **1 sound site for 2 passes** | 6; **0; 2**; 5 |
+
+Asking for a learned model before the slope counts did not spare that sound site, so it was dropped. The cause is not known.
+
+The full model of `pumps`, at 300 sites and b6b0ee0, scored 65.5 when sound and 67.5 with random labels at 15 sites. All 15 were left out and named, and no other.
+On ten real nodes, a site with random labels was left out of 133 of its 158 passes, and named. The passes did not win back what it had cost the average: 78.0, where the simulator gives 82.0 without that site.
+
 ## What failed
 
 - **The loss beside the peers'.** Sound sites of `temperatures` reach 5.2 times the median, and shuffled ones of `wakes` only 2.2.
