@@ -109,7 +109,7 @@ class Visit:
                         break
 
     async def until_sent(self) -> None:
-        await asyncio.wait([self._updated if self._context.me in self.roster.line[:2] else self._gradients])
+        await (self._until_updated() if self._context.me in self.roster.line[:2] else asyncio.wait([self._gradients]))
 
     async def steps(self) -> tuple[dict[int, Holder], set[int]]:
         """Who has stepped each part, and whose gradients they had."""
@@ -216,7 +216,7 @@ class Visit:
     async def _stand_by(self, lot: int) -> Payloads | None:
         """For an owner that leaves after it has sent its change."""
         each = self.roster.lots[lot]
-        await asyncio.wait([self._updated])
+        await self._until_updated()
         if await self._calls.fetch(each.owners[0], self.request(Wanted.STEPPED, [lot])) is not None:
             return None
         if not (self._may_stand_in() and self._can_pass_on(lot)):
@@ -227,7 +227,7 @@ class Visit:
     async def _step(self, lot: int, states: dict[int, State]) -> Payloads | None:
         roster, parts, request = self.roster, self.roster.lots[lot].parts, self.request(Wanted.GRADIENTS, [lot])
         size_bytes = self._plan.gradient_bytes * self._share(lot)
-        await asyncio.wait([self._updated])
+        await self._until_updated()
         tasks = {s: self._tasks.spawn(self._calls.fetch(s, request, size_bytes)) for s in roster.senders}
         try:
             await self._calls.most({task: site not in roster.slow for site, task in tasks.items()}, MOST_GRADIENTS)
@@ -241,6 +241,10 @@ class Visit:
         self._setting.states.put(self.number, states)
         self._context.emit("visit_stepped", number=self.number, parts=len(parts), members=len(sent))
         return bitmap(sent), msgspec.msgpack.encode([states[part].steps for part in parts])
+
+    async def _until_updated(self) -> None:
+        """Gradients are not due before then. But nobody should wait for a site whose own updates are stuck."""
+        await asyncio.wait([self._updated], timeout=max(0, self._began + self.roster.baton.course.visit_s - now()))
 
     async def _await_updates(self) -> float:
         """Returns the share of the model that has this visit's change."""
