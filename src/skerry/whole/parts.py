@@ -1,6 +1,5 @@
 """A part is a run of blocks that one site owns together. Each of its messages holds one for each block."""
 
-import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,7 +12,7 @@ from skerry.whole import owner
 from skerry.whole.blocks import Block
 from skerry.whole.states import State
 from skerry.whole.steering import Steering
-from skerry.whole.wire import CHECKSUM_BYTES, Damaged
+from skerry.whole.wire import CHECKSUM_BYTES, Damaged, checksum
 
 T = TypeVar("T")
 
@@ -78,10 +77,6 @@ def unwrapped(label: bytes, message: bytes, kind: type[T]) -> T:
     if message[:CHECKSUM_BYTES] != checksum(label, body):
         raise Damaged("the checksum is wrong")
     return _decoded(body, kind)
-
-
-def checksum(label: bytes, body: bytes) -> bytes:
-    return zlib.crc32(body, zlib.crc32(label)).to_bytes(CHECKSUM_BYTES, "little")
 
 
 def _decoded(message: bytes, kind: type[T]) -> T:

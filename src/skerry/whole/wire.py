@@ -88,13 +88,13 @@ def pack(label: bytes, *arrays: NDArray[np.integer[Any]]) -> bytes:
         coder.encode_reverse(symbols, model)
     words = coder.get_compressed().astype("<u4", copy=False).tobytes()
     body = msgspec.msgpack.encode(_Parts([array.size for array in arrays], models, words, b"".join(signs), far))
-    return _checksum(label, body) + body
+    return checksum(label, body) + body
 
 
 def unpack(label: bytes, message: bytes, arrays: int, longest: int) -> list[Integers]:
     """That many flat arrays, of at most that length."""
     body = message[CHECKSUM_BYTES:]
-    if message[:CHECKSUM_BYTES] != _checksum(label, body):
+    if message[:CHECKSUM_BYTES] != checksum(label, body):
         raise Damaged("the checksum is wrong")
     try:
         parts = msgspec.msgpack.decode(body, type=_Parts)
@@ -190,5 +190,5 @@ def _mean_sizes() -> NDArray[np.float64]:
     return np.asarray(np.sqrt(means * np.append(means[1:], means[-1])))
 
 
-def _checksum(label: bytes, body: bytes) -> bytes:
+def checksum(label: bytes, body: bytes) -> bytes:
     return zlib.crc32(body, zlib.crc32(label)).to_bytes(CHECKSUM_BYTES, "little")

@@ -43,7 +43,8 @@ def train(model, losses, passes=60, settings=SMALL):
         for member, loss in enumerate(losses):
             with replica.norms.watched():
                 loss(model).backward()
-            for inbox, block, gradient in zip(inboxes, replica.blocks, replica.take_gradients(), strict=True):
+            replica.add_gradient(sums := {}, 1)
+            for inbox, block, gradient in zip(inboxes, replica.blocks, replica.as_blocks(sums, 1), strict=True):
                 inbox[member] = Sender(block, settings.coding).send(gradient)
         steering = Steering(Pace(1 - number / passes, 0.002), shares=dict.fromkeys(inboxes[0], 1 / len(losses)))
         for state, inbox in zip(states, inboxes, strict=True):

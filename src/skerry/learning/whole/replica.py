@@ -79,17 +79,6 @@ class Replica:
         arrays = {name: _array(each) for name, each in sums.items()}
         return (block.take(arrays) / np.float32(rows) for block in self.blocks)
 
-    def take_gradients(self, batches: int = 1) -> list[Values]:
-        """Of each block, as the mean over that many batches. It empties `.grad`, and what `norms` has watched."""
-        gradients: Mapping[str, Values] = {
-            name: _array(tensor.grad.to_dense().div_(batches))
-            for name, tensor in self._tensors.items()
-            if tensor.grad is not None
-        } | {name: _array(errors) for name, errors in self.norms.take().items()}
-        for tensor in self._tensors.values():
-            tensor.grad = None
-        return [block.take(gradients) for block in self.blocks]
-
 
 def _array(tensor: torch.Tensor) -> Values:
     return tensor.detach().to("cpu", torch.float32).contiguous().numpy()
