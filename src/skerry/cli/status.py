@@ -157,7 +157,8 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
 def _aligning_rows(plan: Plan, seen: SiteStatus | Overview, is_aligning: bool) -> Iterator[Row]:
     if plan.align and (report := seen.align):
         whole = f"about {report.turns:,}" if plan.align.visits else f"up to {plan.align.passes(len(plan.cells)):,}"
-        yield "Aligning", f"{report.passes:,} of {whole} passes; {describe_losses(report)}"
+        made = f"{report.passes:,}" if plan.align.visits and not report.cells else f"{report.passes:,} of {whole}"
+        yield "Aligning", f"{made} passes; {describe_losses(report)}"
         if report.cells and is_aligning:
             names = [plan.sites[site].name for cell in report.cells for site in plan.cells[cell]]
             whose = "all sites" if len(names) == len(plan.sites) else list_names(names, MOST_WAITERS)

@@ -1,0 +1,20 @@
+"""How `status` counts whole passes."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from skerry.cli.status import _aligning_rows
+from skerry.formats.align import AlignStatus
+from skerry.planning.planner import plan_for
+from tests.planning.test_align import northwake
+
+
+@pytest.mark.parametrize(
+    ("report", "words"),
+    [(AlignStatus(47, turns=79, cells=(1,)), "47 of about 79 passes"), (AlignStatus(79, turns=0), "79 passes")],
+    ids=["under way", "over"],
+)
+def test_a_number_of_passes_is_expected_only_while_they_are_under_way(report, words):
+    seen = SimpleNamespace(align=report, no_gain=False, withheld=None, cut_short=None)
+    assert dict(_aligning_rows(plan_for(northwake(turns="whole")), seen, False))["Aligning"].startswith(words)
