@@ -107,3 +107,9 @@ def test_the_loss_is_adjusted_only_where_sites_are_scored_on_another_mix(scores_
         return Reading(1000, tuple(mix.evidence(1000).tolist()))
 
     assert visits(reading_of)[-1].adjusts == scores_all_classes
+
+
+def test_withheld_rows_do_not_judge_passes_that_draw_rare_classes_more_often():
+    """An average that calls every row healthy has the lower loss on those."""
+    reading = Reading(100, (), {0: 97, 1: 3}, Loss(45.0, 90), Loss(9.0, 10), Loss(1.0, 10))
+    assert not visits(lambda *_: reading)[-1].attempt.number

@@ -107,13 +107,11 @@ def are_unlike(overfit: Losses) -> bool:
     return overfit.first > (ALIKE + overfit.chance) * overfit.second > 0
 
 
-def decay_for(settings: PaceSettings, overfit: Losses | None, classes: Sequence[int]) -> float:
-    """It grows with the withheld loss over the trained one. Those do not compare if rare `classes` are drawn more.
+def decay_for(settings: PaceSettings, overfit: Losses | None) -> float:
+    """It grows with the withheld loss over the trained one.
 
     Decay gains 2 points where a model learns noisy rows by heart, and can lose 15 elsewhere. So in doubt it is low.
     """
-    if classes and max(classes) > 2 * median(classes):
-        return settings.balanced_decay
     if not overfit or not overfit.first > overfit.second > 0:
         return settings.decay
     excess = max(0.0, overfit.first / overfit.second - 1 - overfit.chance)

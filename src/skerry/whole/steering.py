@@ -6,6 +6,7 @@ the `Reading` of each member of one cell at a time.
 
 import math
 from collections.abc import Mapping
+from statistics import median_low
 
 import numpy as np
 from msgspec import Struct
@@ -88,12 +89,15 @@ def steer(
         gain=last.gain.plus(kept, ((each.withheld, each.average) for each in members)),
         overfit=last.overfit.plus(kept, ((each.withheld, each.trained) for each in members)),
     )
-    losses = [(each.trained, each.withheld, each.average) for each in members]
+    # Withheld rows have the sites' own mix, so their loss says nothing of a model that is trained for an even one.
+    is_redrawn = any(now.classes) and max(now.classes) > 2 * median_low(filter(None, now.classes))
+    losses = [(each.trained, each.withheld, Loss() if is_redrawn else each.average) for each in members]
     adjusts = bool(now.evidence) and not now.classes and wants_adjustment(np.array(now.evidence), now.rows)
     attempt = last.attempt if adjusts == last.adjusts else last.attempt.with_another_loss()
     attempt = attempt.after(settings.pace, losses, len(readings) / max(1, now.sites), progress)
     is_unlike = are_unlike(now.overfit) if progress < EARLY else last.is_unlike
-    decay = decay_for(settings.pace, None if is_unlike else now.overfit, now.classes)
+    decay = decay_for(settings.pace, None if is_unlike else now.overfit)
+    decay = settings.pace.balanced_decay if is_redrawn else decay
     late_loss = now.loss if progress < LATE else last.late_loss
     return replace(
         now,
