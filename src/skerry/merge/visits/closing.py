@@ -4,12 +4,14 @@ Each passes it on to another cell, as it would for the seal. Only then may the f
 """
 
 import asyncio
+import itertools
 from contextlib import suppress
 
 import msgspec
 
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
+from skerry.fleet.cells import KEEPERS
 from skerry.formats.align import Candidate
 from skerry.formats.visit_messages import Copy, Fetched, Wanted
 from skerry.merge.chunks import Chunks
@@ -61,22 +63,33 @@ class Closing:
             self._made.set_result(None)
             return None
         self._made.set_result((msgspec.msgpack.encode(own := msgspec.structs.replace(own, maker=context.me)),))
-        others = (site for site in visit.roster.line if site != context.me)
-        asking = [self._tasks.spawn(calls.fetch(site, visit.request(Wanted.KEPT))) for site in others]
-        await calls.most(dict.fromkeys(asking, 1), KEEPING_SHARE)
+        await self._until_kept()
         self._result.set_result(())
         return own
 
     async def answer(self, wanted: Wanted, hold_s: float) -> Fetched:
         return await held({Wanted.MADE: self._made, Wanted.KEPT: self._keeping}.get(wanted, self._result), hold_s)
 
+    async def _until_kept(self) -> None:
+        context, calls, request = self._setting.context, self._setting.calls, self._visit.request(Wanted.KEPT)
+        others, waits = [site for site in self._visit.roster.line if site != context.me], context.backoff(1, growth=1.3)
+        while True:
+            asking = [self._tasks.spawn(calls.fetch(site, request)) for site in others]
+            await calls.most(dict.fromkeys(asking, 1), KEEPING_SHARE)
+            if sum(not task.cancel() and task.result() is not None for task in asking) >= min(KEEPERS, len(others) / 2):
+                return
+            await waits.sleep()
+
     async def _keep(self, candidate: Candidate) -> None:
         context, cells = self._setting.context, self._setting.context.topology.cells
         await take_copy(context, self._chunks, candidate)
         self._candidate, seat = candidate, context.topology.seat_of(context.me)
-        for cell in [cell for cell in cells if cell != context.members][:CELLS_TRIED]:
-            if await self._setting.calls.fetch(cell[seat % len(cell)], Copy(candidate)) is not None:
+        counterparts = [cell[seat % len(cell)] for cell in cells if cell != context.members][:CELLS_TRIED]
+        waits = context.backoff(1 / 8, growth=1.3)
+        for site in itertools.cycle(counterparts):
+            if await self._setting.calls.fetch(site, Copy(candidate)) is not None:
                 break
+            await waits.sleep()
         if not self._keeping.done():
             self._keeping.set_result(())
 
