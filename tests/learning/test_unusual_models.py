@@ -1,0 +1,86 @@
+"""Weights that a user holds still, readings that need float64, and far sites in a simulated fleet's passes."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch import nn
+
+import skerry
+from skerry.learning.simulate import trial as trials
+from skerry.learning.simulate.run import run
+from skerry.tasks.loading import Task
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def mlp():
+    return nn.Sequential(nn.Linear(3, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 1))
+
+
+def readings(site):
+    x = torch.randn(1000, 3, generator=torch.Generator().manual_seed(site))
+    return x, x[:, :1] + x[:, 1:2].abs()
+
+
+@pytest.fixture
+def figures(monkeypatch):
+    """With `moved`: how far the first row of the first layer has."""
+
+    def moved(setup, final, _):
+        return {"moved": float((final["0.weight"][0] - setup.initial[0].weight[0].detach()).abs().max())}
+
+    def of(build_model, rows, **hooks):
+        hooks |= {"build_model": build_model, "site_data": lambda site: rows(site.index), "heldout": lambda: rows(99)}
+        task = SimpleNamespace(__file__="task.py", **hooks)
+        monkeypatch.setattr(trials, "load_task", lambda _: Task("task.py", task, False))
+        return run(trials.Trial(sites=4, steps=128, budget=40, align=trials.Aligning(most_passes=40)), moved)
+
+    return of
+
+
+def test_the_plain_task_is_learned(figures):
+    found = figures(mlp, readings)
+    assert found["r2"] > 95 and found["loss_before"] < 1
+
+
+@open_bug("the passes step every weight that has a gradient")
+def test_a_layer_that_no_optimizer_holds_stays_as_it_was(figures):
+    assert figures(mlp, readings, build_optimizer=lambda each: torch.optim.Adam(list(each)[2:]))["moved"] < 1e-3
+
+
+@open_bug("the errors of sketches and of rounding reach every row")
+def test_the_padding_of_an_embedding_stays_zero(figures):
+    def build_model():
+        return nn.Sequential(nn.Embedding(64, 64, padding_idx=0), nn.Flatten(), nn.Linear(128, 4))
+
+    def codes(site):
+        x = torch.randint(64, (1000, 2), generator=torch.Generator().manual_seed(site))
+        return x, x[:, 0] % 4
+
+    assert figures(build_model, codes)["moved"] < 1e-3
+
+
+@open_bug("scales are measured and kept in float32")
+def test_a_float64_model_learns_from_readings_that_vary_in_their_ninth_digit(figures):
+    def fine(site):
+        x, y = readings(site)
+        return 1e9 + 10 * x.double(), y.double()
+
+    assert figures(lambda: mlp().double(), fine)["r2"] > 95
+
+
+@open_bug("the learning simulator forgets the panel's refusals once it has the average")
+def test_a_simulated_site_that_is_refused_takes_no_part_in_aligning(figures):
+    def watts(site):
+        x, y = readings(site)
+        return (900 + 300 * x) * (1000 if site == 3 else 1), y
+
+    assert figures(mlp, watts)["loss_before"] < 1
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the standardised features stay float32")
+def test_a_bfloat16_model_can_be_standardized():
+    assert skerry.Standardized(mlp().bfloat16(), features=3, targets=1)(readings(0)[0]).isfinite().all()
