@@ -58,7 +58,7 @@ def test_a_site_with_a_poor_model_of_its_own_can_still_lose_what_the_average_giv
     ],
 )
 def test_made_rows_show_whether_a_class_that_nobody_has_is_kept(made, gain, retired, ships):
-    tally = made and Tally("classes", [[0] * 8 + [each] for each in made])
+    tally = made and Tally("classes", [[0] * 8 + [each] for each in (*made, 0)])
     found = verdict(recalls([1000] * 8 + [0], 0.6, 0.6 + gain, 4, made=tally), None, fleet(4, 0, EVEN), retired)
     assert (found.ships, found.trouble) == (ships, None if ships else FORGETS)
 

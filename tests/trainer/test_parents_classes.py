@@ -6,11 +6,13 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from skerry.merge.seal.verdict import FORGETS
+from skerry.fleet.bundle import Bundle
+from skerry.formats.scorecard import Unjudged
+from skerry.merge.seal.verdict import FORGETS, verdict
 from skerry.tasks.model import state_of
 from skerry.trainer.aligning.parents_classes import with_made_rows
 from skerry.trainer.initial import build_model, site_task
-from tests.merge.test_verdict import recalls
+from tests.merge.test_verdict import ROWS, fleet, recalls
 from tests.merge.verdicts import judged
 from tests.trainer.lone_site import LoneSite
 
@@ -56,6 +58,58 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     next(steps := with_made_rows(judging(), bundle, parent, gradients, states))
     with pytest.raises(StopIteration) as end:
         next(steps)
-    _, made, tried = end.value.value.made.sums
+    _, made, tried, _ = end.value.value.made.sums
     assert made[2] > tried[2] / 4 and tried[3] > 0 == made[3]
     assert judged(end.value.value).trouble == trouble
+
+
+CODED = """
+import torch
+
+class Coded(torch.nn.Linear):
+    def forward(self, readings, codes):
+        return super().forward(torch.cat([readings, (codes == 7)[:, None]], 1))
+
+def build_model():
+    return Coded(13, 3)
+
+def site_data(site):
+    return torch.utils.data.TensorDataset(torch.randn(1000, 12), *torch.randint(2, (2, 1000)))
+"""
+
+
+@pytest.mark.parametrize(
+    ("unjudged", "codes", "retired", "trouble"),
+    [
+        pytest.param(Unjudged(), torch.int64, ROWS, FORGETS, id="the last run scored it"),
+        pytest.param(Unjudged(), torch.float32, ROWS, FORGETS, id="its code is a reading"),
+        pytest.param(None, torch.int64, ROWS, FORGETS, id="the parent has no scorecard"),
+        pytest.param(None, torch.float32, ROWS, None, id="it has none, and takes only readings"),
+        pytest.param(Unjudged(("2",), (), 1), torch.int64, ROWS, None, id="the last run had no rows of it"),
+        pytest.param(Unjudged(), torch.int64, 0, None, id="no site has gone"),
+    ],
+)
+def test_a_class_that_no_made_row_reaches_need_not_be_spare(tmp_path, monkeypatch, unjudged, codes, retired, trouble):
+    """Only an alarm code shows it. On four real nodes, a retired site's such class fell from 99 to 7."""
+    (task := tmp_path / "task.py").write_text(CODED)
+    bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
+    manifest = SimpleNamespace(scorecard=unjudged and SimpleNamespace(unjudged=unjudged, classes=()))
+    monkeypatch.setattr(Bundle, "find_parent", lambda _: "parent")
+    monkeypatch.setattr("skerry.trainer.aligning.parents_classes.read_manifest", lambda _: manifest)
+    torch.manual_seed(0)
+    parent, (features, labels) = build_model(bundle, site_task(bundle)).eval(), rows(2)
+    parent.weight.data[:] = torch.block_diag(torch.ones(4), torch.ones(4), torch.tensor([0, 0, 0, 0, 99.0]))
+    parent.bias.data[2] = -60
+
+    def judging():
+        yield
+        return recalls([500, 500, 0], 0.8, 0.86, 4)
+
+    gradients = SimpleNamespace(judging=[(features, torch.zeros(64, dtype=codes), labels)])
+    states = {"parent": state_of(parent), "average": state_of(parent)}
+    parent.weight.data[2] = 0
+    next(steps := with_made_rows(judging(), bundle, parent, gradients, states | {"final": state_of(parent)}))
+    with pytest.raises(StopIteration) as end:
+        next(steps)
+    assert end.value.value.made.sums[1][2] == 0 < end.value.value.made.sums[2][2]
+    assert verdict(end.value.value, None, fleet(4, 0, [1, 1, 0]), retired).trouble == trouble

@@ -248,22 +248,24 @@ def _parents_margin(
 ) -> float:
     """By how much the judges' gain exceeds what is lost of the parent's classes that they lack.
 
-    Where no site could make rows, such classes are lost in full, and are those of the sites that only the parent knows.
+    If one of them cannot be checked so, the sites that only the parent knows are taken to lose everything.
     """
     if not (counted := (replace(sums, heldout=None) + (sums.heldout or Withheld())).class_rows):
         return 0.0
     is_known = np.array(counted.sums[0]) > 0
     for site in (each for each in sites if each.has_scored or each.has_finished):
         is_known |= decode_shares(site.classes, len(is_known), surely=bool(sums.made)) > 0
+    share, is_unchecked = 0.0, ~is_known
     if sums.made:
-        more, made, tried = np.pad(sums.made.sums, [(0, 0), (0, len(is_known))])[:, np.flatnonzero(~is_known)]
+        more, made, tried, taught = np.pad(sums.made.sums, [(0, 0), (0, len(is_known))])[:, np.flatnonzero(~is_known)]
         is_learned = made > LEARNED * tried
         lost = (-more[is_learned] / made[is_learned]).clip(0)
         falls = (lost - CLEARLY * np.sqrt(lost * (1 - lost) / made[is_learned]) - CLASS_POINTS / 100).clip(0)
         share = falls.sum() / max(1, is_known.sum() + is_learned.sum())
-    else:
+        is_unchecked = (taught > 0) & ~is_learned
+    if is_unchecked.any():
         untold = retired + sum(each.traced for each in sites if not (each.rows or each.has_scored or each.has_finished))
-        share = untold / (retired + sum(each.weight or each.traced for each in sites)) * (not is_known.all())
+        share = max(share, untold / (retired + sum(each.weight or each.traced for each in sites)))
     gain, most, slight = _gain(witness, chosen, counts_rare=True)
     return float((1 - share) * max(0.0, gain) + slight - most * share)
 

@@ -18,6 +18,7 @@ from skerry.learning.align.made_judging import made_tally
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.retention.twin import Call, Inputs
 from skerry.tasks.undo import random_state_kept
+from skerry.tensors.files import read_manifest
 from skerry.tensors.state import State
 from skerry.trainer.initial import site_task
 from skerry.trainer.private_model import private_model
@@ -31,7 +32,10 @@ def with_made_rows(
     gradients: Gradients,
     states: Mapping[str, State],
 ) -> Generator[Any, None, Withheld]:
-    """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made."""
+    """A loop may change a batch before the model gets it, so the rows start from a call that `judging` has made.
+
+    The sums are those of `made_tally`, and a fourth line that marks the classes which may be more than spare outputs.
+    """
     calls: dict[int, Call] = {}  # by their numbers of rows
 
     def note(_: nn.Module, args: Any, kwargs: Any) -> None:
@@ -50,12 +54,26 @@ def with_made_rows(
         is_scarce = census.scarce.tolist() if (census := census_of(model)) else []
         lacking = [n for n, scarce in enumerate(is_scarce or [True] * len(rows)) if scarce and not rows[n % len(rows)]]
         if not lacking:
-            return replace(sums, made=Tally("classes", [[0]] * 3))
+            return replace(sums, made=Tally("classes", [[0]] * 4))
         if (copy := private_model(bundle, site_task(bundle), model)) is not None:
             copy.to(next(model.parameters()).device)
             count = rows_in(batch := next(iter(gradients.judging)))
             size = min((each for each in calls if each >= count), default=0)
             real = Inputs(calls[size], size) if size else Inputs((for_model(batch[:-1], copy), {}), count)
-            made = made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index)
-            return replace(sums, made=made and folded(made))
+            if made := made_tally(copy, states, batch, real[torch.arange(count)], lacking, bundle.index):
+                taught, lines = _may_be_taught(bundle, real, {n % len(rows) for n in lacking}), folded(made).sums
+                return replace(sums, made=Tally("classes", [*lines, [int(n in taught) for n in range(len(lines[0]))]]))
     return sums
+
+
+def _may_be_taught(bundle: Bundle, real: Inputs, classes: set[int]) -> set[int]:
+    """No made row reaches a spare output, nor a class that only a code shows. The parent's scorecard tells them apart.
+
+    Without one, that doubt is left for a model that takes integers, which cannot be moved.
+    """
+    manifest = read_manifest(path) if (path := bundle.find_parent()) else None
+    if manifest and (card := manifest.scorecard) and len(card.unjudged.classes) == card.unjudged.class_count:
+        without_rows = {*card.unjudged.classes} - {each.name for each in card.classes}
+        return {each for each in classes if str(each) not in without_rows}
+    has_codes = any(isinstance(each, Tensor) and not each.is_floating_point() for each in leaves(real.call))
+    return classes if has_codes else set()
