@@ -28,8 +28,23 @@ The passes train on rows that are made in the same way, so I expected them to hi
 | | Yes | | -2, +1 | 0, 0 | -7, -3 |
 | `vibration`, 6 sites | No | 91, 69 | -1, -1 | -1, -3 | -1, -1 |
 
-On `gearbox` the passes changed nothing, so that run says nothing. No row reached a class that the parent never had, in about 500 tries. So a spare output costs no gain, and no list of untaught classes is needed.
+On `gearbox` the passes changed nothing, so that run says nothing. No row reached a class that the parent never had, in about 500 tries.
 Of classes that it knew, half to all of the rows arrived. The bar is a tenth.
+
+## A class that no made row reaches need not be spare
+
+An independent test retired one site of five, which alone had a fault. The model took readings and an integer code, and had a spare output. These are single runs on four real nodes, with true recalls of the average and then the final model:
+
+| The fault shows in | Passes | Its recall | The other classes' | |
+| --- | --- | --- | --- | --- |
+| Readings | 57 | 100, 100 | 66, 82 | Sealed |
+| A code, through an embedding | 57 | 100, 100 | 65, 84 | Sealed |
+| A code, one-hot encoded | 57 | 100, 85 | 66, 86 | Sealed |
+| | 110 | 99, 7 | 79, 85 | Sealed, where 0.7.0 refused |
+| A code, and the readings are integers too | 57 | 100, 100 | 66, 85 | Refused, as by 0.7.0. The figures are from a run with no retired site |
+
+Such a class now falls back on 0.7.0's rule, unless the parent's scorecard had no rows of it. That refuses the third line too, though it is a net gain. Without a scorecard, the doubt is kept only for a model that takes integers, which costs the second line its gain.
+Where no site has gone, the class is still unguarded: taking it as lost would cost every ordinary month its gain.
 
 ## A site that only gossiped, in a run without a seal
 

@@ -28,6 +28,9 @@ This is an argument and no proof, so four things err on the safe side:
 It costs 3 bytes in a greeting and in a record. It holds for contributors too, and for balanced accuracy. A gain that it covers is no longer called unsure.
 R², F1 and losses keep the worst case: an R² can fall below nothing, and F1 is no mean over sites.
 
+An independent test on four real nodes broke the argument. Without gossip, a site with four classes of eight and conflicting readings staked 54, and fell from 63 to 0.
+All five such runs that sealed still gained, by 3 to 21 points over all sites, so the rule stays. With gossip the site claimed no bound, and the average was kept.
+
 ## An early leaver among 100 classes needed another fact
 
 It cost a gain of 5 points among four sites, through the bound on classes. Its own score says nothing of single classes. The cause was that beyond 64 classes a site named only its 16 commonest,

@@ -63,6 +63,7 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     assert judged(end.value.value).trouble == trouble
 
 
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a made row keeps the codes of its real one")
 CODED = """
 import torch
 
@@ -87,6 +88,7 @@ def site_data(site):
         pytest.param(None, torch.float32, ROWS, None, id="it has none, and takes only readings"),
         pytest.param(Unjudged(("2",), (), 1), torch.int64, ROWS, None, id="the last run had no rows of it"),
         pytest.param(Unjudged(), torch.int64, 0, None, id="no site has gone"),
+        pytest.param(Unjudged(), torch.int64, 0, FORGETS, id="it did not occur, and is lost", marks=UNSEEN),
     ],
 )
 def test_a_class_that_no_made_row_reaches_need_not_be_spare(tmp_path, monkeypatch, unjudged, codes, retired, trouble):
@@ -107,7 +109,8 @@ def test_a_class_that_no_made_row_reaches_need_not_be_spare(tmp_path, monkeypatc
 
     gradients = SimpleNamespace(judging=[(features, torch.zeros(64, dtype=codes), labels)])
     states = {"parent": state_of(parent), "average": state_of(parent)}
-    parent.weight.data[2] = 0
+    if trouble:
+        parent.weight.data[2] = 0
     next(steps := with_made_rows(judging(), bundle, parent, gradients, states | {"final": state_of(parent)}))
     with pytest.raises(StopIteration) as end:
         next(steps)
