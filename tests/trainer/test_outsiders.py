@@ -71,6 +71,49 @@ def test_one_that_lasts_for_a_batch_is_not(site):
     assert site.statuses[-1].problem is None
 
 
+def train_beside(site, after_step, head=None):
+    site.stop_at, model, head = 40 if site.statuses else 20, task.build_model(), head or nn.Identity()
+    optimizer = torch.optim.Adam([*model.parameters(), *head.parameters()])
+    with pytest.raises(Stopped), skerry.join(site.bundle, model, optimizer, rows=300) as run:
+        for features, labels in run.batches(loader()):
+            nn.functional.cross_entropy(head(model(features)), labels).backward()
+            optimizer.step()
+            after_step(model, (features, labels))
+    assert site.statuses[-1].problem is None
+
+
+def fit(probe, batch):
+    optimizer = torch.optim.SGD(probe.parameters(), 0.1)
+    for _ in range(2):
+        optimizer.zero_grad()
+        nn.functional.cross_entropy(probe(batch[0]), batch[1]).backward()
+        optimizer.step()
+
+
+def test_nor_is_a_frozen_teacher_under_such_a_probe(site):
+    teacher = task.build_model().requires_grad_(False)
+    train_beside(site, lambda _, batch: fit(nn.Sequential(teacher, nn.Linear(4, 4)), batch))
+
+
+@pytest.mark.parametrize("source", [lambda model: model, lambda _: task.build_model()], ids=["copied", "drawn"])
+def test_nor_a_probe_that_begins_anew_each_time(site, source):
+    probe = task.build_model()
+    train_beside(site, lambda model, batch: (probe.load_state_dict(source(model).state_dict()), fit(probe, batch)))
+
+
+def test_a_critic_that_is_clamped_after_its_steps_is_still_refused(site):
+    critic = nn.Linear(16, 4, bias=False)
+    with pytest.raises(BadInput, match="in no checkpoint"):
+        train_beside(site, lambda _, batch: (fit(critic, batch), critic.weight.data.clamp_(-0.1, 0.1)))
+
+
+def test_a_lazy_head_in_the_models_optimizer_goes_on_after_a_restart(site):
+    seen = []
+    for head in (nn.LazyLinear(4), nn.LazyLinear(4)):
+        train_beside(site, lambda *_, head=head: seen.append(head.weight.detach().clone()), head)
+    assert len(seen) > 30 and torch.stack(seen).diff(dim=0).abs().max() < 0.01
+
+
 def test_a_run_that_an_earlier_release_began_goes_on_and_says_so(site, monkeypatch):
     with monkeypatch.context() as earlier:
         earlier.setattr(Trainee, "_extra_state", lambda _: {})

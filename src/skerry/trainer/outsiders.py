@@ -4,13 +4,15 @@ A restart must not set them back. So checkpoints hold those of each optimizer th
 keeps training any others is refused.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any
 
+import torch
 from torch import Tensor, nn
+from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
-from torch.optim.optimizer import register_optimizer_step_pre_hook
-from torch.utils.hooks import RemovableHandle
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 from torch.utils.weak import WeakTensorKeyDictionary
 
 from skerry.data.nested import leaves
@@ -22,6 +24,7 @@ UNSAVED = (
     "The loop trains parameters that are outside of the model and in no checkpoint, so a restart would set them back. "
     'Name their module and its optimizer in skerry.join: extra={"critic": critic, "its optimizer": critic_optimizer}'
 )
+SOME = 0.1  # of the values that a step moved. Fewer may agree by chance, and a clamp may change the rest
 
 
 class Outsiders:
@@ -32,34 +35,60 @@ class Outsiders:
         self._held: set[Tensor] = {weight for each in modules for weight in each.parameters()}
         self._weights = [weight for each in optimizers for weight in parameters_of(each) if weight not in self._held]
         self._optimizers = {inner for each in optimizers for inner in nest_of(each)}
-        self._first_batches: Any = WeakTensorKeyDictionary()
         self._refuses = True  # but not in a run that an earlier release began
 
     def state_dict(self) -> dict[str, Any]:
-        return {"weights": [each.detach() for each in self._weights], "refuses": self._refuses}
+        weights = [None if is_lazy(each) else each.detach() for each in self._weights]
+        return {"weights": weights, "refuses": self._refuses}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self._refuses = state["refuses"]
-        if [each.shape for each in self._weights] == [each.shape for each in state["weights"]]:
-            for weight, values in zip(self._weights, state["weights"], strict=True):
+        if len(self._weights) != len(state["weights"]):
+            return
+        for weight, values in zip(self._weights, state["weights"], strict=True):
+            if values is not None and isinstance(weight, nn.UninitializedParameter):
+                weight.materialize(values.shape)
+            if values is not None and weight.shape == values.shape:
                 weight.data.copy_(values)
 
-    def watching(self, trainee: Trainee, on_problem: Callable[[str], None]) -> RemovableHandle:
-        """What is trained within one batch only, as a probe or an attack is, need not outlast it."""
+    @contextmanager
+    def watching(self, trainee: Trainee, on_problem: Callable[[str], None]) -> Iterator[None]:
+        """A weight matters if a step goes on from what one of an earlier batch made. A probe's begins anew."""
         self._refuses = not trainee.steps  # unless its checkpoint says otherwise
+        starts: Any = WeakTensorKeyDictionary()  # of the current step
+        made: Any = WeakTensorKeyDictionary()  # the batch of the last step, and its values: NaN where it moved none
 
-        def check(optimizer: Optimizer, *_: object) -> None:
-            batch = trainee.feed.drawn
-            for weight in () if optimizer in self._optimizers else parameters_of(optimizer):
-                is_lasting = isinstance(weight, nn.Parameter) and self._first_batches.setdefault(weight, batch) != batch
-                if is_lasting and weight not in self._held and not self._is_in_a_state(weight):
+        def before(optimizer: Optimizer, *_: object) -> None:
+            for weight in self._unknown_in(optimizer):
+                batch, values = made.get(weight, (trainee.feed.drawn, None))
+                if batch == trainee.feed.drawn or not _still_has(weight, values):
+                    starts[weight] = weight.detach().clone()
+                    continue
+                if not self._is_in_a_state(weight):
                     if self._refuses:
                         raise UnfitTraining(UNSAVED)
                     on_problem(UNSAVED)
-                self._held.update([weight] * is_lasting)
+                self._held.add(weight)
+                del made[weight]
 
-        return register_optimizer_step_pre_hook(check)
+        def after(optimizer: Optimizer, *_: object) -> None:
+            for weight in self._unknown_in(optimizer):
+                if (start := starts.pop(weight, None)) is not None:
+                    made[weight] = trainee.feed.drawn, weight.detach().where(weight != start, torch.nan)
+
+        with register_optimizer_step_pre_hook(before), register_optimizer_step_post_hook(after):
+            yield
+
+    def _unknown_in(self, optimizer: Optimizer) -> list[Tensor]:
+        weights = () if optimizer in self._optimizers else parameters_of(optimizer)
+        return [
+            each for each in weights if isinstance(each, nn.Parameter) and not (each in self._held or is_lazy(each))
+        ]
 
     def _is_in_a_state(self, weight: Tensor) -> bool:
         saved = (each for each in leaves([each.state_dict() for each in self._named]) if isinstance(each, Tensor))
         return any(each.shape == weight.shape and each.to(weight).allclose(weight, 0, 0, True) for each in saved)
+
+
+def _still_has(weight: Tensor, made: Tensor) -> bool:
+    return weight.shape == made.shape and int((weight == made.to(weight)).sum()) > SOME * int(made.isfinite().sum())
