@@ -268,6 +268,19 @@ def test_a_log_in_tensors_cannot_judge_if_its_states_outlast_the_gaps(rows, kind
     assert {cut_of(data, site=site, checks_copies=True).doubt for site in range(4)} == {doubt}
 
 
+@pytest.mark.parametrize("kind", ["categories", "patterns"])
+def test_rows_that_were_drawn_independently_do_not_linger(kind):
+    for site in range(20):
+        random = np.random.default_rng(site)
+        if kind == "categories":
+            x = np.eye(10)[random.integers(10, size=(3000, 3))].reshape(3000, -1)
+        else:
+            x = random.normal(size=(150, 24))[random.integers(150, size=300)] + random.normal(0, 0.05, (300, 24))
+        signal = (x := torch.tensor(x).float())[:, :5].sum(1)
+        data = TensorDataset(x, (signal > signal.mean()).long())
+        assert cut_of(data, site=site, sites=20, checks_copies=True).doubt != LINGERS
+
+
 def test_a_log_whose_states_about_fill_the_gaps_is_refused_just_where_they_leak():
     data = as_tensors(log := log_of(12_000, **LOGS["40 turbines"]))
     for cut in (cut_of(data, site=site, checks_copies=True) for site in range(4)):

@@ -29,6 +29,7 @@ FEWEST_COLUMNS, FARTHEST = (
 )  # fewer have close rows by chance; in spreads, which bounds a wild reading
 MOST_OF_CLASS = 0.1  # a cluster with more of its class is what that class looks like
 LINGERING, RECURRING = 0.25, 0.5  # of the probes
+DEVIATIONS = 2.8  # in a sign test, which the fewest probes can just pass
 
 REPEATED = (
     "its rows that judge have exact copies among those that train, so they cannot show a gain. Give each row once, "
@@ -65,7 +66,8 @@ def doubt_of(reader: Reader, classes: Indexes, uses: Uses) -> str:
 
 
 def _linger(beside: NDArray[np.bool_], elsewhere: NDArray[np.bool_]) -> bool:
-    return len(beside) >= FEWEST_PROBES and bool(beside.mean() - elsewhere.mean() >= LINGERING)
+    lead, by_chance = int(beside.sum() - elsewhere.sum()), DEVIATIONS * math.sqrt((beside != elsewhere).sum())
+    return len(beside) >= FEWEST_PROBES and lead >= max(LINGERING * len(beside), by_chance)
 
 
 def _close_copies(reader: Reader, classes: Indexes, uses: Uses, use: int) -> NDArray[np.bool_]:
@@ -78,7 +80,7 @@ def _close_copies(reader: Reader, classes: Indexes, uses: Uses, use: int) -> NDA
     for place in blocks[np.argsort(-sizes, kind="stable")[: PROBED_BLOCKS * (side > 0)]].tolist():
         probes, beside = _spread(withheld[places == place], PROBES), training[max(0, place - side) : place + side]
         others = np.concatenate([training[: max(0, place - side)], training[place + side :]])
-        rows = np.concatenate([probes, beside, _spread(others, 2 * side)])
+        rows = np.concatenate([probes, beside, others[np.linspace(0, len(others) - 1, 2 * side, dtype=int)]])
         values = np.concatenate([chunk[:, columns] for chunk in reader.chunks(rows, READING_S)])
         values = np.nan_to_num(values.astype(np.float64), posinf=0, neginf=0)
         low, middle, high = np.quantile(values, [0.02, 0.5, 0.98], axis=0)
