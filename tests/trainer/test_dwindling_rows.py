@@ -8,6 +8,7 @@ import torch
 from skerry.errors import RunFailed
 from skerry.trainer import jobs
 from skerry.trainer.daemon_link import Stopped
+from skerry.trainer.intake import Intake
 from tests.trainer.lone_site import LoneSite
 
 TASK = """
@@ -96,6 +97,17 @@ def test_a_site_that_loses_under_half_of_its_rows_weighs_the_rest(tmp_path, monk
     with pytest.raises(Stopped):
         jobs.train(site.bundle, "cpu")
     assert site.last().label.weight == weight
+
+
+def test_one_failed_read_of_a_stream_costs_no_weight(tmp_path, monkeypatch):
+    site = lone(
+        tmp_path, monkeypatch, "Stream", "is_late and index == 700 and next(once, False)", "once = iter([True])"
+    )
+    weights = set()
+    monkeypatch.setattr(Intake, "recount", lambda _, rows: weights.add(rows))
+    with pytest.raises(Stopped):
+        jobs.train(site.bundle, "cpu")
+    assert weights == {1000}
 
 
 LONG = """

@@ -235,3 +235,14 @@ def test_many_steps_that_are_taken_back_by_lot_are_no_bound(way):
             TAKING_BACK[way](*pair)
 
     assert not bound_found(model, step, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a value that is set to 0 now and then looks pruned")
+def test_units_that_an_optimizer_rarely_resets_are_no_bound():
+    def reset(*_):
+        if (count := next(steps)) % 40 == 0:
+            model.weight.data[0, count // 40] = 0
+
+    optimizer, steps = torch.optim.SGD((model := torch.nn.Linear(30, 1)).parameters(), 0.01), iter(range(1, 131))
+    optimizer.register_step_post_hook(reset)
+    assert not bound_found(model, lambda _: optimizer.step(), 130)

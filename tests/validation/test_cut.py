@@ -281,6 +281,16 @@ def test_rows_that_were_drawn_independently_do_not_linger(kind):
         assert cut_of(data, site=site, sites=20, checks_copies=True).doubt != LINGERS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few copies can be chance")
+def test_a_log_of_300_rows_in_tensors_is_refused_wherever_it_leaks():
+    for site in range(20):
+        random = np.random.default_rng(site)
+        states = np.cumsum(random.random(300) < 0.1)
+        x = random.normal(size=(300, 24))[states] + random.normal(0, 0.1, (300, 24))
+        cut = cut_of(as_tensors({"x": x, "label": states % 2}), site=site, sites=20, checks_copies=True)
+        assert cut.doubt == LINGERS or np.isin(states[cut.judging], np.delete(states, cut.untrained)).mean() < 0.1
+
+
 def test_a_log_whose_states_about_fill_the_gaps_is_refused_just_where_they_leak():
     data = as_tensors(log := log_of(12_000, **LOGS["40 turbines"]))
     for cut in (cut_of(data, site=site, checks_copies=True) for site in range(4)):

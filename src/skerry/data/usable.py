@@ -55,7 +55,7 @@ class RowWatch:
     def __init__(self, data: Data, rows: int) -> None:
         self._guard, self._rows = _guard(data), rows
         self._expected = self._found = 0.0
-        self._short_passes, self.left = 0, rows
+        self._short_passes, self._last_pass, self.left = 0, rows, rows
         self._shares = deque[float](maxlen=WATCHED_PASSES)
 
     def after_batch(self, batch: Any, size: int) -> None:
@@ -78,7 +78,8 @@ class RowWatch:
         self._short_passes = self._short_passes + 1 if has_failed and 2 * found < self._rows else 0
         self._check(self._short_passes < WATCHED_PASSES)
         if not self._short_passes:
-            self._note(found)
+            self._note(max(found, self._last_pass))  # a single failed read ends a pass
+            self._last_pass = found
 
     def _note(self, found: int) -> None:
         """Unless enough rows have failed, a low count is chance."""
