@@ -53,3 +53,6 @@ A loop that takes back single values by lot, at most steps, is still refused: it
 A critic, or the learned weights of a loss, went back to their first values at a restart, with nothing said. Which parameters an optimizer steps is a fact, so nothing is inferred:
 checkpoints hold those of the optimizers that `join` was given, and any other that is stepped in two batches and is in no state of `extra` is refused.
 Saving those too was not built, since after a restart nothing says which unnamed optimizer is which.
+
+At first any weight counted that was in a stepped optimizer in two batches. That refused a frozen teacher under a probe, and a probe that is reset for each evaluation, which a restart cannot harm.
+A weight now counts only if a step goes on from values that a step of an earlier batch made. A critic all of whose values the loop rescales between steps is therefore missed.

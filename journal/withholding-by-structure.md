@@ -66,3 +66,9 @@ tells new rows from shifted ones and from shuffled ones in about 10 √rows read
 The old draw could be made again without a record after rows were appended. This one cannot, since blocks grow with the site. Blocks at geometric places would, but their share swings twofold with the site's size, so `least_rows` would not hold. Not built.
 
 Of a site with over 2 million rows, 0.7.0 stored only a seed. Drawing its cut again would have kept the old draw and its guess at a log's memory. Such a site now says that its judging rows may have trained.
+
+## Independent rows that seemed to linger
+
+Of 20 sites with independently drawn rows, 4 were refused with 3,000 rows of three categories, and 6 with 300 rows of recurring patterns. A probe was compared with fewer rows from elsewhere than from beside its block,
+and a lead among a few probes can be chance. The two numbers are now equal, and the lead must pass a sign test. The two changes were only measured together: none of 720 cuts of independent rows is refused.
+The price is in the shortest logs. Of 20 with 300 rows and states of about 4 lines, 4 are refused where 12 were, and with states of 10 lines, 11 where 14 were. With 1,000 or 3,000 rows, no fewer are refused.
