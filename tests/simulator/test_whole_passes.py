@@ -92,6 +92,25 @@ def test_nor_does_an_owner_that_answers_but_has_no_quorum_to_release_its_bytes()
         assert has_all_steps(fleet)
 
 
+def test_nor_does_a_cell_whose_trainers_never_come_back():
+    with visiting() as (fleet, trouble):
+        members = fleet.topology.members(site_at(fleet, "visit_stepped"))
+        for site in members:
+            trouble.break_trainer(site)
+        lose_power(trouble, members, for_s=0)
+        assert fleet.run_until(lambda: fleet.finals, fleet.plan.align.duration_s)
+        assert fleet.finals[0].manifest.corrections
+
+
+def test_steps_that_are_lost_between_two_regions_are_not_stated_as_passes():
+    with visiting() as (fleet, trouble):
+        site_at(fleet, "visit", number=1)
+        trouble.isolate(range(0, 15, 4), range(1, 15, 4))
+        assert fleet.finish(DAY_S)
+        manifest = fleet.finals[0].manifest
+        assert manifest.corrections[0].passes == pytest.approx(mean_steps(fleet, manifest), abs=1)
+
+
 def test_the_checks_notice_steps_that_are_counted_and_then_dropped(monkeypatch):
     def forgetful(baton, parts, owners, original=states.with_holders):
         return original(baton, parts, owners if baton.number % 2 else {})
