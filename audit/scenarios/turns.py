@@ -38,6 +38,12 @@ def lose_for_good(fleet, sites):
     fleet.cut_off(sites)
 
 
+def claim_waits(fleet):
+    fleet.claim("nobody seals without a majority", not any(site.events("sealed") for site in fleet.sites))
+    waits = [site.status()["site"]["waiting"] for site in fleet.sites]
+    fleet.claim("status names the wait", any(waits), waits)
+
+
 def turn_kills(stage):
     """In each of three turns a member restarts: intact, wiped, rolled back. In the fourth, one dies for good."""
     fleet, backups = started(stage)
@@ -100,9 +106,7 @@ def turn_long_split(stage):
     _, passes = in_turn(stage, fleet, stage.random.randint(1, 3))
     fleet.partition(*fleet.cells)
     fleet.at_planned_seal(plus_s=fleet.plan["align"]["duration_s"])
-    fleet.claim("nobody seals without a majority", not any(site.events("sealed") for site in fleet.sites))
-    waits = [site.status()["site"]["waiting"] for site in fleet.sites]
-    fleet.claim("status names the wait", any(waits), waits)
+    claim_waits(fleet)
     fleet.heal()
     claim_whole(fleet, fleet.sites, passes)
 

@@ -3,7 +3,7 @@
 import time
 
 from audit.scenarios.calm import VISITS, claim_goes_on, claim_whole
-from audit.scenarios.turns import lose_for_good, started
+from audit.scenarios.turns import claim_waits, lose_for_good, started
 
 
 def site_at(fleet, kind, number):
@@ -52,9 +52,7 @@ def visit_split(stage):
     owner.resume()
     fleet.partition(*fleet.cells)
     time.sleep(60)
-    fleet.claim("nobody seals without a majority", not any(site.events("sealed") for site in fleet.sites))
-    waits = [site.status()["site"]["waiting"] for site in fleet.sites]
-    fleet.claim("status names the wait", any(waits), waits)
+    claim_waits(fleet)
     fleet.heal()
     claim_whole(fleet, fleet.sites, number)
 
