@@ -182,6 +182,8 @@ class Checks:
                     require(first == event.fields, f"one decision: {first}, and then {event.fields}")
                 case "saved", {"keepers": keepers, "digest": digest}:
                     self._saved_means_three_disks(machine.site, keepers, bytes.fromhex(digest))
+                case "visits_over", _:
+                    self.seal.note_visits_over()
                 case "sealed", _:
                     self.seal.note_sealed(event)
                 case "caught_up", {"bytes_spent": spent}:

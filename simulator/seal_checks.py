@@ -43,6 +43,17 @@ class SealChecks:
             self._chunks = next(iter(holders.values()))
             require(name_of(index_of(self._chunks)).hex() == name, f"seal: sites hold other bytes than {name}")
 
+    def note_visits_over(self) -> None:
+        """Sites now drop their states, so the result must outlive any one cell."""
+        fleet = self._fleet
+        if len(fleet.events("visits_over")) == 1 and fleet.annals.corrections:
+            holders = [
+                {site for site, platter in fleet.platters if len(_ever_written(platter, name)) == CHUNKS}
+                for name in fleet.annals.corrections
+            ]
+            is_safe = any(len(set(map(fleet.topology.cell_of, sites))) > 1 for sites in holders)
+            require(is_safe, f"result: the visits ended while only {holders} held it")
+
     def safety(self) -> None:
         fleet = self._fleet
         if not fleet.finals:
