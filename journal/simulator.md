@@ -137,3 +137,32 @@ The simulator's checker would have caught that at once. We think that it never a
 at distinct instants, while a real socket hands over several in one read. A site now looks at what its keepers have done, and not at
 why it woke. We read the other nine waits that race, and none infers its winner in that way. A story forces the case.
 Three seeds in five now deliver messages in bursts of 5 to 150 ms. That found [a second race](mending.md#what-the-seeds-found) in the same place.
+
+## Whole passes
+
+Whole passes need no agreement, so a count of passes proves nothing about the model. The stand-in desk's messages therefore name entries in one fleet-wide record of
+states and views, which says how many steps and whose gradients are in what was sealed. Carrying that history in the messages would have outweighed a small part.
+
+Random storms broke no checker in about 700 seeds, since they excuse any delay while a fault lasts, and any loss whose reason is named. Reading those reasons, and
+faults that outlast the run, found these. Each has a story in `tests/simulator/test_whole_passes.py` that fails without its fix.
+
+| Promise | What broke it | Mended by |
+| --- | --- | --- |
+| A fault that heals costs no passes | The cell with the result restarted, and the seal kept the average | The seal waits for those bytes as for scores (d68de68) |
+| A cell may be lost for good | It was the only one with the result | A second cell takes a copy (0e60a3c) |
+| One site stops nobody | The maker of the result had a full disk | The last visit has an end (551fe5f) |
+| The same | An owner without a quorum answered greetings, but got no tranche. A visit took 14 hours | Transfers have an end (bc72491) |
+| The fleet seals by its deadline | No trainer of one cell came back | The wait for them has an end |
+| Lost passes are named | Two regions could not reach each other: 45 passes were stated, and 38.6 steps made | Passes are the mean weight's steps |
+
+Failed copies of the result were also counted as copies (233e18b). A checker now looks at the disks for that.
+
+At 96 sites, 50M parameters, 2 Mbit/s and 1.2 s, with each site offline for 15% of the time, where the plan gives a visit 92 to 98 s:
+
+| Spells | Code | A visit | Members in a step, of 32 | Passes |
+| --- | --- | --- | --- | --- |
+| 5 minutes | a598efc | 190 s | 23 | Stopped after 77 visits |
+| 1 minute, and a tenth of the sites compute ten times slower | 3a63a14 | 208 s | 18.7 | **54 of 99**, from 75 visits; sealed at hour 68 |
+
+In the second run, a stand-in twice stepped a state that its visit had stepped already. The check for that stopped those two sites.
+A visit takes 6 to 10 s of one core to simulate, and the commit of 600 sites under churn over half an hour.
