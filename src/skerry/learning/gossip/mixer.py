@@ -182,7 +182,8 @@ class Mixer:
         self.core.after_step()
         self.strides.after_step()
         self.scales.after_step(progress)
-        self._buffers.after_step(progress)
+        spent = self._tally.sent_bytes / (self._plan.rounds * self._plan.round_bytes or 1)
+        self._buffers.after_step(max(progress, spent))  # they must settle before gossip runs out of bytes
         silence = progress * self._plan.rounds - self._tally.last_round
         self._catch_up.after_step(progress, is_alone=silence > SILENT_ROUNDS)
         trust = max(0.0, min(self._drift.calm(), 2 - silence / SILENT_ROUNDS)) if self._tally.exchanges else 0.0
