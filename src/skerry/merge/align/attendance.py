@@ -105,6 +105,7 @@ class Attendance:
         part: Part,
     ) -> None:
         """`owed_passes` is what the course expects the site to pay for from now on, in the sense of `affordable`."""
+        self._opened_at = now()
         self._context, self._turn, self._owed_passes, self._log, self._port = context, turn, owed_passes, log, port
         self._schedule, self.pacing, self._part = schedule, pacing, part
         self.longest_s = 100 * schedule.duration_s  # that a parent may hold a call: polls find one that has died
@@ -282,4 +283,8 @@ class Attendance:
         """To one of the closing's cells. Counted in, it would get a place in the trees, and hold up every round."""
         context, log = self._context, self._log
         column = log.lit.intersection(context.topology.neighbours(context.me)) - log.end.absent
-        return context.me not in log.lit and not all(map(context.peers.is_up, column))
+        if context.me in log.lit:
+            return False
+        context.peers.call_roll(now() - self._opened_at, Purpose.UPKEEP, column)  # after an outage, all are presumed up
+        heard = [site for site in column if context.peers.heard_at(site, -math.inf) >= self._opened_at]
+        return sum(map(context.peers.is_up, heard)) < len(column)
