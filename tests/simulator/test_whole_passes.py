@@ -101,7 +101,6 @@ def test_nor_does_a_cell_whose_trainers_never_come_back():
         assert fleet.finals[0].manifest.corrections
 
 
-@pytest.mark.xfail(strict=True, reason="a state that is newer than the baton knows is given the older count")
 def test_steps_that_are_lost_between_two_regions_are_not_stated_as_passes():
     with visiting() as (fleet, trouble):
         site_at(fleet, "visit", number=1)

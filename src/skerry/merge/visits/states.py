@@ -22,6 +22,9 @@ class State(NamedTuple):
     steps: int = 0
 
 
+_DATED = msgspec.msgpack.Decoder(tuple[int, State])  # with the number of the visit that made it
+
+
 def with_holders(baton: Baton, parts: int, owners: Mapping[int, Holder]) -> tuple[tuple[Holder, ...], ...]:
     """`owners` have the states that the baton's visit has made, by part."""
     holders = list(baton.holders or ((),) * parts)
@@ -37,7 +40,7 @@ class States:
         self._changed = Signal()
 
     def put(self, number: int, states: Mapping[int, State]) -> None:
-        self._unsaved |= {part: msgspec.msgpack.encode((number, state.message)) for part, state in states.items()}
+        self._unsaved |= {part: msgspec.msgpack.encode((number, state)) for part, state in states.items()}
         self._changed.fire()
 
     async def keep_saving(self) -> None:
@@ -49,8 +52,7 @@ class States:
     async def get(self, number: int, parts: Sequence[int]) -> Payloads | None:
         unsaved = self._unsaved
         found = await self._store.get(SERIES, [part for part in parts if part not in unsaved]) | unsaved
-        held = [msgspec.msgpack.decode(found[part], type=tuple[int, bytes]) for part in parts if part in found]
-        states = tuple(state for made_in, state in held if made_in >= number)
+        states = tuple(found[part] for part in parts if part in found and _DATED.decode(found[part])[0] >= number)
         return states if len(states) == len(parts) else None
 
     async def fetch(self, baton: Baton, sizes_bytes: Mapping[int, float]) -> dict[int, State]:
@@ -63,7 +65,9 @@ class States:
             request = Fetch(Wanted.STATES, holder.number, which=tuple(parts), is_urgent=True)
             async with downloads:
                 found = await self._calls.fetch(holder.site, request, sum(sizes_bytes[part] for part in parts))
-            states.update((part, State(each, holder.steps)) for part, each in zip(parts, found or (), strict=False))
+            for part, (made_in, state) in zip(parts, map(_DATED.decode, found or ()), strict=False):
+                if made_in < baton.number:  # or this visit's gradients would be applied twice
+                    states[part] = state
             await ask_next(parts)
 
         async def ask_next(parts: Sequence[int]) -> None:
