@@ -1,7 +1,7 @@
 # Many short visits, each of which fetches only the change
 
 **Decision:** whole passes are made by fixed cohorts of about 30 sites in rotation, one pass a visit. A visit fetches only what has changed since the cohort's last one, and
-sends back only low-rank factors, with error feedback from visit to visit. [`learning/whole/`](whole-passes.md) is built that way. No fleet uses it yet.
+sends back only low-rank factors, with error feedback from visit to visit. [`whole/`](whole-passes.md) is built that way.
 
 Every figure here is one run of `experiments/visits/study.py`, at 600 sites, from the initial weights and on seed 1 unless it says otherwise. `results.txt` there has all lines.
 **They are optimistic:** bits are entropies, and there are no packets, gossip, deaths or seal. They spend about 3.5 M, where the planner has 3.1 M less 8% for packets.
@@ -109,7 +109,7 @@ So the decay is 1.5 times the sixth power of that ratio, and at most 6. This was
 | `wakes` | 1.02 | | 96.4 | |
 
 With everything rounded, on seed 701 and only 3.04 M, `gearbox` scored 96.8 steered and 97.5 with a decay of 6, and `wakes` 96.3 steered.
-So the rule comes too late or too weakly for `gearbox`. It is not yet in `learning/whole/`.
+So the rule comes too late or too weakly for `gearbox`. [A steeper one ships](steering-whole-passes.md#the-decay).
 
 ## Not tried
 
