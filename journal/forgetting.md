@@ -136,3 +136,16 @@ What remains:
 - In `flags` on eight sites, two absent flags went from 78.9 and 87.5 to 79.9 and 86.1 in the average, and to 73.2 and 79.3 in the passes. The first design was not measured on this parent, so half the weight may be why.
 - A new class is still learned more slowly. With embeddings it has 93.6 in three seeds, for 90.4 before and 96.5 in plain training. A bound of 0.3 gave no more.
 - A step of the tests' small MLP takes 3.9 ms, for 3.7 before and 0.5 without keeping. A profile shows no one cause. A task pays that once an update, however many batches it has, and a loop at every `step()`.
+
+## The weight in the passes
+
+Half the weight was only part of why the passes lost absent flags: the first design loses 5.5 points of one too. The added gradient now counts four times in the passes. Each figure is one run, from the same parent.
+
+| | Two absent flags, on eight sites | Balanced accuracy there | `faults` on four sites: the absent class, and the new one |
+| --- | --- | --- | --- |
+| The parent | 78.9, 87.5 | 84.0 | 92.9, 0 |
+| The first design | 73.4, 84.5 | 84.8 | |
+| Half its weight | 73.2, 79.3 | 84.6 | 91.8, 93.0 |
+| **Shipped:** that, times 4 in the passes | 80.6, 88.7 | 85.9 | 92.8, 94.2 |
+
+After only 64 steps of training, the passes lost about 1 point even at half the weight. No other factor was tried, nor a third month. The flags took sketched passes, and whole passes were not compared.

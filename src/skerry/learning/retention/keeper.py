@@ -25,6 +25,7 @@ from skerry.tasks.undo import random_state_kept
 MEASURE_EVERY, SIZE_MEMORY = 8, 0.95  # in steps, and from one measurement to the next
 LONGEST, TYPICAL_STEPS = 0.5, 200  # in typical gradients of the task. A longer one would drown what is left to learn
 DEFENCE = 3.0  # more of those, where the task's whole gradient is a push against a scarce class
+IN_PASSES = 4.0  # times its weight in a step. At 1 the passes lose absent flags: journal/forgetting.md
 MOST_ERRORS_IN_A_ROW = 8
 
 Batch = TypeVar("Batch")
@@ -163,7 +164,7 @@ class Keeper:
             return
         self._errors += (losses.errors.cpu().numpy() - self._errors) / TYPICAL_STEPS
         bound = LONGEST + DEFENCE * self._errors[0] / (self._errors[1] or 1)
-        share = min(1.0, bound * math.sqrt(self._mean_square) / length) if is_step else 1.0
+        share = min(1.0, bound * math.sqrt(self._mean_square) / length) if is_step else IN_PASSES
         for weight, gradient in zip(weights, added, strict=True):
             if gradient is not None and weight.grad is not None:
                 weight.grad.add_(gradient, alpha=share)
