@@ -11,3 +11,23 @@ One machine cannot answer them. 600 sites need over 44 GB and two hours there, a
 The smallest cluster that holds three such fleets at once has about 12 machines of 8 cores. Only one cell of a fleet works at a time, so fleets can share it.
 
 The steering and the last visit changed while the first fleets ran. So two more fleets ask the first question again of that code, on `wakes`, and on `pumps`, whose balanced draws no large fleet has made.
+
+## The answers
+
+13 machines of 8 cores, with packets of 1,500 bytes. Two calm fleets shared eight, and the stormy one had five. This is 551fe5f, on seed 701.
+
+| | Real nodes | The learning simulator | A visit, where 1.4 s are planned | Members in a step, of 33 |
+| --- | --- | --- | --- | --- |
+| `gearbox` | 96.8 | 97.0 | 2.2 s | 32.5 |
+| `loads` | 95.7 | 96.0 | 2.1 s | 32.5 |
+
+Both ended on one model at all 570 survivors, with the average recomputed and every budget held. The simulator's runs have a later step and 64 local steps, so the two columns are not quite twins.
+Of a visit, 0.35 s go until the owners have their changes, 0.75 until gradients are ready, 0.8 until the step, and 0.25 until the next roster.
+
+The stormy `gearbox` had each site cut off for 20 s in every 133, a tenth of the links ten times slower, and 3% of packets lost between machines.
+Its average took three minutes, with 475 contributors. **A visit then took 10 s, so the fleet cut its passes to half and still missed its deadline.** Steps had 25 members, and views were 99% fresh.
+
+- With a site always missing, each of four waits runs to its least grace of 1.1 s. That is a third of the plan's patience, which does not shrink with the link. At the real size it is 5 s of 100.
+- A state of 400 kB took from 0.3 to 10 s on one lossy connection, and the whole cell waits for each of a small model's four owners.
+- Slow sites were in time often enough not to count as slow, and then were made owners. Nothing measures a member's rate.
+- One owner whose own updates were stuck held a visit for 30 s. It now steps without them, which has not been measured.

@@ -42,9 +42,21 @@ In the fault simulator, with each site offline 15% of the time in spells of a mi
 The settings differ, and the three changes were not measured apart. They gained less than we expected. Most of the time goes to members that must fetch two changes, or that lose a download to an outage of their own.
 So a member that missed a visit now catches up between visits, which needs more than two cells to show. Going on with 70% of the model's changes, for 85%, would be quicker. We have not measured what stale parts cost in score.
 
+At 600 sites and the real size, one run each:
+
+| Weather | Commit | A visit, where 97 s are planned | Result |
+| --- | --- | --- | --- |
+| A third away for the merge's first 12 hours | 3cc9e42 | 117 s | Sealed at hour 57 with 587 of 612 passes. Later plans have 900 |
+| 15% offline in spells of 30 minutes | 3a63a14 | 122 s | Over 200 visits. 900 would fit the time |
+| In spells of 5 minutes | 3a63a14 | 141 s | The same, barely |
+| In spells of a minute | 3a63a14 | 184 s | Over 180 visits. Time allows 700 of 900, and 96 sites lost 28% of their steps: a miss |
+
+The last three are 12 laps, and their churn began after the average. Two runs with churn through the commit had not got past it after 30 minutes of processor time,
+since every fetcher routes all of its pieces again whenever any peer comes or goes.
+
 ## What broke
 
-Each was found by a tester or on real nodes, in the first hour.
+Each was found by a tester or on real nodes, on the first day.
 
 | What happened | Remedy |
 | --- | --- |
@@ -54,4 +66,7 @@ Each was found by a tester or on real nodes, in the first hour.
 | The site that wrote the result had a full disk, or no bytes, and the fleet waited for ever | The richest writes it, and the last visit has an end, after which another cell tries |
 | A site without a quorum answered greetings but could send no bulk: a visit took 14 hours | It says so, and a transfer has a limit of five visits |
 | Every visit waited three minutes for broken trainers | A member is waited for once |
+| The maker counted failed calls as copies, so the visits could end with one holder | Only copies count |
+| One cell whose trainers never came back stopped the ring for 35 hours | It is skipped like a dark one |
+| Two regions could not reach each other. A seventh of the steps were lost, and the manifest said 45 passes of 45 | States carry their steps, and passes are those of the mean weight |
 | Every site kept the bytes to share the result within its cell, 7% of its visits | Three cells do |
