@@ -31,3 +31,17 @@ Its average took three minutes, with 475 contributors. **A visit then took 10 s,
 - A state of 400 kB took from 0.3 to 10 s on one lossy connection, and the whole cell waits for each of a small model's four owners.
 - Slow sites were in time often enough not to count as slow, and then were made owners. Nothing measures a member's rate.
 - One owner whose own updates were stuck held a visit for 30 s. It now steps without them, which has not been measured.
+
+It ended after 82 minutes of a planned 50, with 351 passes, and `cut_short` said why. All 570 survivors reported one digest, and the busiest sent 18.3 of 22.6 MB.
+**Their own held-out rows scored 91.3, against 97.1 in the calm twin.** `verify` was not run on it.
+
+### The second two fleets
+
+These ran aaeb204 with default settings. One machine was lost for good after the cutoff, for a reason that we do not know. It had 75 sites of each fleet, beside the 5% that were killed.
+
+| | Real nodes | The learning simulator | Centralized | Passes, of 774 |
+| --- | --- | --- | --- | --- |
+| `wakes` | 96.9 | 96.5 | 99.0 on other seeds | 770 |
+| `pumps`, balanced | 96.5 | 96.7 | 99.1 | 766 |
+
+All 497 survivors of each held the same bytes, and none sent over 4.74 models. Without the lost machine's records, `verify` could not recompute the averages.

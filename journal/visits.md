@@ -47,9 +47,9 @@ At 600 sites and the real size, one run each:
 | Weather | Commit | A visit, where 97 s are planned | Result |
 | --- | --- | --- | --- |
 | A third away for the merge's first 12 hours | 3cc9e42 | 117 s | Sealed at hour 57 with 587 of 612 passes. Later plans have 900 |
-| 15% offline in spells of 30 minutes | 3a63a14 | 122 s | Over 200 visits. 900 would fit the time |
-| In spells of 5 minutes | 3a63a14 | 141 s | The same, barely |
-| In spells of a minute | 3a63a14 | 184 s | Over 180 visits. Time allows 700 of 900, and 96 sites lost 28% of their steps: a miss |
+| 15% offline in spells of 30 minutes | 3a63a14 | 122 s | 266 steps in 270 visits. 900 would fit the time |
+| In spells of 5 minutes | 3a63a14 | 143 s | 254 steps in 270 visits. About 880 would fit |
+| In spells of a minute | 3a63a14 | 184 s | 211 steps in about 270 visits, and time allows about 680 visits of 900: a miss |
 
 The last three are 12 laps, and their churn began after the average. Two runs with churn through the commit had not got past it after 30 minutes of processor time,
 since every fetcher routes all of its pieces again whenever any peer comes or goes.
