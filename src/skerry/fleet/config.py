@@ -90,6 +90,9 @@ class TrainingTable(Table):
     # units can spoil the fleet's model. List a site once its readings have been checked. See journal/bad-data.md.
     keep_outliers: tuple[str, ...] = ()
     target_range: Annotated[TargetRange, PlainValidator(parse_target_range)] = None
+    # Gives each site a tuned model too, which gains where sites differ. It is off since that leaves as many models to
+    # look after as there are sites. Turn it on where each site serves only its own rows. See journal/site-models.md.
+    personalise: bool = False
     checkpoint_every_s: PositiveDuration | None = Field(None, alias="checkpoint_every")
     metric: str | None = Field(None, min_length=1)
     better: Annotated[Literal["higher", "lower"], _lower] | None = None

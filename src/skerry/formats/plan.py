@@ -58,6 +58,7 @@ class TrainingPlan(Struct, frozen=True):
     standardize: bool = True
     keep_outliers: tuple[str, ...] = ()  # sites that train however far their readings are from the fleet's
     withhold: Withhold | UnsetType = UNSET  # by default groups where a site has enough of them, and else blocks
+    personalise: bool | UnsetType = UNSET
 
     def hides(self, rows: int) -> bool:
         """Whether so many rows are enough to hide one. A site with fewer sends nothing that is computed from them."""

@@ -39,6 +39,7 @@ _KEYS = {
     "standardize": "training.standardize",
     "loss": "training.loss",
     "keep_outliers": "training.keep_outliers",
+    "personalise": "training.personalise",
     "checkpoint_every_s": "training.checkpoint_every",
     "gossip_method": "gossip.method",
     "gossip_bytes": "gossip.budget",

@@ -78,6 +78,7 @@ def _plan_as_asked(request: PlanRequest) -> Plan:
         loss=request.loss,
         standardize=request.standardize,
         keep_outliers=request.keep_outliers,
+        personalise=request.personalise or msgspec.UNSET,
     )
     plan = msgspec.structs.replace(plan, training=training)
     # Give the plan the types that it has once read from a bundle: 8 and 8.0 would not have the same digest.

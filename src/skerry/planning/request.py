@@ -60,6 +60,7 @@ class PlanRequest:
     standardize: bool = True
     loss: Kind | None = None
     keep_outliers: tuple[str, ...] = ()
+    personalise: bool = False
     checkpoint_every_s: float | None = None
     gossip_method: Method = "sketch"
     gossip_bytes: int | None = None
@@ -120,6 +121,7 @@ def request_of(fleet: Fleet, layout: Layout, initial_digest: str, parent: str | 
         standardize=fleet.training.standardize,
         loss=fleet.training.loss,
         keep_outliers=fleet.training.keep_outliers,
+        personalise=fleet.training.personalise,
         metric=fleet.training.headline,
         checkpoint_every_s=fleet.training.checkpoint_every_s,
         gossip_method=fleet.gossip.method,

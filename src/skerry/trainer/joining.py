@@ -42,6 +42,10 @@ from skerry.trainer.unplanned import thawed
 
 LOOK_EVERY_S = 2.0
 REHEARSED_BUNDLE = "SKERRY_REHEARSED_BUNDLE"  # set by `skerry local --loop`, so that a program runs there unchanged
+NO_SITE_MODELS = (
+    "This run has personalise = true, which tunes on a task's rows and so needs `skerry node`. For a loop of your own, "
+    "take that line out of [training], provision the run again, and tune what run.final_model() returns."
+)
 
 
 @contextmanager
@@ -65,7 +69,7 @@ def join(
     `project(model)` puts the weights, in raw units, back within their constraints. The default is the task's, if any.
     """
     is_supervised = isinstance(bundle, Bundle) or REHEARSED_BUNDLE in os.environ  # so its daemon came first
-    bundle = bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
+    bundle = opened(bundle)
     with ExitStack() as held:
         with _failure_reported(bundle, held), ExitStack() as planned:
             _check_one_process(model)
@@ -77,6 +81,8 @@ def join(
                 time.sleep(LOOK_EVERY_S)
             planned.enter_context(thawed(model, bundle.plan.layout))
             is_tasks = converted_for(model) == bundle.plan.layout
+            if bundle.plan.training.personalise and not is_tasks:
+                raise BadInput(NO_SITE_MODELS)
             adopt(bundle, model)
             if project or not is_tasks:
                 _adopt_projection(bundle, model, project, held)
@@ -114,6 +120,10 @@ def join(
         finally:
             trainee.mixer.stop()
             restore(model)
+
+
+def opened(bundle: str | Path | Bundle) -> Bundle:
+    return bundle if isinstance(bundle, Bundle) else Bundle.open(os.environ.get(REHEARSED_BUNDLE, bundle))
 
 
 @contextmanager
