@@ -26,6 +26,7 @@ from skerry.fleet.state_owner import AVERAGE_FILE as AVERAGE_FILE
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, RUN_FILES, STATE_DIR, StateOwner, check_owner, read_owners
 from skerry.fleet.state_owner import EVENTS_FILE as EVENTS_FILE
 from skerry.fleet.state_owner import FINAL_FILE as FINAL_FILE
+from skerry.fleet.state_owner import SITE_MODEL_FILE as SITE_MODEL_FILE
 from skerry.fleet.state_owner import STATUS_FILE as STATUS_FILE
 from skerry.fleet.succession import is_restored_copy, make_way
 from skerry.fleet.task_folder import keep_only
@@ -116,6 +117,7 @@ class Bundle:
         self.metrics_path = path / "metrics.json"
         self.average_path = path / AVERAGE_FILE
         self.final_path = path / FINAL_FILE
+        self.site_model_path = path / SITE_MODEL_FILE
         self.fetched_parent_path = self.state_dir / PARENT_FILE
         self._owner = StateOwner.of(plan, settings.plan, self.name, settings.written_unix_s)
         self.stamp = self._owner.stamp
@@ -237,7 +239,7 @@ class Bundle:
                 if folder / AVERAGE_FILE != parent:
                     (folder / AVERAGE_FILE).unlink(missing_ok=True)
             if age >= MODELS_KEPT and folder / FINAL_FILE != parent:
-                for name in (FINAL_FILE, ROWS_FILE):
+                for name in (FINAL_FILE, SITE_MODEL_FILE, ROWS_FILE):
                     (folder / name).unlink(missing_ok=True)
 
 

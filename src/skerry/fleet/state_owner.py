@@ -26,8 +26,9 @@ EVENTS_FILE = "events.jsonl"
 STATUS_FILE = "status.json"
 AVERAGE_FILE = "average.safetensors"
 FINAL_FILE = "final.safetensors"
+SITE_MODEL_FILE = "site.safetensors"
 ROWS_FILE = "rows.json"  # in the state, and then beside the model for as long as that is kept
-RUN_FILES = STATE_DIR, FINAL_FILE, AVERAGE_FILE, STATUS_FILE, EVENTS_FILE
+RUN_FILES = STATE_DIR, FINAL_FILE, AVERAGE_FILE, SITE_MODEL_FILE, STATUS_FILE, EVENTS_FILE
 _FILE = "occupant.json"
 
 

@@ -17,7 +17,7 @@ from skerry.daemon.daemon import run_daemon
 from skerry.daemon.event_log import parse_events
 from skerry.daemon.snapshot import read_snapshot
 from skerry.daemon.supervisor import run_site
-from skerry.fleet.bundle import AVERAGE_FILE, EVENTS_FILE, FINAL_FILE, STATUS_FILE, Bundle
+from skerry.fleet.bundle import AVERAGE_FILE, EVENTS_FILE, FINAL_FILE, SITE_MODEL_FILE, STATUS_FILE, Bundle
 from skerry.fleet.state_owner import STATE_DIR
 from skerry.rehearsal.faults import Fault, Injection
 from skerry.rehearsal.links import Links
@@ -28,7 +28,7 @@ from skerry.trainer.jobs import run_job
 from skerry.verify.record import LAUNCH_FILE, Event, Launch, write_json
 
 LOG_FILE = "output.log"
-_DISK = (STATE_DIR, STATUS_FILE, AVERAGE_FILE, FINAL_FILE)  # events.jsonl is the record, and outlives the disk
+_DISK = (STATE_DIR, STATUS_FILE, AVERAGE_FILE, FINAL_FILE, SITE_MODEL_FILE)  # events.jsonl is the record, and stays
 _POLL_S = 0.5
 _OLD_STATE = "old-state"
 _DISABLING = ("kill", "pause", "cut_off")

@@ -86,11 +86,14 @@ class StoredState(Mapping[str, NDArray[Any]]):
         return len(self._names)
 
 
+def read_metadata(path: Path) -> dict[str, str]:
+    with _opened(path) as file:
+        return file.metadata() or {}
+
+
 def read_manifest(path: Path) -> Manifest | None:
     """None for a model file that is not the result of a run."""
-    with _opened(path) as file:
-        text = (file.metadata() or {}).get(METADATA_KEY)
-    if text is None:
+    if (text := read_metadata(path).get(METADATA_KEY)) is None:
         return None
     try:
         if msgspec.json.decode(text, type=Versioned).version > MANIFEST_VERSION:
