@@ -17,8 +17,8 @@ from torch.optim import LBFGS, Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from skerry.data.nested import leaves
+from skerry.learning.gradient_mean import GradientMean
 from skerry.tasks.conversion import scalers_of
-from skerry.trainer.gradients import GradientMean
 from skerry.trainer.habits import Constraints, Rivalry
 
 MOST_ACCUMULATED = 64  # batches; a loop that has not stepped by then is not waited for

@@ -10,9 +10,9 @@ from skerry.data.batches import Data, for_model, skipped_rows, take, whole_index
 from skerry.data.devices import is_device_error
 from skerry.data.skipping import without_locals
 from skerry.errors import RunFailed
+from skerry.learning.gradient_mean import GradientMean
 from skerry.learning.recipe import Recipe
 from skerry.trainer.buffer_undo import BufferUndo
-from skerry.trainer.gradients import GradientMean
 
 MOST_ERRORS_IN_A_ROW = 4  # of batches; past this, the trainer fails and is started again
 MOST_NOT_FINITE = 128  # likewise, of batches that were drawn at random and had no finite row, on finite weights

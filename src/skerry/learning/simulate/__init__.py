@@ -5,5 +5,5 @@
 
 A `trial` names the settings. Each `site` trains and sends gossip's real bytes, in a `fleet` of worker processes. `run`
 takes a trial through its stages, and `sweep` runs a grid of trials. `aligning` steers its `members`, and the passes
-of `whole`.
+of `whole`. For `skerry forecast`, a trial follows a `real` fleet's plan.
 """

@@ -50,6 +50,7 @@ class _Run:
         assert setup.align is not None
         self._schedule, self._trial, self._random = setup.align, setup.trial, random.Random(setup.trial.seed)
         self._deaths, self._model_bytes = deaths_of(setup.trial, self._random), layout_of(setup.initial).model_bytes
+        self._addends = 0
 
     @cached_property
     def own(self) -> Members:
@@ -101,6 +102,8 @@ class _Run:
                 for s in range(size.slices)
             ]
             self.each(Members.apply, totals, progress)
+            self._addends += len(alive)
+            self._setup.tell("aligning", self._addends / (self.own.plan.site_passes * self._trial.sites))
         with torch.no_grad():
             handed = shared.end()
         if self._trial.align.trace:

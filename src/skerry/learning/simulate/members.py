@@ -12,7 +12,6 @@ from torch import Tensor, nn
 from skerry.data.batches import Data, label_counts, row_count
 from skerry.formats.align import Turn
 from skerry.formats.class_shares import encode_shares
-from skerry.formats.plan import TrainingPlan
 from skerry.formats.withheld import Withheld, pool
 from skerry.learning.align.aligner import Aligner
 from skerry.learning.align.judging import Judging
@@ -22,7 +21,6 @@ from skerry.learning.retention import keeper
 from skerry.learning.simulate.pooled import CellGradients
 from skerry.learning.simulate.trial import Setup, Trial
 from skerry.merge.seal.verdict import Standing
-from skerry.planning.planner import LEAST_ROWS
 from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import layout_of, load_state, load_tensors, state_of, tensors_of
 from skerry.tensors.correction import apply, encode
@@ -41,7 +39,7 @@ def deaths_of(trial: Trial, draws: random.Random) -> dict[int, float]:
 def keep_parent(setup: Setup, model: nn.Module) -> None:
     """For a model that many sites share: one census counts the batches of all, and the first stands for their size."""
     if (trial := setup.trial).init_from:
-        first = setup.task.site_data(SiteInfo(0, trial.sites, "site-0", "", trial.seed))
+        first = setup.data(setup.info(0))
         keeper.keep(model, partial(copy.deepcopy, setup.initial), row_count(first), trial.sites)
 
 
@@ -51,8 +49,8 @@ class Members:
     def __init__(self, setup: Setup, averaged: Weights, worker: int = 0) -> None:
         assert setup.align is not None
         torch.set_num_threads(setup.trial.threads)
-        self._trial, self._metric = (trial := setup.trial), setup.metric
-        self._task, self._rows = setup.task, dict[SiteInfo, Data]()
+        self._trial, self._setup = (trial := setup.trial), setup
+        self._rows = dict[SiteInfo, Data]()
         self.plan = plan = replace(setup.align.sums, settings=trial.align.settings)
         self._model = model = copy.deepcopy(setup.initial)
         torch.manual_seed(trial.seed + worker)
@@ -70,14 +68,14 @@ class Members:
                 if trial.align.pooled
                 else cell[(worker + number) % workers :: workers]
             )
-            infos = [SiteInfo(site, trial.sites, f"site-{site}", "", trial.seed) for site in own]
-            rows = {info: data for info in infos if row_count(data := setup.task.site_data(info)) >= LEAST_ROWS}
+            infos = map(setup.info, own)
+            rows = {info: data for info in infos if setup.training.hides(row_count(data := setup.data(info)))}
             self._rows |= rows
             members: dict[int, tuple[TaskGradients | CellGradients, int]]
             if trial.align.pooled and rows:
                 members = {-1: (CellGradients(setup.task, model, rows), sum(map(row_count, rows.values())))}
             else:
-                members = {i.index: (TaskGradients(setup.task, model, d, i), row_count(d)) for i, d in rows.items()}
+                members = {i.index: (self._gradients(i), row_count(d)) for i, d in rows.items()}
             self._cells.append({})
             for site, (gradients, weight) in members.items():
                 self._cells[-1][site] = new_aligner(rows=weight), gradients, (number, site)
@@ -121,17 +119,11 @@ class Members:
 
     def judged(self, correction: Sequence[bytes], *, adjusts: bool) -> Withheld:
         """By each living site, as in the seal."""
-        model, task, training = (
-            self._model,
-            self._task,
-            TrainingPlan(None, 0, 0.0, least_rows=LEAST_ROWS, metric=self._metric),
-        )
+        model, training = self._model, self._setup.training
         states = {"average": self._average}
         states |= {"final": apply(self._average, correction, layout_of(model))} if correction else {}
         return pool(
-            Judging(site, row_count(data), training, model, states, adjusts).by_task(
-                TaskGradients(task, model, data, site)
-            )
+            Judging(site, row_count(data), training, model, states, adjusts).by_task(self._gradients(site))
             for site, data in self._rows.items()
             if site.index not in self._deaths
         )
@@ -139,6 +131,9 @@ class Members:
     def standings(self) -> list[Standing]:
         """A site that dies is taken to have missed the last passes."""
         return [self._standing(site.index, data) for site, data in self._rows.items()]
+
+    def _gradients(self, site: SiteInfo) -> TaskGradients:
+        return self._setup.gradients(self._model, self._rows[site], site)
 
     def _standing(self, site: int, data: Data) -> Standing:
         counts, is_alive = label_counts(data) if self._deaths else None, site not in self._deaths

@@ -21,22 +21,27 @@ from skerry.learning.simulate.site import Site
 from skerry.learning.simulate.training import average, train
 from skerry.learning.simulate.trial import Setup, Trial, set_up
 from skerry.tasks.conversion import measure_scales, scalers_of
-from skerry.tasks.loading import FleetInfo, SiteInfo
+from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import MEASURED_BATCHES, layout_of, load_tensors, tensors_of
 from skerry.tasks.scoring import score
 
 Figures = dict[str, float]
 Weights = Mapping[str, Tensor]
+Inspect = Callable[[Setup, Weights, Figures], Figures]
 
 MEASURED_SITES = 64
 
 
-def run(trial: Trial, inspect: Callable[[Setup, Weights, Figures], Figures] | None = None) -> Figures:
+def run(trial: Trial, inspect: Inspect | None = None) -> Figures:
     """The final model's scores, the average's as `plain_...`, the first site's as `site_...`, and what was spent.
 
     `inspect` adds figures of its own about the final model.
     """
-    began_s, setup = time.monotonic(), set_up(trial)
+    return run_stages(set_up(trial), inspect)
+
+
+def run_stages(setup: Setup, inspect: Inspect | None = None) -> Figures:
+    began_s, trial = time.monotonic(), setup.trial
     if (heldout := setup.task.heldout(FleetInfo(trial.sites, trial.seed))) is None:
         raise BadInput(f"{setup.task.name} has no rows to score a model on. Give it a function heldout().")
 
@@ -78,7 +83,7 @@ def _untrained(setup: Setup) -> Weights:
     trial, model = setup.trial, copy.deepcopy(setup.initial)
     if scalers_of(model):
         sites = range(min(trial.sites, MEASURED_SITES))
-        rows = [setup.task.site_data(SiteInfo(site, trial.sites, f"site-{site}", "", trial.seed)) for site in sites]
+        rows = [setup.data(setup.info(site)) for site in sites]
         parts = islice(zip(*(shuffled(data, 4, [trial.seed]) for data in rows), strict=True), MEASURED_BATCHES)
         batches = (for_model(tree_map(lambda *columns: torch.cat(columns), *each), model) for each in parts)
         measure_scales(model, setup.task.objective(model, rows[0]).loss, batches)

@@ -11,17 +11,16 @@ from torch import nn
 
 from skerry.data.batches import for_model, label_counts, row_count, shuffled
 from skerry.learning.gossip.mixer import BadTurn, Mixer, Turns
+from skerry.learning.gradient_mean import GradientMean
 from skerry.learning.recipe import Recipe
 from skerry.learning.retention import keeper
 from skerry.learning.shocks import Shocks
 from skerry.learning.simulate.trial import Setup
-from skerry.planning.planner import LEAST_ROWS
+from skerry.learning.statistics.panel import Profile
 from skerry.tasks.conversion import readings_of
-from skerry.tasks.loading import SiteInfo
-from skerry.tasks.objective import Loss, Objective
+from skerry.tasks.objective import Loss
 from skerry.tasks.projection import constrain
 from skerry.tasks.scaling.readings import Readings
-from skerry.validation.split import Withholding
 
 AWAY_FROM, AWAY_UNTIL, WIPED_AT = 0.3, 0.7, 0.6  # of the run
 MEASURED_ROWS = 1024  # at once, which is quicker than batch by batch
@@ -30,18 +29,19 @@ MEASURED_ROWS = 1024  # at once, which is quicker than batch by batch
 class Site:
     def __init__(self, setup: Setup, index: int) -> None:
         self.setup, self.index, trial = setup, index, setup.trial
-        self.info = SiteInfo(index, trial.sites, f"site-{index}", "", trial.seed)
-        data = setup.task.site_data(self.info)
+        self.info = setup.info(index * trial.sites // setup.trained)
+        data = setup.data(self.info)
         self.rows, self.sent_bytes = row_count(data), 0
-        self.takes_part = self.rows >= LEAST_ROWS
+        self.takes_part = setup.training.hides(self.rows)
         self.away = not self.takes_part
-        self.data = data if trial.own_loop else Withholding(self.info).cut(data).training(data)
-        self.objective = Objective.of(setup.task.loss, setup.initial, data)
+        self.data = data if trial.own_loop else setup.withholding(self.info).cut(data).training(data)
+        self.objective = setup.task.objective(setup.initial, data)
         self.random = random.Random(f"{trial.seed} {index}")
-        self._batches = shuffled(self.data, trial.batch, (trial.seed, index))
+        self._batches = shuffled(self.data, setup.training.batch_size, (trial.seed, index))
         sample = islice(shuffled(self.data, min(MEASURED_ROWS, row_count(self.data)), [0]), self.takes_part)
         self._readings = Readings(sample, has_real_targets=setup.task.targets.real is not None)
-        self._steps, self._step = round(trial.steps * trial.slowest ** self.random.random()), 0
+        steps, self._update_batches = setup.real.effort(self.rows) if setup.real else (trial.steps, 1)
+        self._steps, self._step = round(steps * trial.slowest ** self.random.random()), 0
         shares = trial.faults.down, trial.faults.cut_off, trial.faults.wiped
         self._goes_down, self._is_cut_off, self._gets_wiped = (self.random.random() < share for share in shares)
         self._start(0.0)
@@ -57,10 +57,11 @@ class Site:
         first, self._step = self._step, int(progress * self._steps)
         if not (self.away and self._goes_down) and not self.mixer.behind:
             for step in range(first, self._step):
-                readings_of(self.model).is_far = self._readings.see(batch := next(self._batches))
-                self.recipe.step(for_model(batch, self.model), step / self._steps)
+                self._update(step / self._steps)
                 self.mixer.after_step(step / self._steps)
                 constrain(self.model)
+        done = first + (self._step - first) * (self.index + 1) / self.setup.trained
+        self.setup.tell("training", done / max(1, self._steps))
 
     def take_turn(self, exchange: Turns, heard: bytes | None) -> bytes | None:
         """Returns what reaches the peer."""
@@ -70,6 +71,21 @@ class Site:
             return None
         self.sent_bytes += len(said)
         return None if self.random.random() < self.setup.trial.faults.lost else said
+
+    def _update(self, progress: float) -> None:
+        if self._update_batches == 1 or isinstance(self.recipe, OwnLoop):
+            self.recipe.step(self._next_batch(), progress)
+            return
+        mean = GradientMean(self.model.parameters())
+        for _ in range(self._update_batches):
+            self.recipe.backward(self._next_batch())
+            mean.add()
+        if mean.release():
+            self.recipe.update(progress)
+
+    def _next_batch(self) -> Any:
+        readings_of(self.model).is_far = self._readings.see(batch := next(self._batches))
+        return for_model(batch, self.model)
 
     def _start(self, progress: float) -> None:
         trial, task = self.setup.trial, self.setup.task
@@ -89,6 +105,10 @@ class Site:
         self.mixer = Mixer(
             self.setup.gossip, trial.seed, self.model, optimizer, self.rows, others, trial.learning, site=self.index
         )
+        if real := self.setup.real:
+            is_kept = self.info.name in real.plan.training.keep_outliers
+            votes = self.objective.flags_vote, real.is_better_unscaled
+            self.mixer.scales.vote(Profile(self.index, 0, {}, *votes, kept=is_kept))
         self.mixer.resume(progress)
 
     def _build_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:

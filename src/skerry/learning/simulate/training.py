@@ -63,15 +63,15 @@ def _load_weights(site: Site, state: dict[str, Tensor]) -> None:
 
 def _open(shard: Shard, round: int, only_to_catch_up: bool) -> list[Letter]:
     """The first turn of each exchange that this worker's sites lead."""
-    trial, letters = shard.setup.trial, []
+    trial, sites, letters = shard.setup.trial, shard.setup.trained, []
     exchanges = shard.notes["exchanges"] = {}
     for index, site in shard.sites.items():
         if site.away or (only_to_catch_up and not site.mixer.behind):
             continue
         if only_to_catch_up:
-            peer: int | None = (index + site.random.randrange(1, trial.sites)) % trial.sites
+            peer: int | None = (index + site.random.randrange(1, sites)) % sites
         else:
-            peer = partner_in(shard.setup.cells, trial.seed, round, index)
+            peer = partner_in(shard.setup.trained_cells, trial.seed, round, index)
         if peer is not None and (only_to_catch_up or leads(round, index, peer)):
             exchanges[index, index] = site.mixer.lead(round)
             if (turn := site.take_turn(exchanges[index, index], None)) is not None:

@@ -1,6 +1,8 @@
 """The settings of one simulated run, and what all of its sites derive from them."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,25 +11,32 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.fleet.cells import CELL_SIZE, Cells
+from skerry.data.batches import Data
+from skerry.data.sampling import sample_of
+from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Turns
 from skerry.formats.align import AlignSettings
 from skerry.formats.gossip import GossipPlan
 from skerry.formats.learning import DEFAULT_LEARNING, LearningSettings
-from skerry.formats.plan import AlignSchedule, SitePlan
+from skerry.formats.plan import AlignSchedule, SitePlan, TrainingPlan
 from skerry.formats.score import Metric
 from skerry.formats.visits import VisitPlan
 from skerry.formats.whole import WholeSettings
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.simulate.real import RealRun
 from skerry.planning.align import schedule_align
 from skerry.planning.costs import Costs
 from skerry.planning.gossip import DEFAULT_STEPS, plan_gossip
-from skerry.planning.planner import plan_for
+from skerry.planning.planner import LEAST_ROWS, plan_for
 from skerry.planning.request import PlanRequest, Split
-from skerry.tasks.loading import Task, load_task
-from skerry.tasks.model import initial_model, layout_of
+from skerry.tasks.loading import SiteInfo, Task, fleets_site, load_task
+from skerry.tasks.model import fleets_model, initial_model, layout_of
+from skerry.validation.split import Withholding
 
 Count = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
+Stage = Literal["training", "aligning"]
+Progress = Callable[[Stage, float], None]  # is told the share of a stage that is done
 
 # These do not change the average, except through gossip's plan.
 NOT_TRAINING = (
@@ -78,6 +87,7 @@ class WholePasses(Struct, frozen=True, forbid_unknown_fields=True):
 class Trial(Struct, frozen=True, forbid_unknown_fields=True):
     task: str = "turbine"  # a built-in workload, a module or a .py file
     sites: Count = 16
+    trained: Count | None = None  # only an even sample of so many sites trains and is averaged. All of them align
     seed: int = 0
     init_from: str = ""  # the file of a parent model
     steps: Count = DEFAULT_STEPS  # of the fastest site
@@ -117,15 +127,50 @@ class Setup:
     align: AlignSchedule | None
     commit_bits: float | None
     costs: Costs
+    real: RealRun | None = None
+    tell: Progress = lambda *_: None
+
+    @cached_property
+    def training(self) -> TrainingPlan:
+        if self.real:
+            return self.real.plan.training
+        metric = Metric.named(self.trial.metric) if self.trial.metric else None
+        return TrainingPlan(self.trial.steps, self.trial.batch, 0.0, least_rows=LEAST_ROWS, metric=metric)
 
     @property
     def metric(self) -> Metric | None:
-        return Metric.named(self.trial.metric) if self.trial.metric else None
+        return self.training.metric
+
+    @property
+    def trained(self) -> int:
+        """How many sites train. They are numbered from 0 until the average."""
+        return min(self.trial.sites, self.trial.trained or self.trial.sites)
+
+    @cached_property
+    def trained_cells(self) -> Cells:
+        return self.cells if self.trained == self.trial.sites else deal([""] * self.trained, self.trial.cell_size)
+
+    def info(self, site: int) -> SiteInfo:
+        if self.real:
+            return fleets_site(self.real.fleet, site)
+        return SiteInfo(site, self.trial.sites, f"site-{site}", "", self.trial.seed)
+
+    def data(self, site: SiteInfo) -> Data:
+        return sample_of(self.task.site_data(site), self.real.row_share if self.real else 1.0)
+
+    def gradients(self, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> TaskGradients:
+        batch_rows = self.real.batch_rows if self.real else batch_rows
+        return TaskGradients(self.task, model, data, site, batch_rows, self.withholding(site))
+
+    def withholding(self, site: SiteInfo) -> Withholding:
+        return Withholding(site, self.training.least_rows, self.training.withhold or None)
 
     @property
     def visits(self) -> VisitPlan:
         """Of a plan that has whole passes, with the trial's settings."""
         assert self.align and self.align.visits
+        if self.real:
+            return self.align.visits
         planned, settings = self.align.visits, self.trial.whole.settings
         return replace(planned, settings=replace(settings, side=min(settings.side, planned.settings.side)))
 
@@ -136,7 +181,26 @@ class Setup:
         return blake3(msgspec.json.encode([fields, rounds, self.commit_bits])).hexdigest(8)
 
 
-def set_up(trial: Trial) -> Setup:
+def following(real: RealRun) -> Trial:
+    """With the settings that the stages read from a trial, and not from its `Setup`."""
+    plan, parent = real.plan, real.fleet.training.init_from
+    return Trial(
+        real.fleet.run.task,
+        len(plan.sites),
+        seed=plan.seed,
+        init_from=str(parent or ""),
+        cell_size=real.fleet.merge.cell_size,
+        learning=plan.learning,
+        align=Aligning(settings=plan.align.sums.settings) if plan.align else Aligning(on=False),
+    )
+
+
+def set_up(trial: Trial, real: RealRun | None = None) -> Setup:
+    if real:
+        task, plan = real.task(), real.plan
+        initial = fleets_model(real.fleet, task).to(trial.device)
+        costs = Costs.of(plan.sites, plan.cells, plan.link.round_trip_s, plan.link.packet_overhead_bytes)
+        return Setup(trial, task, initial, plan.gossip, plan.cells, plan.align, plan.merge.bits, costs, real)
     task = load_task(trial.task if "." in trial.task else f"skerry.tasks.{trial.task}")
     initial = initial_model(task, trial.seed, trial.init_from or None).to(trial.device)
     layout, method = layout_of(initial), "none" if trial.method == "server" else trial.method

@@ -45,6 +45,7 @@ def take_passes(
     for cell in cycle(range(len(fleet.setup.cells))):
         if not run.visit(cell):
             break
+        fleet.setup.tell("aligning", run.course.progress)
         if fleet.setup.trial.align.trace and traced < (traced := int(TRACES * run.course.progress)):
             print(f"{run.course.progress:.2f}", run.steering.pace, scores(run.weights()), file=sys.stderr, flush=True)
     return Passed(run.weights(), run.steering.adjusts, run.figures())

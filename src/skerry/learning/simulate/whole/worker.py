@@ -10,7 +10,6 @@ import torch
 from torch import Tensor
 
 from skerry.data.batches import row_count
-from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
 from skerry.learning.simulate.trial import Setup
@@ -18,8 +17,6 @@ from skerry.learning.whole.member import Member
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
 from skerry.linux import keep_little_freed_memory
-from skerry.planning.planner import LEAST_ROWS
-from skerry.tasks.loading import SiteInfo
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tensors.addends import Values
 from skerry.whole import owner
@@ -50,12 +47,13 @@ class Worker:
         keep_parent(setup, model)
         self._replica = Replica(model, self._settings.side)
         self._blocks, self._members = self._replica.blocks, dict[int, Member]()
+        batch_rows, least_rows = BATCH_ROWS[self._device.type], setup.training.least_rows
         for site in sites:
-            data = setup.task.site_data(info := SiteInfo(site, trial.sites, f"site-{site}", "", trial.seed))
-            if (rows := row_count(data)) >= LEAST_ROWS:
-                gradients = TaskGradients(setup.task, model, data, info, BATCH_ROWS[self._device.type])
+            data = setup.data(info := setup.info(site))
+            if (rows := row_count(data)) >= least_rows:
+                gradients = setup.gradients(model, data, info, batch_rows)
                 source = TaskSource(gradients, model, site, setup.metric)
-                self._members[site] = Member(self._replica, source, self._settings.coding, rows, LEAST_ROWS)
+                self._members[site] = Member(self._replica, source, self._settings.coding, rows, least_rows)
         self._views: dict[int, list[View]] = defaultdict(lambda: list(map(View.first, self._blocks)))  # by cell
         self._states: dict[int, State] = {}
         self._passes = 0
