@@ -266,6 +266,7 @@ def simulate(
         mock.patch("skerry.merge.merge.correction.apply", apply_correction),
         mock.patch("skerry.merge.keeping.sender.len", true_length, create=True),  # these price what they send
         mock.patch("skerry.merge.visits.stage.len", true_length, create=True),
+        mock.patch("skerry.merge.visits.calls.len", true_length, create=True),
         mock.patch("skerry.merge.chunks.len", true_length, create=True),
         mock.patch("skerry.formats.chunks.len", true_length, create=True),
     ):

@@ -4,6 +4,7 @@ A link is a queue in each direction, kept as the time at which it will next be i
 time into it, so they take turns. A control message goes ahead of the bulk queue and pushes it back.
 """
 
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
@@ -12,6 +13,9 @@ from typing import Any
 from simulator.loop import Timeline
 from skerry.budget.meter import Purpose
 from skerry.formats.plan import Plan
+from skerry.net.packets import SEGMENT_BYTES
+
+LEAST_TIMEOUT_S = 0.2  # Linux's
 
 
 @dataclass
@@ -67,6 +71,7 @@ class Network:
     random: Random
     cuts: list[Cut] = field(default_factory=list)
     noise: Noise | None = None
+    packet_loss: float = 0.0  # the share of packets, each way
     whole_gossip: bool = False  # a turn goes as one chunk, which is faster to simulate and costs the same bytes
 
     def __post_init__(self) -> None:
@@ -75,6 +80,18 @@ class Network:
         self.dark: set[int] = set()  # sites without power, whose kernel does not even refuse a connection
         self.offline: set[int] = set()  # cut off from everyone, without the cost of looking through so many cuts
         self.sent_bytes: list[Counter[Purpose]] = [Counter() for _ in self.plan.sites]  # over all restarts and copies
+
+    def lossy_s(self, size_bytes: int, *, is_last: bool) -> float:
+        """How long lost packets keep a connection busy with these bytes.
+
+        Its rate is that of Mathis et al. (1997). A timeout follows when the last packet is lost, or another twice.
+        """
+        loss, round_trip_s, packets = self.packet_loss, 2 * self.one_way_s, size_bytes // SEGMENT_BYTES
+        took_s, timeout_s = packets * round_trip_s * math.sqrt(loss / 1.5), LEAST_TIMEOUT_S + round_trip_s
+        chance = is_last * loss + 2 * packets * loss**2
+        while self.random.random() < chance:
+            took_s, timeout_s, chance = took_s + timeout_s, 2 * timeout_s, 2 * loss
+        return took_s
 
     def passes(self, source: int, target: int, *, dialling: bool = False) -> bool:
         for cut in self.cuts:

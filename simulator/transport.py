@@ -52,6 +52,7 @@ class End:
         self.other = other or self
         self.open = True
         self.heard_s = 0.0  # when the latest bytes from the other end arrive
+        self.free_s = 0.0  # when it has got over its lost packets
         self.calls: dict[asyncio.Future[bytes], Progress] = {}
         self.handlers: dict[asyncio.Future[bytes], asyncio.Task[None]] = {}  # by the caller's future
 
@@ -67,6 +68,7 @@ class Chunk:
     purpose: Purpose
     deliver: Callable[[], None]
     room: asyncio.Future[None] | None = None  # for bulk: done when the flow may send its next chunk
+    is_last: bool = True  # of its parcel
 
 
 class SimulatedTransport:
@@ -328,7 +330,7 @@ class SimulatedTransport:
                 self._felt_speed = self.link.speed
                 room: asyncio.Future[None] = self.process.create_future()
                 effect = deliver if number == chunks - 1 else partial(progress.note, number)
-                self._post(Chunk(end, chunk_bytes, parcel.purpose, effect, room))
+                self._post(Chunk(end, chunk_bytes, parcel.purpose, effect, room, number == chunks - 1))
                 unsent_bytes -= chunk_bytes
                 await room
                 if not end.open:
@@ -371,6 +373,10 @@ class SimulatedTransport:
             self.process.at(now_s + retry_s, self._transmit, chunk, waited_s + retry_s)
             return
         left_s = self.link.send(now_s, chunk.size_bytes, bulk=bulk)
+        if network.packet_loss:
+            lossy_s = network.lossy_s(chunk.size_bytes, is_last=chunk.is_last)
+            left_s = max(left_s, free_s := max(now_s, end.free_s) + lossy_s)
+            end.free_s = free_s
         through_s = far.link.receive(now_s, left_s, chunk.size_bytes, bulk=bulk)
         arrives_s = through_s + network.one_way_s
         end.other.heard_s = max(end.other.heard_s, arrives_s)

@@ -39,6 +39,8 @@ class Weather:
         None  # from when after the cutoff a third of the sites are offline, and how long
     )
     slow_share: float = 0.0  # of the sites, whose processors are ten times slower
+    slow_links_share: float = 0.0  # and whose links are
+    packet_loss: float = 0.0
 
     def begin(self, trouble: Trouble, random: Random) -> None:
         faults: dict[Kind, Callable[[int], Heal]] = {
@@ -51,6 +53,9 @@ class Weather:
             timeline.at(self.from_s, trouble.churn, faults[self.kind], self.share, self.spell_s, random)
         for machine in random.sample(fleet.machines, round(self.slow_share * len(fleet.machines))):
             trouble.slow_arithmetic(machine.site, SLOWNESS)
+        for machine in random.sample(fleet.machines, round(self.slow_links_share * len(fleet.machines))):
+            trouble.slow_down(machine.site, 1 / SLOWNESS)
+        fleet.network.packet_loss = self.packet_loss
         if self.away_s:
             by_region = sorted(
                 range(len(fleet.machines)), key=lambda site: (fleet.plan.sites[site].region, random.random())

@@ -78,6 +78,7 @@ class Presence(Message, frozen=True):
     spare_bytes: int = 0
     lap_bytes: Count = 0  # what its last lap cost it, if it knows
     is_slow: bool = False
+    best_bytes_s: Count = 0  # the rate of its quickest download lately, if it has had any
 
 
 class Probe(Message, frozen=True, tag=52):
@@ -135,6 +136,7 @@ class Copy(Message, frozen=True, tag=55):
 class Fetched(Message, frozen=True):
     payloads: tuple[bytes, ...] | None = None
     is_coming: bool = False  # so ask again
+    held_s: float = 0  # before bulk was handed to the link
 
 
 VisitRequest = Roster | RollCall | Probe | Offer | Fetch | Copy

@@ -19,6 +19,7 @@ from skerry.waiting import Background, now
 
 READY_SHARE = 0.75  # of the members that expect to give gradients
 LONGEST_WAIT_S = 180.0  # for the others, once some are ready: enough for machines to come back
+SLOW_RATE = 0.6  # of the usual one
 GRADIENT_MARGIN = 1.3  # what a visit costs a site that only sends its gradient, against that
 
 
@@ -47,7 +48,8 @@ async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Ca
         if len(present) >= quorum and is_ready:
             break
         await waits.sleep()
-    baton = replace(baton, course=rules.ordered(baton.course)) if is_ordered() else baton
+    course = rules.delayed(baton.course, now() - began)
+    baton = replace(baton, course=rules.ordered(course) if is_ordered() else course)
     roster = await _roster(setting, baton, present)
     telling = [tasks.spawn(context.peers.try_ask(site, roster, object, calls.purpose)) for site in roster.line]
     await calls.most(dict.fromkeys(telling, 1), 0.5)
@@ -57,8 +59,7 @@ async def call(setting: Setting, tasks: Background, baton: Baton, is_ordered: Ca
 async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence]) -> Roster:
     context, plan, cell = setting.context, setting.plan, setting.context.topology.cell_of(setting.context.me)
     able = {site: each for site, each in present.items() if len(each.lineages) == len(setting.sizes)}
-    slow = [site for site, each in able.items() if each.is_slow]
-    slow = slow if 2 * len(slow) < len(able) else []
+    slow = _slow(able, median(context.plan.sites[site].up_bytes_s for site in context.members))
     carriers = {site: each for site, each in able.items() if site not in slow}
     line = tuple(sorted(context.random.sample(list(present), len(present)), key=lambda site: site not in carriers))
     readings = {site: each.reading for site, each in able.items() if each.reading is not None}
@@ -85,6 +86,13 @@ async def _roster(setting: Setting, baton: Baton, present: Mapping[int, Presence
     views = tuple(best_view(each, part) for part, each in enumerate(lineages))
     baton, slow = replace(baton, course=after, steering=steering), slow if set(senders) - set(slow) else []
     return Roster(baton, context.me, line, tuple(senders), tuple(slow), tuple(lots), views)
+
+
+def _slow(able: Mapping[int, Presence], planned_bytes_s: float) -> list[int]:
+    """Lost packets or small messages keep all downloads below the plan, so members are compared with each other too."""
+    usual = min(planned_bytes_s / 2, median([each.best_bytes_s for each in able.values() if each.best_bytes_s] or [0]))
+    slow = [site for site, each in able.items() if each.is_slow or 0 < each.best_bytes_s < SLOW_RATE * usual]
+    return slow if 2 * len(slow) < len(able) else []
 
 
 def _lots(setting: Setting, means: Mapping[int, float], senders: list[int]) -> list[Lot]:

@@ -18,7 +18,8 @@ from msgspec.structs import replace
 from skerry.budget.meter import Purpose
 from skerry.cell.context import Context
 from skerry.formats.messages import Hello, Standing
-from skerry.formats.visit_messages import Copy, Fetch, Fetched, Offer
+from skerry.formats.visit_messages import Copy, Course, Fetch, Fetched, Offer
+from skerry.merge.visits.course import LATE
 from skerry.net.patience import HANDSHAKE_ROUND_TRIPS
 from skerry.net.transport import Unreachable
 from skerry.waiting import Background, Backoff, Signal, now, race, until
@@ -28,6 +29,8 @@ Payloads = tuple[bytes, ...]
 CALL_BYTES = 16384  # more than one without a payload takes
 WITNESSES, MOST_FAILURES = 3, 3
 GRACE_SHARE = 0.3  # of the time that most have taken
+HURRIED_SHARE = 0.25
+RATED_VISITS = 4
 GREETINGS_REMEMBERED, PROMPT_GREETINGS = 15, 3
 HOLD_PATIENCES = 2
 STUCK_VISITS, LEAST_STUCK_S = 5, 120.0
@@ -41,9 +44,20 @@ class Calls:
         self._greeting: dict[int, tuple[float, asyncio.Task[None]]] = {}
         self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
         self._greeted = Signal()
-        self.visit_s = 0.0  # how long one has lately taken
+        self._visit_s, self._is_hurried = 0.0, False
+        self._best_rates = deque([0.0], RATED_VISITS)
         self._gone_at: dict[int, float] = {}
         self.back_at = self._timed_at = -math.inf  # when the site's own last outage ended, and its last timed greeting
+
+    def begin(self, course: Course) -> None:
+        """A visit."""
+        self._visit_s, self._is_hurried = course.visit_s, course.trouble == LATE
+        self._best_rates.append(0.0)
+
+    @property
+    def best_bytes_s(self) -> int:
+        """A download can wait for many things, but none is quicker than the site's own link."""
+        return int(max(self._best_rates))
 
     @property
     def purpose(self) -> Purpose:
@@ -57,6 +71,11 @@ class Calls:
         dialling_s = (HANDSHAKE_ROUND_TRIPS + 1.5) * self._link.round_trip_s
         return max(dialling_s, self._link.patience_s / 3, PROMPT_GREETINGS * usual_s)
 
+    @property
+    def grace_s(self) -> float:
+        """The least wait for stragglers. When time is short, a pass is worth more than its last few members."""
+        return self.prompt_s * (HURRIED_SHARE if self._is_hurried else 1)
+
     async def fetch(self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0) -> Payloads | None:
         """None if the peer will have none, is gone, or is stuck with bulk. The site waits out its own outages."""
         if self._is_gone(peer):
@@ -67,7 +86,7 @@ class Calls:
             found.append(await self._ask(peer, request, int(size_bytes)))
 
         with suppress(TimeoutError):
-            async with asyncio.timeout(STUCK_VISITS * self.visit_s + LEAST_STUCK_S if size_bytes else None):
+            async with asyncio.timeout(STUCK_VISITS * self._visit_s + LEAST_STUCK_S if size_bytes else None):
                 await (ask() if peer == self._context.me else race(ask(), self._until_gone(peer)))
         return found[0] if found else None
 
@@ -86,7 +105,7 @@ class Calls:
         while pending and math.fsum(tasks[task] for task in pending) > (1 - share) * sum(tasks.values()):
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         if pending:
-            await asyncio.wait(pending, timeout=max(self.prompt_s, GRACE_SHARE * (now() - max(began, self.back_at))))
+            await asyncio.wait(pending, timeout=max(self.grace_s, GRACE_SHARE * (now() - max(began, self.back_at))))
 
     async def _ask(self, peer: int, request: Fetch | Offer | Copy, size_bytes: int) -> Payloads | None:
         began, failures = now(), 0
@@ -99,6 +118,9 @@ class Calls:
             except Unreachable:
                 failures += await self._online_since(now()) < asked_at
             else:
+                if answer.payloads and size_bytes and peer != self._context.me:
+                    took_s = max(now() - asked_at - answer.held_s, self._link.round_trip_s, 0.001)
+                    self._best_rates[-1] = max(self._best_rates[-1], sum(map(len, answer.payloads)) / took_s)
                 if not answer.is_coming:
                     return answer.payloads
         self._gone_at[peer] = now()

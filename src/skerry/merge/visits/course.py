@@ -81,6 +81,13 @@ def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | 
     )
 
 
+def delayed(course: Course, took_s: float) -> Course:
+    """By finding a caller, or by its roll call."""
+    took_s = min(took_s, LONGEST * course.visit_s) if course.tries else 0.0
+    visit_s = _towards(course, course.visit_s, course.visit_s + took_s)
+    return replace(course, visit_s=visit_s, elapsed_s=course.elapsed_s + took_s)
+
+
 def cut_short(plan: VisitPlan, course: Course) -> str | None:
     planned = plan.laps * len(course.affords)
     if course.is_ordered or course.passes >= WHOLE_SHARE * planned:

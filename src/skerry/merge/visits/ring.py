@@ -16,7 +16,7 @@ from skerry.formats.visit_messages import Baton, Offer, Probe, Seen
 from skerry.merge.pieces.piece_store import PieceStore
 from skerry.merge.visits import course as rules
 from skerry.merge.visits.visit import Setting
-from skerry.waiting import Background, Backoff, Signal, change, until
+from skerry.waiting import Background, Backoff, Signal, change, now, until
 
 SERIES = "visit-baton"
 WAVES = 1, 2, 5  # members of a cell that are asked together, until one can call it
@@ -113,12 +113,13 @@ class Ring:
         return False
 
     async def _offer(self, baton: Baton, after: Baton) -> bool:
-        tried = set[int]()
+        tried, began = set[int](), now()
         while len(tried) < CALLERS and (found := await self._find(self.cell_of(baton.number), tried)):
             if self.baton.number > after.number:
                 return True
             self._context.emit("visit_offered", number=baton.number, caller=self._context.name(found[0]))
-            if await self._calls.fetch(found[0], Offer(baton)) is not None:
+            offer = Offer(replace(baton, course=rules.delayed(baton.course, now() - began)))
+            if await self._calls.fetch(found[0], offer) is not None:
                 return True
             tried.add(found[0])
         return False
@@ -133,7 +134,7 @@ class Ring:
         for count in WAVES:
             asking |= {self._tasks.spawn(self._probe(site)): site for site in order[:count]}
             del order[:count]
-            timeout_s = None if count == WAVES[-1] else self._calls.prompt_s
+            timeout_s = None if count == WAVES[-1] else self._calls.grace_s
             while asking and (await asyncio.wait(asking, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]:
                 for task in [task for task in asking if task.done()]:
                     site, seen = asking.pop(task), task.result()

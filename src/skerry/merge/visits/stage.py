@@ -42,7 +42,7 @@ from skerry.merge.visits.ring import Ring
 from skerry.merge.visits.visit import Setting, Visit
 from skerry.waiting import Background, Signal, now, until
 
-CALLING_ROUND_TRIPS = 4  # from one visit's last step to the next one's roster
+CALLING_ROUND_TRIPS = 1  # for the offer and the roster to travel, which nobody can time
 BULK = {
     Wanted.STATES: Purpose.HANDOVER,
     Wanted.VIEWS: Purpose.PASSES,
@@ -147,11 +147,12 @@ class Visits:
                     self._copies[candidate] = self._tasks.spawn(take_copy(self._context, self._chunks, candidate))
                 return await held(self._copies[candidate], hold_s)
             case Fetch() if not is_over:
-                found = await self._fetched(request)
+                began, found = now(), await self._fetched(request)
                 size_bytes = int(billed_bytes(self._context.plan, sum(map(len, found.payloads or ()))))
                 purpose = BULK.get(request.wanted) if found.payloads else None
                 size_bytes += int(self._visit.owed_bytes()) if self._visit and purpose is Purpose.PASSES else 0
                 is_affordable = not purpose or self._context.account.affords(size_bytes, purpose, bulk=True)
+                found = replace(found, held_s=now() - began) if purpose else found
                 return found if is_affordable and not (purpose and self._is_stalled(size_bytes)) else Fetched()
             case _:  # so that it does not take this site's place
                 await self._around.trade_end(peer)
@@ -190,9 +191,8 @@ class Visits:
         is_coming = reading is None and self._around.is_trainer_coming()
         is_slow = context.peers.is_own_link_slow() or (self._was_late and bool(self._visit and self._visit.is_late))
         is_slow |= bool(self._store.failure) or self._is_stalled(self._plan.visit_bytes)
-        return Presence(
-            known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes, lap_bytes, is_slow
-        )
+        presence = Presence(known, True, tuple(lineages or ()), reading, is_coming, self._was_awaited, spare_bytes)
+        return replace(presence, lap_bytes=lap_bytes, is_slow=is_slow, best_bytes_s=self._calls.best_bytes_s)
 
     async def _call(self, offer: Offer) -> Fetched:
         async def call() -> Payloads | None:
@@ -214,7 +214,7 @@ class Visits:
         if baton.number < self.ring.baton.number or (self._visit and baton.number <= self._visit.number):
             return
         self.ring.hear(baton)
-        self._calls.visit_s = baton.course.visit_s
+        self._calls.begin(baton.course)
         if self._setting.sizes:
             self._spared = baton.number, self._spare_bytes()
         self._was_late = bool(self._visit and self._visit.is_late)

@@ -1,0 +1,57 @@
+"""Whole passes keep their pace on fast links that lose packets, with slow and absent members."""
+
+import pytest
+from msgspec.structs import replace
+
+from simulator.faults import Trouble
+from simulator.fleet import simulate
+from simulator.plans import Setting
+from simulator.transport import SimulatedTransport
+from tests.simulator.telling import DAY_S, run_to
+
+SITES, LAPS = 24, 12
+
+
+def planned(room):
+    """The visits have `room` times their forecast."""
+    fast = Setting(SITES, 8, rate_bytes_s=2e6, round_trip_s=0.02, turns="whole", passes=LAPS, steps=4, coarse=True)
+    plan = fast.plan()
+    visits = replace(plan.align.visits, duration_s=room * plan.align.visits.visit_s * 3 * LAPS)
+    return replace(plan, align=replace(plan.align, visits=visits))
+
+
+def run_visits(fleet):
+    assert fleet.run_until(lambda: fleet.history[-1].name == "visits_over", DAY_S)
+    return fleet.now_s - fleet.events("visit")[0].time_s, fleet.history[-1].fields["passes"]
+
+
+@pytest.mark.parametrize("packet_loss", [0, 0.03])
+def test_a_slow_link_that_its_own_gauge_misses_owns_nothing_once_it_has_been_timed(monkeypatch, packet_loss):
+    monkeypatch.setattr(SimulatedTransport, "is_slow", lambda *_: False)  # short transfers strain no connection
+    with simulate(planned(room=10), 0, parts=4) as fleet:
+        slow = {cell[3] for cell in fleet.plan.cells}
+        for site in slow:
+            Trouble(fleet).slow_down(site, 0.1)
+        fleet.network.packet_loss = packet_loss
+        run_visits(fleet)
+        owners = {event.site for event in fleet.events("visit") if event.fields["owned"] and event.fields["number"] > 3}
+    assert owners == set(range(SITES)) - slow
+
+
+def with_a_silent_site_in_each_cell(room):
+    with simulate(plan := planned(room), 0, parts=4) as fleet:
+        run_to(fleet, "visit")
+        for cell in plan.cells:
+            Trouble(fleet).go_offline(cell[3])
+        took_s, passes = run_visits(fleet)
+    return took_s, passes, plan.align.visits.duration_s
+
+
+def test_a_fleet_that_is_short_of_time_waits_less_for_the_absent():
+    (hurried_s, hurried, _), (easy_s, easy, _) = map(with_a_silent_site_in_each_cell, (1.5, 10))
+    assert hurried_s / hurried < 0.8 * easy_s / easy
+
+
+def test_the_time_of_roll_calls_counts_towards_the_end():
+    took_s, _, allowed_s = with_a_silent_site_in_each_cell(room=2)
+    assert took_s < 1.1 * allowed_s
