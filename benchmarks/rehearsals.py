@@ -54,9 +54,11 @@ def with_steps(plan: Plan, surveyed: Survey, steps: int) -> Plan:
 
 
 def with_passes(plan: Plan, passes: int | None) -> Plan:
-    """The same commit, and then so many passes in each turn and in the closing, in one lap. 0 leaves aligning out."""
+    """The same commit, and then so many passes for each cell, and in any closing. 0 leaves aligning out."""
     if passes is None or not (align := plan.align):
         return plan
+    if passes and align.visits:
+        return replace(plan, align=replace(align, visits=replace(align.visits, laps=passes)))
     laps = min(1, align.sums.laps)
     sums = replace(align.sums, laps=laps, turn_passes=laps * passes, closing_passes=passes)
     return replace(plan, align=replace(align, sums=sums) if passes else None)
