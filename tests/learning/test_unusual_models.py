@@ -46,12 +46,10 @@ def test_the_plain_task_is_learned(figures):
     assert found["r2"] > 95 and found["loss_before"] < 1
 
 
-@open_bug("the passes step every weight that has a gradient")
 def test_a_layer_that_no_optimizer_holds_stays_as_it_was(figures):
-    assert figures(mlp, readings, build_optimizer=lambda each: torch.optim.Adam(list(each)[2:]))["moved"] < 1e-3
+    assert figures(mlp, readings, build_optimizer=lambda each: torch.optim.Adam(list(each)[2:]))["moved"] == 0
 
 
-@open_bug("the errors of sketches and of rounding reach every row")
 def test_the_padding_of_an_embedding_stays_zero(figures):
     def build_model():
         return nn.Sequential(nn.Embedding(64, 64, padding_idx=0), nn.Flatten(), nn.Linear(128, 4))
@@ -60,7 +58,7 @@ def test_the_padding_of_an_embedding_stays_zero(figures):
         x = torch.randint(64, (1000, 2), generator=torch.Generator().manual_seed(site))
         return x, x[:, 0] % 4
 
-    assert figures(build_model, codes)["moved"] < 1e-3
+    assert figures(build_model, codes)["moved"] == 0
 
 
 @open_bug("scales are measured and kept in float32")

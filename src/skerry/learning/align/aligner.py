@@ -121,6 +121,7 @@ class Aligner:
     def add_gradient(self, rows: int, loss: float = math.nan) -> bool:
         """Take the gradient of a batch's mean `loss` out of `.grad`. Returns False if it was refused as unsound."""
         gradients = {}
+        self._shared.resting.drop_gradients()
         for name, parameter in self._shared.parameters.items():
             if parameter.grad is not None:
                 gradients[name], parameter.grad = parameter.grad.to_dense().float().contiguous(), None

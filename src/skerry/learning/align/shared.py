@@ -18,6 +18,7 @@ from skerry.learning.align.judge import ENDING, JUDGE_EVERY, Judge, Losses
 from skerry.learning.align.modes import set_modes
 from skerry.learning.align.slices import gather
 from skerry.learning.masks import Norm, masks_kept, masks_of
+from skerry.learning.resting import RestingInPasses
 from skerry.tasks.model import layout_of, tensors_of, to_numpy, to_torch
 from skerry.tasks.projection import bounded_in_raw_units, constrain
 from skerry.tensors import correction as corrections
@@ -96,6 +97,7 @@ class SharedModel:
         self._masks = {name: masks_of(to_torch(initial[name])) for name in self.parameters}
         self._norm = Norm(self.parameters.values(), self._masks.values())
         self._teachers = teachers_of(self._layout, average, initial)
+        self.resting = RestingInPasses(model, average, initial)
         self.round, self.done, self.weight, self._progress = 0, True, 0.0, 0.0
         self.notes, self.judge, self.norms = _Notes(), Judge(), NormSurvey(model)
         self._best: dict[str, Tensor] = {}
@@ -286,6 +288,7 @@ class SharedModel:
         for name, values in weights.items():
             self._tensors[name].data.copy_(values.view(self._tensors[name].shape))
         if weights:  # the shared ones stay free, and follow from the totals alone
+            self.resting.restore()
             constrain(self.model)
         torch.clear_autocast_cache()  # or a model that uses autocast would go on with its copies of the old weights
         self._size = max(self._size, self._norm() if weights else 0.0)

@@ -1,6 +1,7 @@
 """A model's weights as the matrices that gossip works on, wherever they live and whatever their type."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,8 @@ from skerry.learning.coding import Values
 from skerry.learning.core import Core
 from skerry.learning.masks import blanked, masks_of
 
+Keeper = Callable[[Tensor], AbstractContextManager[object]]  # undoes what may not happen to a weight
+
 
 class Block:
     """The core of one weight as a matrix with a row for each output, or many small weights as a single row.
@@ -18,8 +21,8 @@ class Block:
     Build it while they hold their initial values. Their masks then read as 0, and no move reaches them.
     """
 
-    def __init__(self, weights: Sequence[Tensor], core: Core, rows: int = 1) -> None:
-        self._weights, self._core, self.rows = weights, core, rows
+    def __init__(self, weights: Sequence[Tensor], core: Core, rows: int = 1, kept: Keeper = nullcontext) -> None:
+        self._weights, self._core, self.rows, self._kept = weights, core, rows, kept
         self._masks = [None if (masks := masks_of(w)) is None else core.of(w, masks) for w in weights]
         self.size = sum(tensor.numel() for tensor in self.tensors)
         self.columns = self.size // rows
@@ -45,15 +48,17 @@ class Block:
     def add_product(self, left: Values | None, right: Values) -> None:
         matrix = self.matrix()
         if matrix.data_ptr() == self.tensors[0].data_ptr():
-            add_product(matrix, left, right)
+            with self._kept(self._weights[0]):
+                add_product(matrix, left, right)
         else:
             self.add(add_product(torch.zeros_like(matrix), left, right), 1)
 
     def add(self, move: Tensor, times: float) -> None:
         tensors = self.tensors
         parts = torch.split(move.reshape(-1), [tensor.numel() for tensor in tensors])
-        for tensor, part, masks in zip(tensors, parts, self._masks, strict=True):
-            tensor.add_(blanked(part.view(tensor.shape), masks), alpha=times)
+        for weight, tensor, part, masks in zip(self._weights, tensors, parts, self._masks, strict=True):
+            with self._kept(weight):
+                tensor.add_(blanked(part.view(tensor.shape), masks), alpha=times)
 
 
 class Difference(NamedTuple):
@@ -65,12 +70,12 @@ class Difference(NamedTuple):
     regularity: Values  # for each direction, from 0 to 1: how sure it is to come up again in the next rounds
 
 
-def blocks_of(model: nn.Module, core: Core) -> list[Block]:
+def blocks_of(model: nn.Module, core: Core, kept: Keeper = nullcontext) -> list[Block]:
     """The core of every trained weight, once. The rest, frozen weights and buffers are left to the merge."""
     shapes = {p: core.of(p).shape for p in model.parameters() if p.requires_grad and p.numel()}
-    blocks = [Block([weight], core, shape[0]) for weight, shape in shapes.items() if _is_matrix(shape)]
+    blocks = [Block([weight], core, shape[0], kept) for weight, shape in shapes.items() if _is_matrix(shape)]
     small = [weight for weight, shape in shapes.items() if not _is_matrix(shape)]
-    return [*blocks, Block(small, core)] if small else blocks
+    return [*blocks, Block(small, core, 1, kept)] if small else blocks
 
 
 def _is_matrix(shape: Sequence[int]) -> bool:

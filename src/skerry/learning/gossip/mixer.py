@@ -33,6 +33,7 @@ from skerry.learning.gossip.model_parts import ModelParts
 from skerry.learning.gossip.outer_step import OuterStep
 from skerry.learning.gossip.strides import Stride, Strides
 from skerry.learning.recipe import Recipe
+from skerry.learning.resting import RestingInGossip
 from skerry.learning.retention.keeper import census_of
 from skerry.learning.statistics.buffers import FleetBuffers
 from skerry.learning.statistics.scales import FleetScales
@@ -61,6 +62,7 @@ class Greeting(Struct, array_like=True, omit_defaults=True):
     stride: Stride = Stride()
     gradients: bytes = b""  # the reading of its gauge
     own_scores: OwnScores | None = None  # for the seal, like `classes`
+    resting: bytes = b""
 
 
 class Tally(Struct):
@@ -108,7 +110,8 @@ class Mixer:
         self.scales = FleetScales(model, gossip)
         self.core = Core(model, gossip.core_values or None)
         self.core.confine(optimizer)
-        self._blocks = blocks_of(model, self.core) if gossip.rounds else []
+        self._resting = RestingInGossip(model)
+        self._blocks = blocks_of(model, self.core, self._resting.kept) if gossip.rounds else []
         self._drift = Drift(self._blocks)
         self._method = METHODS[gossip.method](gossip, self._blocks, self._drift)
         self._model_parts = ModelParts(model, self.core, self._drift.initial)
@@ -300,7 +303,8 @@ class Mixer:
             room_bytes, seed = self._method.statistics_bytes, self._round_seed(round)
             statistics = [each.encode(room_bytes, np.random.default_rng(seed)) for each in self._statistics]
         greeting = Greeting(int(self._age * AGE_TICKS), self._rows, part, statistics, site=self._site, classes=classes)
-        greeting = replace(greeting, own_scores=None if round is None else self.own_scores())
+        own_scores = None if round is None else self.own_scores()
+        greeting = replace(greeting, own_scores=own_scores, resting=self._resting.encode())
         return replace(greeting, stride=self.strides.own, gradients=self._gauge.encode() if self._gauge else b"")
 
     def _compare(self, peer: Greeting) -> bool:
@@ -322,6 +326,7 @@ class Mixer:
         peer: Greeting | int = decode(turn, cast(type, Greeting | int) if is_answer else Greeting)
         if isinstance(peer, int):
             return Greeting(0, self._rows, None, [], site=peer)
+        self._resting.meet(peer.resting)
         if is_answer:
             self.scales.take(peer.scales)
         if self.behind or not self.scales.holds_back:

@@ -9,9 +9,7 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-import numpy as np
 import torch
-from blake3 import blake3
 from msgspec import Struct
 from msgspec.msgpack import encode
 from torch import Tensor, nn
@@ -19,6 +17,7 @@ from torch import Tensor, nn
 from skerry.learning import coding
 from skerry.learning.core import Core
 from skerry.learning.gossip.blocks import Block
+from skerry.learning.resting import digest
 from skerry.planning.gossip import CATCH_UP_PARTS
 from skerry.tasks.model import layout_of, to_numpy
 from skerry.tensors.sizes import LARGEST_EXACT_BUFFER
@@ -49,7 +48,7 @@ class ModelParts:
         self._model, self._core, self._initial = model, core, initial
         specs = [spec for spec in layout_of(model).own_tensors if initial and spec.size and not spec.trainable]
         self._names = [spec.name for spec in specs if spec.moving or spec.size <= LARGEST_EXACT_BUFFER]
-        self._digests = [_digest(tensor) for tensor in self._untrained()]
+        self._digests = [digest(tensor) for tensor in self._untrained()]
         owners = [name.rpartition(".")[0] for name in self._names]
         numbers = {owner: number for number, owner in enumerate(dict.fromkeys(owners))}
         self._homes = [numbers[owner] % CATCH_UP_PARTS for owner in owners]
@@ -58,7 +57,7 @@ class ModelParts:
         core = coding.pack([change.cpu().numpy() for change in self._changes(part).values()], FINENESS)
         given = Given(core, [_length(views) for views in self._outsides(part)], {}, {})
         for place, tensor in enumerate(self._untrained()):
-            if _digest(tensor) == self._digests[place]:
+            if digest(tensor) == self._digests[place]:
                 continue
             if tensor.numel() > LARGEST_EXACT_BUFFER and tensor.is_floating_point() and _is_even(tensor):
                 given.sampled[place] = coding.pack_centred([_sample(tensor, part).float().cpu().numpy()], FINENESS)
@@ -127,7 +126,3 @@ def _is_even(tensor: Tensor) -> bool:
 
 def _length(views: list[Tensor]) -> float:
     return math.hypot(*(float(torch.linalg.vector_norm(view, dtype=torch.float64)) for view in views))
-
-
-def _digest(tensor: Tensor) -> bytes:
-    return blake3(to_numpy(tensor).reshape(-1).view(np.uint8).data).digest()

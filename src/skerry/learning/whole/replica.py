@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from skerry.learning.align.shared import size_of
 from skerry.learning.masks import masks_kept, masks_of
+from skerry.learning.resting import RestingInPasses
 from skerry.learning.whole.norms import Norms
 from skerry.tasks.model import layout_of, tensors_of, to_numpy
 from skerry.tasks.projection import constrain
@@ -26,8 +27,14 @@ class Replica:
     `teachers` follow the tensors that they are copies of. Other frozen weights and buffers never change.
     """
 
-    def __init__(self, model: nn.Module, side: int, teachers: Mapping[str, str] | None = None) -> None:
-        self.model, self.norms = model, Norms(model)
+    def __init__(
+        self,
+        model: nn.Module,
+        side: int,
+        teachers: Mapping[str, str] | None = None,
+        resting: RestingInPasses | None = None,
+    ) -> None:
+        self.model, self.norms, self._resting = model, Norms(model), resting
         self._tensors = tensors = tensors_of(model) | model.state_dict(keep_vars=True)
         embeddings = [each.weight for each in model.modules() if isinstance(each, nn.Embedding | nn.EmbeddingBag)]
         tables = (name for name, tensor in tensors.items() if any(tensor is each for each in embeddings))
@@ -50,6 +57,8 @@ class Replica:
             for name, values in self._arrays.items():
                 held, is_variance = torch.from_numpy(values), name in self.kinds.variances
                 self._tensors[name].data.copy_(held.clamp_max(LARGEST_LOGARITHM).exp() if is_variance else held)
+        if self._resting:
+            self._resting.restore()
         with torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
             constrain(self.model)
         for copy, original in self._teachers.items():
@@ -64,6 +73,8 @@ class Replica:
     def add_gradient(self, sums: dict[str, Tensor], rows: int) -> bool:
         """Empties `.grad` and what `norms` has watched, and adds them for a batch of these rows, if they are sound."""
         gradients = {}
+        if self._resting:
+            self._resting.drop_gradients()
         for name in self._arrays:
             if (gradient := self._tensors[name].grad) is not None:
                 gradients[name], self._tensors[name].grad = gradient.to_dense().float().contiguous(), None

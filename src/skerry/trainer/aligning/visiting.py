@@ -8,6 +8,7 @@ import numpy as np
 from skerry.fleet.bundle import Bundle
 from skerry.learning.align.shared import teachers_of
 from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.resting import RestingInPasses
 from skerry.learning.whole.member import Member, Source
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
@@ -35,7 +36,8 @@ class Visitor:
         settings, training = self._plan.settings, plan.training
         model.zero_grad()
         load_state(model, average)
-        self._replica = Replica(model, settings.side, teachers_of(plan.layout, average, initial_weights(bundle)))
+        teachers = teachers_of(plan.layout, average, initial := initial_weights(bundle))
+        self._replica = Replica(model, settings.side, teachers, RestingInPasses(model, average, initial))
         self._member: Member | None = None
         if isinstance(gradients, TaskGradients):
             source: Source | None = TaskSource(gradients, model, bundle.index, training.metric)

@@ -1,0 +1,91 @@
+"""Weights that may train, but that no site's training has moved, such as a layer that no optimizer holds.
+
+They ship as they began. A *place* is a whole trained tensor, or the padding row of an embedding. It rests for as long
+as it has its initial values to the last bit, so nothing needs to know why. See journal/resting-weights.md.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import EllipsisType
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+from torch import Tensor, nn
+
+from skerry.tasks.model import layout_of, to_numpy, to_torch
+from skerry.tensors.state import State
+
+
+class Place(NamedTuple):
+    name: str
+    weight: Tensor
+    row: int | EllipsisType
+
+    @property
+    def values(self) -> Tensor:
+        return self.weight.data[self.row]
+
+
+class RestingInGossip:
+    """Build it while the model holds the initial weights. It needs no checkpoint, since the weights say all."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._places = _places(model)
+        self._digests = {number: digest(place.values) for number, place in enumerate(self._places)}
+
+    def encode(self) -> bytes:
+        """A bit for each place that rests, as far as this site knows. Empty if none does."""
+        bits = sum(1 << number for number in list(self._digests) if self._rests(number))
+        return bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+
+    def meet(self, peers: bytes) -> None:
+        bits = int.from_bytes(peers[: len(self._places)], "little")
+        self._digests = {number: each for number, each in self._digests.items() if bits >> number & 1}
+
+    @contextmanager
+    def kept(self, weight: Tensor) -> Iterator[None]:
+        """Whatever a move brings to a place that rests is an error of sketches and of rounding."""
+        own = [number for number in self._digests if self._places[number].weight is weight]
+        views = [self._places[number].values for number in own if self._rests(number)]
+        before = [view.clone() for view in views]
+        yield
+        for view, values in zip(views, before, strict=True):
+            view.copy_(values)
+
+    def _rests(self, number: int) -> bool:
+        if digest(self._places[number].values) != self._digests[number]:
+            del self._digests[number]
+        return number in self._digests
+
+
+class RestingInPasses:
+    """All sites find the same places in the average. If it has trained nowhere, it says nothing, and none rests."""
+
+    def __init__(self, model: nn.Module, average: State, initial: State) -> None:
+        places = _places(model)
+        resting = [at for at in places if np.array_equal(average[at.name][at.row], initial[at.name][at.row])]
+        self._held = [(at, average[at.name][at.row]) for at in resting if len(resting) < len(places)]
+
+    def drop_gradients(self) -> None:
+        """Or the other weights would step as if these followed."""
+        for place, _ in self._held:
+            if place.row is ...:
+                place.weight.grad = None
+
+    def restore(self) -> None:
+        for place, values in self._held:
+            place.values.copy_(to_torch(values))
+
+
+def digest(tensor: Tensor) -> bytes:
+    return blake3(to_numpy(tensor).reshape(-1).view(np.uint8).data).digest()
+
+
+def _places(model: nn.Module) -> list[Place]:
+    tensors = model.state_dict(keep_vars=True)
+    names = {tensors[spec.name]: spec.name for spec in layout_of(model).tensors if spec.trainable and spec.size}
+    tables = (each for each in model.modules() if isinstance(each, nn.Embedding | nn.EmbeddingBag))
+    rows = [(each.weight, each.padding_idx) for each in tables if each.padding_idx is not None]
+    padding = [Place(names[weight], weight, row) for weight, row in rows if weight in names]
+    return padding + [Place(name, weight, ...) for weight, name in names.items()]
