@@ -121,3 +121,18 @@ def test_only_the_present_observer_can_order_this_run(project, tmp_path, trick):
     if trick == "another time":
         order = msgspec.structs.replace(order, cutoff_s=10.0)
     assert is_genuine(Identity.load(project.bundle("east").identity_dir), digest, order) == (trick == "none")
+
+
+def test_finish_gives_no_time_for_a_merge_that_lacks_a_quorum(project):
+    project.set(start="in 1 s", duration="1 h")
+    project.add("training", "steps = 100_000")
+    project.provision()
+    for name in SITES:
+        project.start(name)
+    for name in SITES:
+        wait_until(lambda name=name: project.status(name).get("trainer", {}).get("steps", 0), name)
+    for name in SITES[2:]:
+        project.stop(name)
+    said = " ".join(skerry("finish", project.observer).split())
+    assert "The merge takes about" not in said
+    assert "time is unknown" in said and all(name in said for name in SITES[2:])

@@ -63,7 +63,9 @@ class FinishOrder:
             await self._take(request.order)
         clock, standing = self._clock, self._context.peers.standing
         elapsed_s, aligning = clock.elapsed_s() if clock.is_agreed else None, standing.averaged and not standing.sealed
-        return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set())
+        down = (member for member in self._context.members if not self._context.peers.is_up(member))
+        awaited = () if standing.sealed or self._context.reaches_quorum() else tuple(down)
+        return FinishReply(clock.cutoff_s, elapsed_s, aligning, self.quick.is_set(), awaited)
 
     def _is_fleets(self, peer: int, order: Order) -> bool:
         """Counts the peer among those who have taken the order."""

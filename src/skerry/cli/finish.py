@@ -35,8 +35,11 @@ def command(bundle_path: Path, quick: bool, anyway: bool, as_json: bool) -> None
     click.echo(f"Training {when}{'' if ordered.is_new else ', as was already settled'}.")
     if ordered.told:
         click.echo(f"The order is with {list_names(ordered.told)}, and spreads from there.")
-    takes = format_duration(ordered.merge_s)
-    if ordered.quick:
+    takes = f"{format_duration(ordered.merge_s or 0)} if a majority of every cell is up"
+    if ordered.awaited:
+        silent = list_names(ordered.awaited)
+        click.echo(f"The merge needs a majority of every cell, so its time is unknown. No answer came from {silent}.")
+    elif ordered.quick:
         click.echo(f"The fleet aligns no further, and seals what it has. That takes about {takes}.")
     elif bundle.plan.align:
         average = format_duration(forecast(bundle.plan).commit_window_s)

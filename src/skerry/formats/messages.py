@@ -239,6 +239,7 @@ class FinishReply(Message, frozen=True):
     elapsed_s: float | None  # None until the site has its cell's clock
     aligning: bool = False  # it has the average, and not yet the final model
     quick: bool = False  # it has such an order
+    awaited: tuple[int, ...] = ()  # the members of its cell that are down, if those leave it without a quorum
 
 
 class Survey(Message, frozen=True, tag=12):

@@ -3,12 +3,13 @@
 import asyncio
 import random
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
 from skerry.errors import BadInput, RunFailed
 from skerry.fleet.bundle import Bundle
+from skerry.fleet.cells import majority
 from skerry.fleet.units import format_duration
 from skerry.formats.documents import read_json
 from skerry.formats.messages import Finish, FinishReply, Order
@@ -32,21 +33,26 @@ class Ordered:
     is_new: bool  # if not, training had already been told to end, or had ended
     told: list[str]
     quick: bool = False  # aligning closes at once, and the fleet seals what it has
-    merge_s: float = 0.0  # about how long the rest takes, from the cutoff or from now
+    merge_s: float | None = 0.0  # about how long the rest takes, from the cutoff or from now; None without a quorum
+    awaited: tuple[str, ...] = ()  # the silent sites of the cells that were seen to lack one
 
 
 async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = False) -> Ordered:
     """The new cutoff is set by a site's clock, since the fleet follows its own. It leaves the order time to spread."""
-    plan, reasons = bundle.plan, list[str]()
+    plan, reasons, silent, heard = bundle.plan, list[str](), set[int](), set[int]()
     async with observing(bundle, ordering=True) as observer:
 
         async def ask(sites: list[int], order: Order | None) -> dict[int, FinishReply]:
             async def ask_one(site: int) -> FinishReply | None:
                 try:
-                    return await observer.ask(site, Finish(order), FinishReply)
+                    reply = await observer.ask(site, Finish(order), FinishReply)
                 except Unreachable as error:
                     reasons.append(f"{plan.sites[site].name}: {error}")
+                    silent.add(site)
                     return None
+                silent.update(reply.awaited if reply.elapsed_s is not None else ())
+                heard.add(site)
+                return reply
 
             replies = zip(sites, await asyncio.gather(*map(ask_one, sites)), strict=True)
             return {site: reply for site, reply in replies if reply}
@@ -68,7 +74,7 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
                 merge_s = _merge_s(plan, quick=quick, is_aligning=is_aligning)
                 ordered = Ordered(min(known_s, soon_s), elapsed_s, soon_s < known_s, [], quick, merge_s)
                 if ordered.cutoff_s == plan.cutoff_s and not quick:
-                    return ordered
+                    return _awaiting(ordered, plan, silent - heard)
                 order = sign_order(bundle.identity_dir, plan.digest, ordered.cutoff_s, quick=quick)
                 batch = list(replies)
             ordered.told.extend(plan.sites[site].name for site in await ask(batch, order))
@@ -77,7 +83,13 @@ async def order_finish(bundle: Bundle, *, quick: bool = False, anyway: bool = Fa
     if not ordered or not ordered.told:
         raise RunFailed(f"no site took the order ({reasons[-1]}); try again")
     write_atomically(bundle.path / _CUTOFFS_FILE, msgspec.json.encode({plan.digest: ordered.cutoff_s}))
-    return ordered
+    return _awaiting(ordered, plan, silent - heard)
+
+
+def _awaiting(ordered: Ordered, plan: Plan, silent: set[int]) -> Ordered:
+    short = (cell for cell in plan.cells if len(set(cell) - silent) < majority(len(cell)))
+    names = tuple(plan.sites[site].name for cell in short for site in cell if site in silent)
+    return replace(ordered, merge_s=None, awaited=names) if names else ordered
 
 
 def _merge_s(plan: Plan, *, quick: bool, is_aligning: bool) -> float:
