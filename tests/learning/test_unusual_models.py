@@ -1,4 +1,4 @@
-"""Weights that a user holds still, readings that need float64, and far sites in a simulated fleet's passes."""
+"""Weights that a user holds still, and far sites in a simulated fleet's passes."""
 
 from types import SimpleNamespace
 
@@ -6,7 +6,6 @@ import pytest
 import torch
 from torch import nn
 
-import skerry
 from skerry.learning.simulate import trial as trials
 from skerry.learning.simulate.run import run
 from skerry.tasks.loading import Task
@@ -61,15 +60,6 @@ def test_the_padding_of_an_embedding_stays_zero(figures):
     assert figures(build_model, codes)["moved"] == 0
 
 
-@open_bug("scales are measured and kept in float32")
-def test_a_float64_model_learns_from_readings_that_vary_in_their_ninth_digit(figures):
-    def fine(site):
-        x, y = readings(site)
-        return 1e9 + 10 * x.double(), y.double()
-
-    assert figures(lambda: mlp().double(), fine)["r2"] > 95
-
-
 @open_bug("the learning simulator forgets the panel's refusals once it has the average")
 def test_a_simulated_site_that_is_refused_takes_no_part_in_aligning(figures):
     def watts(site):
@@ -77,8 +67,3 @@ def test_a_simulated_site_that_is_refused_takes_no_part_in_aligning(figures):
         return (900 + 300 * x) * (1000 if site == 3 else 1), y
 
     assert figures(mlp, watts)["loss_before"] < 1
-
-
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the standardised features stay float32")
-def test_a_bfloat16_model_can_be_standardized():
-    assert skerry.Standardized(mlp().bfloat16(), features=3, targets=1)(readings(0)[0]).isfinite().all()

@@ -289,3 +289,33 @@ def test_spikes_in_four_percent_of_the_rows_get_no_plain_model_refused(seed, mon
         site_data=lambda site: power_curve(seed, spikes=0.04),
     )
     assert not is_unscaled
+
+
+def fine_rows(features=0.0, targets=0.0):
+    x = torch.randn(2000, 3, generator=torch.Generator().manual_seed(0), dtype=torch.float64)
+    return torch.as_tensor(features) + 10 * x, targets + 10 * (x[:, :1] + x[:, 1:2].abs())
+
+
+def small():
+    return nn.Sequential(L(3, 32), nn.ReLU(), L(32, 1))
+
+
+@pytest.mark.parametrize("part", ["features", "targets"])
+def test_float64_readings_that_vary_in_their_ninth_digit_are_refused_by_name(part, monkeypatch):
+    monkeypatch.setattr(proof, "TRIAL_STEPS", (128,))
+    with pytest.raises(BadInput, match=f"{'feature 0' if part == 'features' else 'the target'} varies.*Subtract"):
+        checked(build_model=lambda: small().double(), site_data=lambda _: fine_rows(**{part: 1e9}))
+
+
+def test_such_readings_are_taken_if_the_model_subtracts_their_offset_or_does_not_need_them():
+    def subtracting():
+        return Net(lambda m, x: m.rest(x - 1e9), rest=small()).double()
+
+    assert not checked(build_model=subtracting, site_data=lambda _: fine_rows(1e9))[-1]
+    assert not checked(build_model=lambda: small().double(), site_data=lambda _: fine_rows([0, 0, 1e9]))[-1]
+
+
+@pytest.mark.parametrize("loss", [None, lambda model, batch: F.mse_loss(model(batch[0]), batch[1])])
+def test_a_bfloat16_model_can_be_standardized(loss):
+    hooks = {"loss": loss} if loss else {}
+    assert final_r2(*checked(build_model=lambda: skerry.Standardized(mlp().bfloat16(), 3, 3), **hooks)) > 0.95

@@ -106,8 +106,8 @@ def within_standardized(loss: Loss, places: dict[tuple[bool, ...], int], model: 
         targets = (tensors_by_place(rows)[place] - units.bias.view(units.shape)) / units.weight.view(units.shape)
         for scaler in scalers_of(model):
             targets = scaler.standardised(units, targets) if isinstance(scaler, OutputScaler) else targets
-        rows = with_tensors(rows, {place: targets}) if len(rows) > 1 else rows
-    rows[0] = model.features(rows[0])
+        rows = with_tensors(rows, {place: model.narrowed(targets)}) if len(rows) > 1 else rows
+    rows[0] = model.narrowed(model.features(rows[0]))
     return loss(model.model, rows[0] if isinstance(batch, Tensor) else rows)
 
 

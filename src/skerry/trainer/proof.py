@@ -39,6 +39,7 @@ TRIAL_STEPS = (256, 1024)
 AS_GOOD, TOO_BAD = 0.01, 0.05  # in R², or in shares of the first loss
 FAR_CODE = 5.0  # in spreads
 USELESS = 0.5
+FINE, CONSTANT = 2.0**-16, 2.0**-44  # spreads against their means: scales suit none between these, but float64 does
 LARGEST = torch.finfo(torch.float32).max
 CUT_SHORT = 0.5  # a trial without time for all its steps refuses only below this share of the score
 LEAST_TRIAL_S, TRIAL_SHARE = 8.0, 0.002  # of the training time, for one trial
@@ -77,9 +78,10 @@ def is_better_unscaled(
 def _is_better_unscaled(
     task: Task, model: nn.Module, objective: Objective, batches: Sequence[Any], most_s: float, in_loop: nn.Module | None
 ) -> bool:
-    columns, trials = dict[int, Columns](), None
+    columns, trials, too_fine = dict[int, Columns](), None, list[str]()
     with tolerated(), random_state_kept(), torch.enable_grad():
-        columns = Readings(raw := [for_model(batch, model) for batch in batches]).columns
+        readings = Readings(raw := [for_model(batch, model) for batch in batches])
+        columns = dict(readings.columns)
         with modes_kept(model), buffers_kept(model):
             aims = len(list(nested.leaves(batches[0]))) < 2 or aims_at_targets(objective, model, batches[0])
         if not aims:  # such a loss converts its targets itself, as by a logarithm, and needs them raw
@@ -88,6 +90,7 @@ def _is_better_unscaled(
         if -1 in columns and len(tensors_by_place(raw[0])) > 1:
             fitting[-1] = columns[-1].measures.of_targets(are_real=task.targets.real is not None)
         scales = {at: torch.from_numpy(each.scales()).view(2, *columns[at].shape) for at, each in fitting.items()}
+        too_fine = [readings.name(at, column) for at in scales for column in _refine(scales[at], raw, at)]
         if not all(is_identity(each.numpy()) for each in scales.values()):
             trials = _Trials(task, model, objective, raw, [_by_hand(batch, scales) for batch in raw], aims)
     if trials is None:
@@ -100,6 +103,11 @@ def _is_better_unscaled(
             way, wanted, best = trials.best_way(most_s)
         if way:
             return way == "raw"
+        if too_fine:
+            raise BadInput(
+                f"{task.name}: {too_fine[0]} varies only in digits that skerry's scales cannot hold, which are "
+                "float32. Subtract its offset in site_data, the same one at all sites."
+            )
         problem = (
             "and skerry cannot standardise them inside this model. In a short trial it scored "
             f"{100 * wanted:.0f} on standardised rows, and at best {100 * best:.0f} on these"
@@ -114,6 +122,18 @@ def _is_better_unscaled(
             f"0 of `y > 0`. It will get standardised targets, and would train the wrong model. {remedy}"
         )
     raise BadInput(f"{task.name}: the readings are in raw units, {problem}. {remedy}")
+
+
+def _refine(scales: Tensor, batches: Sequence[Any], place: int) -> list[int]:
+    """Gives their true scales to the columns that vary only in the digits of float64, and returns those."""
+    if (tensors := [tensors_by_place(batch)[place] for batch in batches])[0].dtype != torch.float64:
+        return []
+    rows = torch.cat([each.reshape(-1, scales[0].numel()) for each in tensors]).cpu()
+    means = rows.nanmean(0)
+    spreads = (rows - means).square().nanmean(0).sqrt()
+    are_fine = (CONSTANT * means.abs() < spreads) & (spreads < FINE * means.abs())
+    scales.view(2, -1)[:, are_fine] = torch.stack([means, spreads])[:, are_fine]
+    return are_fine.nonzero()[:, 0].tolist()
 
 
 def _argument(name: str, axis_name: str, columns: Columns) -> str:
@@ -227,8 +247,12 @@ def _r2(model: nn.Module, batches: Sequence[Any], taught: Sequence[Tensor]) -> f
     found, true = (torch.cat([each[place] for place in alike]).double() for each in (outputs, targets))
     true, found = true[:, :: true.shape[1] // 256 | 1], found.nan_to_num(0, LARGEST, -LARGEST)
     known, true = true.isfinite().double(), true.nan_to_num(0, 0, 0)
-    squares = true.square().sum(0)[:, None] - 2 * true.T @ found + known.T @ found.square()
-    errors, spreads = squares.amin(1), (known * (true - true.sum(0) / known.sum(0))).square().sum(0)
+    starts = (true.sum(0) / known.sum(0)).nan_to_num()  # squares of raw values would drown the errors of fine ones
+    middles = found.median(0).values
+    ours, theirs, gaps = known * (true - starts), found - middles, starts[:, None] - middles
+    squares = ours.square().sum(0)[:, None] - 2 * ours.T @ theirs + known.T @ theirs.square()
+    squares += gaps * (gaps * known.sum(0)[:, None] - 2 * known.T @ theirs)
+    errors, spreads = squares.amin(1), ours.square().sum(0)
     return float((1 - errors / spreads)[spreads > 0].clamp_min(0).mean())
 
 

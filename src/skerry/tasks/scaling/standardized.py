@@ -38,8 +38,13 @@ class Standardized(nn.Module):
         self.features, self.model = Units(features, axis), model
         self.targets = None if targets is None else Units(targets, target_axis)
 
+    def narrowed(self, standardised: Tensor) -> Tensor:
+        """In the type of a model whose weights all have 16 bits. Raw units need more, so the wrapper has its own."""
+        types = {weight.dtype for weight in self.model.parameters() if weight.is_floating_point()}
+        return standardised.to(types.pop()) if types in ({torch.bfloat16}, {torch.float16}) else standardised
+
     def forward(self, features: Tensor, *others: Any) -> Any:
-        outputs = self.model(self.features(features), *others)
+        outputs = self.model(self.narrowed(self.features(features)), *others)
         if self.targets is None:
             return outputs
         return self.targets(outputs) if isinstance(outputs, Tensor) else (self.targets(outputs[0]), *outputs[1:])
