@@ -41,6 +41,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [classes-without-rows](classes-without-rows.md) | The seal checks a class that nobody has on rows made from the parent | Current |
 | [hardly-trained-sites](hardly-trained-sites.md) | A contribution weighs as its rows, however little it has trained. A lower weight lost | Current |
 | [forgetting](forgetting.md) | A class without rows this month is kept by rows made from the parent model | Current |
+| [resting-weights](resting-weights.md) | Weights that no site trains ship unmoved | Current |
 
 ## Rows, tasks and users' own loops
 

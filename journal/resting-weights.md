@@ -1,0 +1,20 @@
+# Weights that no site trains ship unmoved
+
+**Problem.** Two tests showed values that centralized training never moves, and that a fleet did. The passes trained a layer that required gradients but was in no optimizer.
+An embedding's `padding_idx` row shipped with values of up to 0.04, from the errors of sketches and of rounding.
+
+| Option | Outcome |
+| --- | --- |
+| Freeze in the plan what the task's optimizer does not hold | Not built. The plan never sees an own loop's optimizer, and the layouts of stored plans would no longer match |
+| Each site holds what its own optimizers lack | Not built. Sites can differ, a loop can add a group later, a rate of 0 would be missed, and a tied output layer does train the padding row |
+| The passes hold what the average left at its initial values | Not enough alone. With four sites, gossip's errors moved an untrained bias by 8e-6, and by 2e-3 with sites that were down or wiped. A tolerance would be a guess |
+| The same, and gossip moves nothing that no site has moved | Chosen. Both tests move by exactly 0 |
+
+A greeting has a bit for each tensor and padding row that still has its initial values, at the site and at every site that it has heard of. One site's step wakes it for all.
+Once all have woken, as in most models after one step, the field is empty. Nothing is stored, since the weights show it again after a restart.
+
+The passes keep their layout, so a stored hand-over still fits. Members send no gradient for a resting tensor, and put its values back whenever they load the shared weights.
+A resting layer still takes its share of the bytes, which a frozen one does not.
+
+**What it does not cover.** Single values that a hook keeps without a gradient need `project`: a bit for each value would cost more than a round of gossip.
+Weight decay is training, so it wakes a padding row that is not zero. Scales are still folded into a randomly initialised first or last layer.
