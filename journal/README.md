@@ -143,6 +143,7 @@ Each file records one design decision or one bug: the problem, every option that
 | File | Decision | State |
 | --- | --- | --- |
 | [rehearsal-launcher](rehearsal-launcher.md) | How `skerry local` runs a fleet on one machine | Current |
+| [forecast](forecast.md) | `skerry forecast` is the learning simulator on the user's plan | Current |
 | [learning-simulator](learning-simulator.md) | There is one simulator of learning, and it runs the shipped recipe | Current |
 | [workloads](workloads.md) | Workloads are designed to need all of their weights | Current |
 | [audit](audit.md) | An audit judges real processes from outside | Current |

@@ -13,6 +13,7 @@ from typing import IO
 _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK, _PR_SET_CHILD_SUBREAPER, _PR_CAP_AMBIENT = 1, 29, 36, 47
 _PR_CAP_AMBIENT_LOWER, _CAP_NET_ADMIN = 3, 12
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_CGROUP = Path("/sys/fs/cgroup")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -55,6 +56,28 @@ def uncontended_s() -> float:
         if running_ns or queued_ns:
             return time.monotonic() - queued_ns / 1e9
     return time.thread_time()  # the kernel does not tell
+
+
+def usable_cores() -> int:
+    """A container's quota counts too."""
+    cores = len(os.sched_getaffinity(0))
+    with suppress(OSError, ValueError):
+        quota, period = map(int, (_CGROUP / "cpu.max").read_text().split())
+        return max(1, min(cores, round(quota / period)))
+    return cores
+
+
+def free_memory_bytes() -> int:
+    """With what caches would give up. A container's limit counts too."""
+    free_bytes = 1024 * _figure(Path("/proc/meminfo"), "MemAvailable:")
+    with suppress(OSError, ValueError):
+        return min(free_bytes, int((_CGROUP / "memory.max").read_text()) - _figure(_CGROUP / "memory.stat", "anon"))
+    return free_bytes
+
+
+def _figure(path: Path, name: str) -> int:
+    words = path.read_text().split()
+    return int(words[words.index(name) + 1])
 
 
 def raise_file_limit() -> None:

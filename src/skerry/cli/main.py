@@ -11,6 +11,7 @@ COMMANDS = {
     "demo": "Run a small fleet here, kill a site, and check each promise.",
     "init": "Write a working project to edit.",
     "plan": "Show bytes, timeline and quorum before any byte is spent.",
+    "forecast": "Simulate the plan's learning, beside centralized training.",
     "local": "Rehearse a fleet on this machine.",
     "rehearse": "Try a few budgets, and plot accuracy against cost.",
     "baseline": "Train the same model on the pooled data.",

@@ -16,7 +16,7 @@ from skerry.fleet.units import Budget, Price, format_bytes, format_duration, lis
 from skerry.formats.layout import Layout
 from skerry.formats.plan import Plan
 from skerry.planning.compute import EPOCHS
-from skerry.planning.forecast import Forecast, forecast
+from skerry.planning.forecast import Forecast, billed_budget_bytes, fleets_bill, forecast
 from skerry.planning.planner import make_plan
 
 
@@ -51,25 +51,11 @@ def command(fleet_path: Path, sites: int | None, budget: Budget | None, as_json:
         console().print(f"\n{note}")
 
 
-def _bill(plan: Plan, expected: Forecast, price: Price, billing: str) -> tuple[float, float]:
-    """As forecast, and if every site sent all that it may. The fleet receives as much as it sends."""
-    most_bytes = sum(site.budget_bytes + plan.link.overlay_bytes for site in plan.sites)
-    per_byte = price.per_byte * (2 if billing == "both" else 1)
-    return per_byte * expected.sent_bytes * len(plan.sites), per_byte * most_bytes
-
-
-def _billed_budget_bytes(plan: Plan) -> int:
-    """That the plan is made for."""
-    if usual_bytes := plan.budget.usual_bytes:
-        return (usual_bytes + plan.link.overlay_bytes) * (2 if plan.link.billing == "both" else 1)
-    return min(site.billed_budget_bytes for site in plan.sites)
-
-
 def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, object]:
     bill = None
     if price:
         ways = {
-            way: dict(zip(("expected", "at_most"), _bill(plan, expected, price, way), strict=True))
+            way: dict(zip(("expected", "at_most"), fleets_bill(plan, expected, price, way), strict=True))
             for way in ("sent", "both")
         }
         bill = {"currency": price.currency, **ways[plan.link.billing], **ways}
@@ -81,7 +67,7 @@ def _summary(plan: Plan, expected: Forecast, price: Price | None) -> dict[str, o
         "cutoff_s": plan.cutoff_s,
         "duration_s": plan.duration_s,
         **dataclasses.asdict(expected),
-        "budget_bytes": _billed_budget_bytes(plan),
+        "budget_bytes": billed_budget_bytes(plan),
         "send_limit_bytes": expected.budget_bytes,
         "billing": plan.link.billing,
         "overlay_bytes": plan.link.overlay_bytes,
@@ -116,7 +102,7 @@ def _bytes_rows(plan: Plan, expected: Forecast) -> list[tuple[str, ...]]:
         row("  held back for restarts, the result and the observer", expected.reserve_bytes, moves=False),
         row("  left unspent", expected.unspent_bytes, moves=False),
         *(row(label, amount_bytes, moves=False) for label, amount_bytes in unmetered.items() if amount_bytes),
-        row("Budget", _billed_budget_bytes(plan), moves=False),
+        row("Budget", billed_budget_bytes(plan), moves=False),
     ]
 
 
@@ -183,7 +169,9 @@ def _facts(plan: Plan, expected: Forecast, price: Price | None) -> list[tuple[st
     ]
     if price:
         for label, way, what in (("Bill", "sent", "the bytes that the fleet sends"), ("", "both", "both directions")):
-            likely, most = (f"{amount:,.2f} {price.currency}".strip() for amount in _bill(plan, expected, price, way))
+            likely, most = (
+                f"{amount:,.2f} {price.currency}".strip() for amount in fleets_bill(plan, expected, price, way)
+            )
             facts.append((label, f"about {likely} for {what}, and at most {most}"))
     return facts
 

@@ -46,6 +46,11 @@ class Metric(Struct, frozen=True):
         """More is better."""
         return value if self.better == "higher" else -value
 
+    def gap(self, scores: Scores, best: Scores) -> float | None:
+        """Positive if `scores` are worse."""
+        value, target = self.of(scores), self.of(best)
+        return None if value is None or target is None else self.merit(target) - self.merit(value)
+
     def format(self, value: float | None, decimals: int = 1) -> str:
         if value is None:
             return ""

@@ -6,6 +6,7 @@ import numpy as np
 
 from skerry.budget.meter import Purpose
 from skerry.fleet.cells import KEEPERS, failures_survived, lost_disks_survived, majority
+from skerry.fleet.units import Price
 from skerry.formats.plan import Plan
 from skerry.planning.align import AlignCosts
 from skerry.planning.costs import Costs
@@ -89,6 +90,20 @@ def forecast(plan: Plan) -> Forecast:
         failures_survived=failures_survived(costs.columns),
         lost_disks_survived=lost_disks_survived(costs.columns),
     )
+
+
+def fleets_bill(plan: Plan, expected: Forecast, price: Price, billing: str) -> tuple[float, float]:
+    """As forecast, and if every site sent all that it may. The fleet receives as much as it sends."""
+    most_bytes = sum(site.budget_bytes + plan.link.overlay_bytes for site in plan.sites)
+    per_byte = price.per_byte * (2 if billing == "both" else 1)
+    return per_byte * expected.sent_bytes * len(plan.sites), per_byte * most_bytes
+
+
+def billed_budget_bytes(plan: Plan) -> int:
+    """That the plan is made for."""
+    if usual_bytes := plan.budget.usual_bytes:
+        return (usual_bytes + plan.link.overlay_bytes) * (2 if plan.link.billing == "both" else 1)
+    return min(site.billed_budget_bytes for site in plan.sites)
 
 
 def _disk_bytes(plan: Plan, cell_sum_bytes: int) -> int:

@@ -22,6 +22,7 @@ from msgspec import Struct
 from torch import nn
 
 from skerry.data.batches import Data
+from skerry.data.sampling import sample_of
 from skerry.errors import BadInput
 from skerry.fleet.config import Fleet
 from skerry.formats.score import IN_POINTS, Metric, Scores, numbers
@@ -91,7 +92,11 @@ class _Judge:
 
 
 def train_baseline(
-    fleet: Fleet, threads: int | None = None, on_score: Callable[[Attempt, Metric], None] = lambda *_: None
+    fleet: Fleet,
+    threads: int | None = None,
+    on_score: Callable[[Attempt, Metric], None] = lambda *_: None,
+    device: str | None = None,
+    row_share: float = 1.0,
 ) -> Baseline:
     """Uses at most `threads` cores, and by default all that it can. `on_score` is called from several threads."""
     torch.set_num_threads(1)  # a core for each trainer is quicker than many cores for each operation
@@ -104,7 +109,7 @@ def train_baseline(
     if (metric := checked_headline(score(task, model, heldout), chosen, task.name)) is None:
         raise BadInput(f"{task.name} gives no score to train a baseline for. Give it a function metrics(model, data).")
     judge = _Judge(metric, by_both_accuracies=chosen is None)
-    sites = [task.site_data(fleets_site(fleet, index)) for index in range(count)]
+    sites = [sample_of(task.site_data(fleets_site(fleet, index)), row_share) for index in range(count)]
     objectives = [
         check_fit(task, model, data, f"the data of {site.name}") for site, data in zip(fleet.sites, sites, strict=True)
     ]
@@ -114,7 +119,7 @@ def train_baseline(
     pool = Pool(sites, objective)
     rows = len(pool.places)
     batch_size = max(fleet.training.batch_size, min(LARGEST_BATCH, rows // 64))
-    model.to(training_device())
+    model.to(device or training_device())
     with task.blamed("measuring the pooled rows"):
         if not (fleet.training.standardize and is_better_unscaled(task, model, objective, sampled(sites[0]))):
             pool.measure_scales(model, batch_size)

@@ -29,12 +29,12 @@ _SPIN_S = 0.5
 class Job(Generic[T]):
     """Runs `work` in a fork with one thread, while the block lasts. It may enter namespaces, and fork in its turn."""
 
-    def __init__(self, work: Callable[[], T]) -> None:
+    def __init__(self, work: Callable[[], T], *, has_gpu: bool = False) -> None:
         threadpool_limits(1)
         torch.set_num_threads(1)  # reaches threads that are yet to start, which the line above does not
         context = multiprocessing.get_context("fork")
         self._results, sender = context.Pipe(duplex=False)
-        self._process = context.Process(target=_do_job, args=(work, sender, os.getpid()))
+        self._process = context.Process(target=_do_job, args=(work, sender, os.getpid(), has_gpu))
         self._process.start()
         sender.close()
 
@@ -45,6 +45,9 @@ class Job(Generic[T]):
         self._process.terminate()
         self._process.join()
         self._results.close()
+
+    def has_ended(self, within_s: float) -> bool:
+        return self._results.poll(within_s)
 
     def result(self) -> T:
         try:
@@ -57,8 +60,8 @@ class Job(Generic[T]):
         return outcome
 
 
-def in_fork(work: Callable[[], T]) -> T:
-    with Job(work) as job:
+def in_fork(work: Callable[[], T], *, has_gpu: bool = False) -> T:
+    with Job(work, has_gpu=has_gpu) as job:
         return job.result()
 
 
@@ -76,11 +79,12 @@ def _spin() -> float:
     return (time.process_time() - began_cpu_s) / elapsed_s
 
 
-def _do_job(work: Callable[[], object], results: Connection, parent: int) -> None:
+def _do_job(work: Callable[[], object], results: Connection, parent: int, has_gpu: bool) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the parent too, which then ends the job
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     linux.follow_parent(parent, signal.SIGTERM)
-    os.environ.setdefault("CUDA_VISIBLE_DEVICES", "")  # a context for each site would not fit on one GPU
+    if not has_gpu:
+        os.environ.setdefault("CUDA_VISIBLE_DEVICES", "")  # a context for each site would not fit on one GPU
     os.environ["OMP_NUM_THREADS"] = "1"
     linux.raise_file_limit()
     try:

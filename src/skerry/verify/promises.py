@@ -9,7 +9,7 @@ from skerry.fleet.cells import KEEPERS
 from skerry.fleet.units import format_bytes
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
-from skerry.formats.score import IN_POINTS, shown
+from skerry.formats.score import IN_POINTS, Metric, shown
 from skerry.formats.status import SiteStatus
 from skerry.verify import record
 from skerry.verify.record import RunRecord, SiteRecord
@@ -17,6 +17,10 @@ from skerry.verify.traffic import spending
 from skerry.verify.verdict import Check, except_for, judged, listed, unchecked
 
 MOST_GAP = 2.0  # in points; or in percent of the baseline's headline, for a task that has no score in points
+
+
+def most_gap(metric: Metric, baseline: float) -> float:
+    return MOST_GAP if metric.name in IN_POINTS else MOST_GAP / 100 * abs(baseline)
 
 
 def manifest_matches_events(run: RunRecord, manifest: Manifest) -> Check:
@@ -139,9 +143,8 @@ def near_baseline(run: RunRecord, manifest: Manifest) -> Check:
         digits = ".1f" if metric.name in IN_POINTS else ".4g"
         value = math.nan if value is None else value
         lines.append(f"{metric.words} {value:{digits}} against {target:{digits}}")
-        most_gap = MOST_GAP if metric.name in IN_POINTS else MOST_GAP / 100 * abs(target)
         is_judged = metric.name in IN_POINTS or len(metrics) == 1
-        if is_judged and not (gap := metric.merit(target) - metric.merit(value)) <= most_gap:
+        if is_judged and not (gap := metric.merit(target) - metric.merit(value)) <= most_gap(metric, target):
             problems.append(f"{lines[-1]}, a gap of {gap:{'.2f' if metric.name in IN_POINTS else '.3g'}}")
     return judged(5, "accuracy", problems, "; ".join(lines))
 

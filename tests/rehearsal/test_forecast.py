@@ -1,0 +1,128 @@
+"""`skerry forecast`, as a user runs it."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+import torch
+from safetensors.torch import save_file
+
+from skerry.tasks.loading import load_task
+
+TASK = """
+import torch
+from torch import nn
+
+print("importing the task")
+
+def build_model():
+    return nn.Sequential(nn.Linear(8, 32), nn.ReLU(), nn.Linear(32, 4))
+
+def rows(labels, seed):
+    noise = torch.randn(len(labels), 8, generator=torch.Generator().manual_seed(seed))
+    return 2.5 * torch.eye(8)[labels] + noise, labels
+
+def site_data(site):
+    labels = torch.arange(400) % 4
+    labels[torch.arange(400) % 5 > 0] = int(open(site.data).read())
+    return rows(labels, site.index)
+
+def heldout():
+    return rows(torch.arange(4000) % 4, 99)
+"""
+FLEET = """
+[run]
+name = "ahead"
+task = "task.py"
+duration = "25 s"
+budget = "400 kB"
+[training]
+steps = 128
+[link]
+up = "8 Mbit/s"
+down = "8 Mbit/s"
+round_trip = "10 ms"
+price = "$4000/GB"
+[merge]
+[sites]
+file = "sites.csv"
+"""
+
+
+@pytest.fixture
+def skerry(tmp_path):
+    for site in range(4):
+        (tmp_path / f"{site}.txt").write_text(str(site))
+    (tmp_path / "sites.csv").write_text("name,data\n" + "".join(f"farm-{n},{tmp_path}/{n}.txt\n" for n in range(4)))
+
+    def run(*options, command="forecast", task=TASK, fleet=FLEET, status=0):
+        (tmp_path / "task.py").write_text(task)
+        (tmp_path / "fleet.toml").write_text(fleet)
+        arguments = [sys.executable, "-m", "skerry", command, tmp_path, *options]
+        done = subprocess.run(arguments, capture_output=True, text=True, check=False)
+        assert (done.returncode, "Traceback" in done.stderr) == (status, False), done.stderr
+        return done
+
+    return run
+
+
+def test_it_comes_within_two_points_of_real_nodes(skerry, tmp_path):
+    done = skerry("--json", "--threads", "2")
+    found = json.loads(done.stdout)
+    skerry("--out", tmp_path / "run", command="local")
+    real = json.loads((tmp_path / "run" / "summary.json").read_text())
+    assert found["score"] == pytest.approx(real["accuracy"], abs=2)
+    assert 85 < found["baseline"] < 93  # the best possible is 91
+    assert found["gap"] == pytest.approx(found["baseline"] - found["score"])
+    assert found["average"] == found["scores"]["average"]["accuracy"]
+    assert found["scaled_down"] == []
+    assert "left to simulate" in done.stderr
+
+
+def test_several_budgets_draw_the_gap_against_the_bill(skerry):
+    lines = skerry("--threads", "1", "--budget", "400 kB", "--budget", "1 kB", "--budget", "250 kB").stdout.splitlines()
+    poor, rich = (line.split(")")[1].split() for line in lines if line[:1].isdigit())
+    assert 0 < float(poor[0]) < float(rich[0]) <= 6.4
+    assert "#" * 30 in max(poor, rich, key=lambda cells: float(cells[4]))
+    assert any(line.startswith("No plan for 1 kB") and "cannot pay" in line for line in lines)
+
+
+def test_it_starts_from_the_parent_and_goes_by_the_fleets_metric(skerry, tmp_path):
+    task = TASK + "def metrics(model, data):\n    x, y = heldout()\n"
+    task += "    return {'misses': (model(x).argmax(1) != y).float().mean()}\n"
+    training = 'steps = 1\nmetric = "misses"\nbetter = "lower"'
+    fleet = FLEET.replace("steps = 128", training).replace("[merge]", "[merge]\nalign = false")
+    alone = json.loads(skerry("--json", "--threads", "1", task=task, fleet=fleet).stdout)
+    parent = load_task(tmp_path / "task.py").build_model().state_dict()
+    save_file({name: torch.eye(*x.shape) if x.ndim > 1 else 0 * x for name, x in parent.items()}, tmp_path / "parent")
+    fleet = fleet.replace("[training]", '[training]\ninit_from = "parent"')
+    heir = json.loads(skerry("--json", "--threads", "1", task=task, fleet=fleet).stdout)
+    assert heir["score"] == heir["average"] < 0.15
+    assert alone["gap"] == pytest.approx(alone["score"] - alone["baseline"])
+    assert alone["gap"] > 0.3
+    assert "only 8% of their rows" in alone["limits"]["rows"]
+
+
+@pytest.mark.parametrize(
+    ("options", "task", "words"),
+    [
+        (["--device", "cuda:99"], TASK, 'no device "cuda:99"'),
+        ([], TASK[: TASK.index("def heldout")], "Give it a function heldout()"),
+        ([], TASK[: TASK.index("def site_data")], "skerry local --loop"),
+        (["--memory", "10 MB"], TASK, "of memory, and there is 10 MB"),
+        (["--patience", "1 ms"], TASK, "wait for it with --patience"),
+    ],
+    ids=["device", "heldout", "loop", "memory", "time"],
+)
+def test_a_refusal_names_its_cause(skerry, options, task, words):
+    assert words in skerry(*options, task=task, status=2).stderr
+
+
+def test_it_names_a_site_whose_rows_are_elsewhere_and_a_loop_that_it_cannot_run(skerry, tmp_path):
+    (tmp_path / "2.txt").unlink()
+    (tmp_path / "loop.py").write_text("with skerry.join(bundle, model, optimizer) as run: ...")
+    said = skerry(status=2).stderr
+    assert "site_data() for farm-2 failed" in said
+    assert "only at the sites" in said
+    assert "loop.py has a loop of its own" in said
