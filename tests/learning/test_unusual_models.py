@@ -11,10 +11,6 @@ from skerry.learning.simulate.run import run
 from skerry.tasks.loading import Task
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def mlp():
     return nn.Sequential(nn.Linear(3, 64), nn.ReLU(), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 1))
 
@@ -24,8 +20,12 @@ def readings(site):
     return x, x[:, :1] + x[:, 1:2].abs()
 
 
-@pytest.fixture
-def figures(monkeypatch):
+SKETCHED = trials.Trial(sites=4, steps=128, budget=40, align=trials.Aligning(most_passes=40))
+WHOLE = trials.Trial(sites=8, cell_size=4, steps=128, gossip=4, turns="whole", align=trials.Aligning(models=20))
+
+
+@pytest.fixture(params=[SKETCHED, WHOLE], ids=["sketched", "whole"])
+def figures(monkeypatch, request):
     """With `moved`: how far the first row of the first layer has."""
 
     def moved(setup, final, _):
@@ -35,7 +35,9 @@ def figures(monkeypatch):
         hooks |= {"build_model": build_model, "site_data": lambda site: rows(site.index), "heldout": lambda: rows(99)}
         task = SimpleNamespace(__file__="task.py", **hooks)
         monkeypatch.setattr(trials, "load_task", lambda _: Task("task.py", task, False))
-        return run(trials.Trial(sites=4, steps=128, budget=40, align=trials.Aligning(most_passes=40)), moved)
+        found = run(request.param, moved)
+        assert ("whole_models" in found) == (request.param is WHOLE)
+        return found
 
     return of
 
@@ -60,10 +62,11 @@ def test_the_padding_of_an_embedding_stays_zero(figures):
     assert figures(build_model, codes)["moved"] == 0
 
 
-@open_bug("the learning simulator forgets the panel's refusals once it has the average")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused site still judges")
 def test_a_simulated_site_that_is_refused_takes_no_part_in_aligning(figures):
     def watts(site):
         x, y = readings(site)
         return (900 + 300 * x) * (1000 if site == 3 else 1), y
 
-    assert figures(mlp, watts)["loss_before"] < 1
+    found = figures(mlp, watts)
+    assert found["loss_before"] < 1 and found["r2"] >= found["plain_r2"] > 95

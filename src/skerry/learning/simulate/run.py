@@ -1,6 +1,8 @@
 """Takes one trial through its stages, and scores what each stage leaves."""
 
 import copy
+import dataclasses
+import json
 import os
 import statistics
 import time
@@ -9,6 +11,7 @@ from itertools import islice
 from pathlib import Path
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 from torch.utils._pytree import tree_map
 
@@ -30,6 +33,7 @@ Weights = Mapping[str, Tensor]
 Inspect = Callable[[Setup, Weights, Figures], Figures]
 
 MEASURED_SITES = 64
+REFUSED = "refused_"  # with its number, the figure of a site whose readings are far from the fleet's
 
 
 def run(trial: Trial, inspect: Inspect | None = None) -> Figures:
@@ -51,6 +55,9 @@ def run_stages(setup: Setup, inspect: Inspect | None = None) -> Figures:
 
     averaged, own, figures = _trained_or_cached(setup)
     if setup.align and trial.align.on:
+        refused = (int(name.removeprefix(REFUSED)) for name in figures if name.startswith(REFUSED))
+        options = replace(trial.align, refused=(*trial.align.refused, *refused))
+        setup = dataclasses.replace(setup, trial=replace(trial, align=options))
         final, aligning = align(setup, averaged, scores)
         figures = scores(final) | scores(averaged, "plain_") | aligning | figures
     else:
@@ -63,19 +70,23 @@ def _trained_or_cached(setup: Setup) -> tuple[Weights, Weights, Figures]:
     """The average, the first site's own model, and gossip's figures."""
     trial = setup.trial
     path = Path(trial.cache, f"{Path(trial.task).stem}-{trial.sites}-{trial.seed}-{setup.training_digest}.pt")
+    refusals = path.with_suffix(".json")
     if trial.align.start or (trial.cache and path.exists()):
-        return torch.load(trial.align.start or path), {}, {}
+        return torch.load(trial.align.start or path), {}, json.loads(refusals.read_text()) if refusals.exists() else {}
     if not trial.train:
         return _untrained(setup), {}, {}
     with Fleet(setup) as fleet:
         train(fleet)
         averaged = commit(fleet, setup.commit_bits) if setup.commit_bits else average(fleet)
         own, figures = fleet.each_shard(_first_state)[0], _gossip_figures(fleet)
+        refused = dict.fromkeys(filter(None, fleet.each_site(_refusal)), 1.0)
     if trial.cache:
         path.parent.mkdir(parents=True, exist_ok=True)
+        if refused:
+            refusals.write_text(json.dumps(refused))
         torch.save(averaged, unfinished := path.with_suffix(f".{os.getpid()}"))
         unfinished.rename(path)
-    return averaged, own, figures
+    return averaged, own, figures | refused
 
 
 def _untrained(setup: Setup) -> Weights:
@@ -88,6 +99,10 @@ def _untrained(setup: Setup) -> Weights:
         batches = (for_model(tree_map(lambda *columns: torch.cat(columns), *each), model) for each in parts)
         measure_scales(model, setup.task.objective(model, rows[0]).loss, batches)
     return tensors_of(model)
+
+
+def _refusal(site: Site) -> str | None:
+    return f"{REFUSED}{site.info.index}" if site.mixer.scales.refusal else None
 
 
 def _first_state(shard: Shard) -> Mapping[str, Tensor]:

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from torch import nn
 
-from skerry.data.batches import Data
+from skerry.data.batches import Data, row_count
 from skerry.data.sampling import sample_of
 from skerry.fleet.cells import CELL_SIZE, Cells, deal
 from skerry.fleet.config import Turns
@@ -74,6 +74,7 @@ class Aligning(Struct, frozen=True, forbid_unknown_fields=True):
     pooled: bool = False
     late: Share = 0.0  # of addends, which miss their pass
     dead: Share = 0.0  # of sites, which die once they are in the average: a third at once, and the others at any time
+    refused: tuple[int, ...] = ()  # sites that neither align nor judge. Training adds those with far readings
     bfloat16: bool = False  # for gradients, which is quicker on some processors
     trace: bool = False  # print each turn's report and held-out score
 
@@ -157,6 +158,10 @@ class Setup:
 
     def data(self, site: SiteInfo) -> Data:
         return sample_of(self.task.site_data(site), self.real.row_share if self.real else 1.0)
+
+    def admits(self, site: SiteInfo, data: Data) -> bool:
+        """Whether its rows may shape and judge the correction."""
+        return self.training.hides(row_count(data)) and site.index not in self.trial.align.refused
 
     def gradients(self, model: nn.Module, data: Data, site: SiteInfo, batch_rows: int = 256) -> TaskGradients:
         batch_rows = self.real.batch_rows if self.real else batch_rows

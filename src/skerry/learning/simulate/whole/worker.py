@@ -10,6 +10,7 @@ import torch
 from torch import Tensor
 
 from skerry.data.batches import row_count
+from skerry.learning.resting import RestingInPasses
 from skerry.learning.simulate.fleet import Shard
 from skerry.learning.simulate.members import keep_parent
 from skerry.learning.simulate.trial import Setup
@@ -17,7 +18,7 @@ from skerry.learning.whole.member import Member
 from skerry.learning.whole.replica import Replica
 from skerry.learning.whole.task_source import TaskSource
 from skerry.linux import keep_little_freed_memory
-from skerry.tasks.model import load_tensors, tensors_of
+from skerry.tasks.model import load_tensors, state_of, tensors_of
 from skerry.tensors.addends import Values
 from skerry.whole import owner
 from skerry.whole.owner import Stepped
@@ -45,15 +46,16 @@ class Worker:
         self._model = model = copy.deepcopy(setup.initial).to(self._device)
         load_tensors(model, base)
         keep_parent(setup, model)
-        self._replica = Replica(model, self._settings.side)
+        resting = RestingInPasses(model, state_of(model), state_of(setup.initial))
+        self._replica = Replica(model, self._settings.side, resting=resting)
         self._blocks, self._members = self._replica.blocks, dict[int, Member]()
         batch_rows, least_rows = BATCH_ROWS[self._device.type], setup.training.least_rows
         for site in sites:
             data = setup.data(info := setup.info(site))
-            if (rows := row_count(data)) >= least_rows:
+            if setup.admits(info, data):
                 gradients = setup.gradients(model, data, info, batch_rows)
                 source = TaskSource(gradients, model, site, setup.metric)
-                self._members[site] = Member(self._replica, source, self._settings.coding, rows, least_rows)
+                self._members[site] = Member(self._replica, source, self._settings.coding, row_count(data), least_rows)
         self._views: dict[int, list[View]] = defaultdict(lambda: list(map(View.first, self._blocks)))  # by cell
         self._states: dict[int, State] = {}
         self._passes = 0
