@@ -39,4 +39,5 @@ def _conclusion(bundle: Bundle, snapshot: Snapshot) -> str:
     if site.model_digest is None:
         return f"{site.site} stopped before the merge ended, with its outcome {site.outcome}. Run it again to resume."
     part = f"was excluded: {site.reason}" if site.outcome == "excluded" else "contributed"
-    return f"{site.site} {part}. The final model is {bundle.final_path}."
+    own = f" {bundle.site_model_path.name} holds {site.site_model.words}." if site.site_model else ""
+    return f"{site.site} {part}. The final model is {bundle.final_path}.{own}"

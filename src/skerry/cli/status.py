@@ -89,6 +89,10 @@ def _site_rows(plan: Plan, snapshot: Snapshot) -> Iterator[Row]:
         earlier = points[: -1 : max(1, len(points) // 4)]
         over_time = " → ".join(map(trainer.metric.format, [*earlier, trainer.score]))
         yield "Score", f"{trainer.metric.words} {over_time} of this site's own model"
+    if own := site.site_model:
+        yield "Site model", "; ".join(filter(None, (own.words, own.figures)))
+    elif plan.training.personalise and site.model_digest:
+        yield "Site model", "not made yet" + ("" if snapshot.running else "; run the node again")
     yield from (("Waiting", _describe(need)) for need in needs([snapshot]))
     if site.unreachable:
         yield "Unreachable", list_names(site.unreachable)
@@ -146,6 +150,8 @@ def _fleet_rows(plan: Plan, fleet: Overview, most: int | None) -> Iterator[Row]:
     for need in fleet.waiting[:most]:
         yield "Waiting", f"{_describe(need)} (at {list_names(need.waiting_at, most and MOST_WAITERS)})"
     troubles = ((name, problem) for name, found in fleet.problems.items() for problem in found)
+    kept = ((name, each.site.site_model.words) for name, each in fleet.sites.items() if each.site.site_model)
+    yield from grouped("Site model", kept, most)
     yield from grouped("Excluded", fleet.excluded.items(), most)
     yield from grouped("Problem", troubles, most)
     yield from grouped("Suspect", ((each.site, each.reason) for each in fleet.suspects), most)

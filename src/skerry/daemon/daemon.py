@@ -31,6 +31,7 @@ from skerry.daemon.parent import ParentModel
 from skerry.daemon.port import kept_for_node
 from skerry.daemon.rounded_model import rounded_model
 from skerry.daemon.site import NO_MODEL, Site
+from skerry.daemon.site_model import LONGEST_TUNING_S
 from skerry.daemon.snapshot import Snapshot
 from skerry.daemon.status_writer import StatusWriter
 from skerry.daemon.trainer_server import TrainerServer
@@ -39,6 +40,7 @@ from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, STATE_DIR
 from skerry.formats.messages import MODEL, Gossip, Inspect, PullParent
 from skerry.formats.plan import OBSERVER
+from skerry.formats.site_model import SiteModel
 from skerry.net.link_emulator import EmulatedLink
 from skerry.net.packets import SEGMENT_BYTES
 from skerry.net.tcp import TcpTransport
@@ -129,6 +131,7 @@ class Daemon:
         )
         site = Site(plan, index, host)
         self.site: Site = site
+        self.site_model: SiteModel | None = None
         self.trainer.align_port = site.align.trainer if site.align else None
         self._gossip_relay = GossipRelay(plan, index, self.trainer, site.peers, site.clock, site.account, host.random)
         site.route(Gossip, self._gossip_relay.follow)
@@ -141,7 +144,7 @@ class Daemon:
     def snapshot(self, *, running: bool = True) -> Snapshot:
         self._status_writer.look_for_score()
         site = self.site.status()
-        site = replace(site, waiting=(*self._learner.waiting.values(), *site.waiting))
+        site = replace(site, waiting=(*self._learner.waiting.values(), *site.waiting), site_model=self.site_model)
         return self._status_writer.renew(site, self.trainer.status, running=running)
 
     async def run(self, companion: Companion) -> None:
@@ -175,7 +178,8 @@ class Daemon:
 
     async def _outlast(self, site: asyncio.Task[object], companion: asyncio.Task[object]) -> None:
         await asyncio.shield(site)
-        await asyncio.wait([companion], timeout=PARTING_S)
+        tuning_s = LONGEST_TUNING_S if self.bundle.plan.training.personalise and self.site.manifest else 0
+        await asyncio.wait([companion], timeout=PARTING_S + tuning_s)
 
     async def _obey(self, told_to_stop: asyncio.Event) -> None:
         await told_to_stop.wait()

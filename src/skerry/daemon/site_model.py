@@ -16,7 +16,7 @@ from skerry.tensors.state import State, tensors_digest
 METADATA_KEY = "skerry.site"
 TRIES, PAUSE_S = 3, 2.0
 LONGEST_TRY_S = 1800.0
-LONGEST_S = TRIES * (LONGEST_TRY_S + PAUSE_S)
+LONGEST_TUNING_S = TRIES * (LONGEST_TRY_S + PAUSE_S)
 
 
 class _Label(msgspec.Struct):

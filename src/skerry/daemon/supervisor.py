@@ -8,10 +8,12 @@ from functools import partial
 
 from skerry import linux
 from skerry.daemon.daemon import Daemon, run_daemon
+from skerry.daemon.site_model import ensure_site_model
 from skerry.daemon.trainer_server import AWAY
 from skerry.daemon.workers import Failure, Job, RunJob, in_process, in_thread
-from skerry.errors import QuotingError
+from skerry.errors import BadInput, QuotingError, shareable
 from skerry.fleet.bundle import Bundle
+from skerry.formats.site_model import SiteModel
 from skerry.net.link_emulator import EmulatedLink
 from skerry.waiting import race
 
@@ -54,6 +56,17 @@ class Supervisor:
         if not daemon.folder.score.exists() and (failure := await self.worker("score", daemon.bundle)):
             daemon.emit("score_failed", problem=failure.problem)
         daemon.snapshot()  # which logs the score
+        if daemon.bundle.plan.training.personalise:
+            await self._personalise(daemon)
+
+    async def _personalise(self, daemon: Daemon) -> None:
+        try:
+            made = await ensure_site_model(daemon.bundle, partial(self.worker, "personalise", daemon.bundle))
+        except (BadInput, OSError) as error:
+            daemon.site_model = SiteModel(None, f"it could not be written: {shareable(error)}", has_failed=True)
+        else:
+            daemon.site_model = made
+        daemon.emit("personalised", kept=daemon.site_model.kept, reason=daemon.site_model.reason)
 
     async def _keep_training(self, daemon: Daemon) -> None:
         """Nobody is there to restart a trainer. Past the cutoff, a run that does not align needs only initial weights.

@@ -16,7 +16,7 @@ from skerry import linux
 from skerry.fleet.bundle import Bundle
 
 # A loop of the user's own has withheld none of the task's rows, so it is scored in another way.
-Job = Literal["train", "score", "score_loop", "initial"]
+Job = Literal["train", "score", "score_loop", "initial", "personalise"]
 JOBS_PROGRAM = "skerry.trainer"  # takes JOB BUNDLE PARENT_PID, and prints a `Failure` or null as JSON
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from skerry.formats.align import AlignStatus
 from skerry.formats.plan import Plan
 from skerry.formats.scorecard import WithheldScores
+from skerry.formats.site_model import SiteModel
 
 Phase = Literal[
     "catching_up", "waiting_for_start", "training", "storing", "summing", "spreading", "aligning", "sealing", "finished"
@@ -42,6 +43,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     cut_short: str | None = None  # what ended aligning early
     withheld: WithheldScores | None = None  # the final manifest's
     no_gain: bool = False  # the seal kept the average, since no correction showed a gain
+    site_model: SiteModel | None = None  # with `personalise`, once that has ended
 
 
 def as_ordered(plan: Plan, sites: Iterable[SiteStatus]) -> Plan:

@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from skerry import linux
+from skerry.daemon.site_model import LONGEST_TUNING_S
 from skerry.errors import BAD_INPUT_STATUS, EXCLUDED_STATUS, BadInput, RunFailed
 from skerry.fleet.cells import KEEPERS, majority
 from skerry.formats.plan import Plan
@@ -272,6 +273,8 @@ class Launcher:
         self._measure(sites)
         last_events = {ENDED} if self._setup.loop else _SCORED
         self._wait_for(lambda site: site.lost or site.stage != "finished" or bool(site.seen & last_events))
+        if self._plan.training.personalise:
+            self._wait_for(lambda s: s.lost or s.stage != "finished" or "personalised" in s.seen, LONGEST_TUNING_S)
         self._wait_for(self._is_saved_if_it_can_be, STOP_WAIT_S + self._plan.merge.store_s)
         for site in sites:
             site.ask_to_stop()

@@ -1,0 +1,156 @@
+"""Rows that a site does not have, with the final model's outputs for their targets.
+
+Scattered rows are real ones with noise of up to many spreads, and stand for other sites' conditions. Made rows have
+been moved until the final model takes them for some class, and stand for faults that this site has yet to see.
+"""
+
+from dataclasses import replace
+from functools import cached_property
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from skerry.learning.retention.made_rows import SET_ROWS, make_rows
+from skerry.learning.retention.odds import Reading
+from skerry.learning.retention.twin import Inputs, Moves, Twin
+
+STEP_ROWS = 32  # of each kind
+NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
+TUNING_SETS, CHECKING_SETS = 32, 16
+FEWEST_FOUND = 32  # stand-ins of the classes that a site lacks. Fewer cannot show that those are kept
+MOST_LOST, MOST_DRIFT = 0.02, 0.01  # of the final model's guesses; of the variance of its quantities
+
+
+class StandIns:
+    """For quantities. `twin` has the final model for its parent."""
+
+    def __init__(self, twin: Twin, real: Inputs, seed: int) -> None:
+        self._twin, self._real, self._random = twin, real, torch.Generator().manual_seed(seed)
+        self._spreads = {key: _spreads(values) for key, values in twin.movable(real).items()}
+
+    @property
+    def can_check(self) -> bool:
+        return bool(self._spreads)
+
+    def plain_loss(self, targets: Tensor) -> Tensor:
+        """On the real rows, in the units of `loss`."""
+        outputs = self._twin.child(self._real, 0)
+        return self._distance(outputs, targets.to(outputs).reshape(outputs.shape))
+
+    def loss(self) -> Tensor:
+        """For one step."""
+        rows = self._drawn()
+        return self._distance(self._read(self._twin.child(rows, 0)), self._known(rows))
+
+    @torch.no_grad()
+    def forgetting(self) -> float:
+        """On stand-ins that no step has seen, against what is allowed. It is NaN for a model that has blown up."""
+        found = torch.cat([self._read(self._twin.child(rows, 0)) for rows in self._checked])
+        is_known = self._expected.flatten(1).isfinite().all(1) if found.ndim > 1 else self._expected.isfinite()
+        found, expected = found[is_known], self._expected[is_known]
+        return self._forgetting(found, expected) if found.isfinite().all() else torch.nan
+
+    def _forgetting(self, found: Tensor, expected: Tensor) -> float:
+        return float(self._distance(found, expected)) / MOST_DRIFT
+
+    def _distance(self, outputs: Tensor, aims: Tensor) -> Tensor:
+        return ((outputs - aims).where(aims.isfinite(), 0) / self._output_spreads).square().mean()
+
+    def _read(self, outputs: Any) -> Tensor:
+        return torch.as_tensor(outputs).float()
+
+    @torch.no_grad()
+    def _known(self, rows: Inputs) -> Tensor:
+        return self._read(self._twin.parent(rows))
+
+    def _drawn(self) -> Inputs:
+        return self._scattered(2 * STEP_ROWS)
+
+    def _for_checks(self) -> list[Inputs]:
+        return [self._scattered(SET_ROWS) for _ in range(CHECKING_SETS)]
+
+    @cached_property
+    def _checked(self) -> list[Inputs]:
+        return self._for_checks()
+
+    @cached_property
+    def _expected(self) -> Tensor:
+        return torch.cat([self._known(rows) for rows in self._checked])
+
+    @cached_property
+    def _output_spreads(self) -> Tensor:
+        return _spreads(self._expected)
+
+    def _scattered(self, count: int) -> Inputs:
+        rows = self._real[torch.randint(self._real.count, (count,), generator=self._random)]
+        sizes, moves = NEAREST * (FURTHEST / NEAREST) ** torch.rand(count, 1, generator=self._random), Moves()
+        for key, spreads in self._spreads.items():
+            noise = sizes * torch.randn(count, spreads.numel(), generator=self._random)
+            moves[key] = noise.to(spreads).view(count, *spreads.shape) * spreads
+        return replace(rows, moves=moves)
+
+
+class ClassStandIns(StandIns):
+    """For classes or flags. Half of the made rows are of those that the site lacks."""
+
+    def __init__(self, twin: Twin, real: Inputs, seed: int, reading: Reading, is_lacking: Tensor) -> None:
+        super().__init__(twin, real, seed)
+        self._reading, self._is_lacking = reading, is_lacking
+
+    @property
+    def can_check(self) -> bool:
+        if not (super().can_check and self._is_lacking.any()):
+            return super().can_check
+        return bool((self._guesses(self._expected) & self._is_lacking).sum() >= FEWEST_FOUND)
+
+    def plain_loss(self, targets: Tensor) -> Tensor:
+        truths = self._reading.truths(targets)
+        assert truths is not None
+        return self._reading.loss(self._read(self._twin.child(self._real, 0)), truths)
+
+    def _forgetting(self, found: Tensor, expected: Tensor) -> float:
+        before, after = self._guesses(expected), self._guesses(found)
+        groups = before, before & self._is_lacking
+        return max(float((each & ~after).sum() / each.sum().clamp(min=1)) for each in groups) / MOST_LOST
+
+    def _guesses(self, logits: Tensor) -> Tensor:
+        return logits > 0 if self._reading.has_flags else functional.one_hot(logits.argmax(-1), logits.shape[-1]).bool()
+
+    def _distance(self, outputs: Tensor, aims: Tensor) -> Tensor:
+        return self._reading.loss(outputs, aims.sigmoid() if self._reading.has_flags else aims.softmax(-1))
+
+    def _read(self, outputs: Any) -> Tensor:
+        return self._reading.logits(outputs)
+
+    def _drawn(self) -> Inputs:
+        made = self._stock[int(torch.randint(TUNING_SETS, (), generator=self._random))]
+        return _joined(made[torch.randperm(SET_ROWS, generator=self._random)[:STEP_ROWS]], self._scattered(STEP_ROWS))
+
+    def _for_checks(self) -> list[Inputs]:
+        return [*super()._for_checks(), *(self._made() for _ in range(CHECKING_SETS))]
+
+    @cached_property
+    def _stock(self) -> list[Inputs]:
+        return [self._made() for _ in range(TUNING_SETS)]
+
+    @torch.enable_grad()
+    def _made(self) -> Inputs:
+        lacking = self._is_lacking.cpu().float()
+        chances = lacking / lacking.sum().clamp(min=1) + 1 / len(lacking)
+        classes = torch.multinomial(chances, SET_ROWS, replacement=True, generator=self._random)
+        made = make_rows(self._twin, self._reading, self._real, classes, self._random)
+        assert made
+        return made.rows
+
+
+def _joined(first: Inputs, second: Inputs) -> Inputs:
+    moves = {key: torch.cat([each, second.moves[key]]) for key, each in first.moves.items()}
+    return replace(first + second, moves=moves)
+
+
+def _spreads(values: Tensor) -> Tensor:
+    """Of each column, whatever spikes it has. One that hardly ever varies gets 1."""
+    low, high = (values.float().nanquantile(share, 0) for share in (0.05, 0.95))
+    return ((high - low) / 3.3).where(high > low, 1.0)

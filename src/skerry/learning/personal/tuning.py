@@ -1,0 +1,118 @@
+"""Tunes the final model on one site's rows, while stand-ins hold it to what the fleet has taught it."""
+
+import statistics
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import islice
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.nn.utils import get_total_norm
+
+from skerry.data.batches import for_model, row_count
+from skerry.data.devices import tolerated
+from skerry.errors import BadInput
+from skerry.learning.align.modes import set_modes
+from skerry.learning.align.task_gradients import TaskGradients
+from skerry.learning.personal.stand_ins import ClassStandIns, StandIns
+from skerry.learning.retention.odds import Reading
+from skerry.learning.retention.twin import Inputs, Twin
+from skerry.learning.whole import rows
+from skerry.tasks.objective import split
+from skerry.tasks.projection import constrain
+
+STEPS, WARM_UP_STEPS, BATCH_ROWS = 200, 10, 64
+RATE = 0.0025  # of Adam, against a matrix's typical weight
+SOURCE_ROWS = 128  # from which stand-ins are made
+COUNTED_BATCHES, FEWEST_ROWS = 64, 8  # a class with fewer rows in so many batches is one that the site lacks
+SHARES = 1.0, 0.7, 0.5, 0.35, 0.25, 0.125  # of the way from the final model to the tuned one
+LONGEST_S = 600.0  # of all steps. A slow machine takes fewer
+
+
+def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int, *, balances: bool) -> str | None:
+    """In place. Returns why the result must not be used, if so. `final` is a like model, which is given away."""
+    batches, weights = _batches(gradients, seed, balances), [each for each in model.parameters() if each.requires_grad]
+    source = for_model(next(rows.batches(gradients.training_rows, SOURCE_ROWS, [seed], None)), model)
+    if not (gradients.objective.kind and (parts := split(source))):
+        return "only the task's own loss knows what the outputs mean, so forgetting could not be checked"
+    stand_ins = _stand_ins(Twin(final, model), *parts, gradients, batches, seed)
+    if not (stand_ins and stand_ins.can_check):
+        return "no stand-ins could be made for what the site lacks, so forgetting could not be checked"
+    set_modes(model, dropout=False)
+    gradients.backward(source)
+    own = _take_length(model)
+    torch.autograd.backward(stand_ins.plain_loss(parts[1]))
+    starts = [each.detach().clone() for each in weights]
+    _descend(model, weights, gradients, batches, stand_ins, own / (_take_length(model) or 1))
+    ends = [each.detach().clone() for each in weights]
+    for share in SHARES:
+        for weight, start, end in zip(weights, starts, ends, strict=True):
+            weight.data.copy_(start.lerp(end, share))
+        constrain(model)
+        if stand_ins.forgetting() <= 1:
+            return None
+    return "the tuned model forgot what other sites had taught"
+
+
+def _stand_ins(
+    twin: Twin, arguments: Sequence[Any], labels: Tensor, gradients: TaskGradients, batches: Iterator[Any], seed: int
+) -> StandIns | None:
+    real = Inputs((tuple(arguments), {}), len(labels))[torch.arange(len(labels))]  # a copy: a model may work in place
+    if gradients.objective.kind == "quantities":
+        return StandIns(twin, real, seed)
+    if not (reading := Reading.of(twin.child(real, 0), labels)) or reading.truths(labels) is None:
+        return None
+    counts = torch.zeros(reading.classes, device=reading.device)
+    for batch in islice(batches, COUNTED_BATCHES):
+        if (truths := reading.truths(batch[-1])) is not None:
+            counts += truths.nansum((0, 1))
+    return ClassStandIns(twin, real, seed, reading, counts < FEWEST_ROWS)
+
+
+def _descend(
+    model: nn.Module,
+    weights: list[nn.Parameter],
+    gradients: TaskGradients,
+    batches: Iterator[Any],
+    stand_ins: StandIns,
+    strength: float,
+) -> None:
+    """`strength` is the size of the task's loss, against the plain one."""
+    sizes = {each: float(each.detach().float().square().mean().sqrt()) for each in weights if each.ndim > 1}
+    usual, began_s = statistics.median(sizes.values() or [0.1]), time.monotonic()
+    optimizer = torch.optim.Adam([{"params": [each]} for each in weights], eps=1e-8 * (strength or 1))
+    for step, batch in enumerate(islice(batches, STEPS)):
+        if (progress := max(step / STEPS, (time.monotonic() - began_s) / LONGEST_S)) >= 1:
+            break
+        for weight, group in zip(weights, optimizer.param_groups, strict=True):
+            group["lr"] = RATE * sizes.get(weight, usual) * min((step + 1) / WARM_UP_STEPS, 1 - progress)
+        with tolerated():  # a batch that fails is skipped, as in training
+            gradients.backward(batch)
+            torch.autograd.backward(strength * stand_ins.loss())
+            if get_total_norm(_dense_gradients(model)).isfinite():
+                optimizer.step()
+                constrain(model)
+        model.zero_grad()
+
+
+def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[Any]:
+    data, chances = gradients.training_rows, None
+    if balances and not gradients.is_stream:
+        with suppress(BadInput):  # flags, or several labels a row
+            labels = rows.labels_of(data).long()
+            chances = 1 / labels.bincount().clamp(min=FEWEST_ROWS)[labels]
+    return (each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None)
+
+
+def _dense_gradients(model: nn.Module) -> list[Tensor]:
+    for weight in model.parameters():
+        weight.grad = None if weight.grad is None else weight.grad.to_dense()
+    return [weight.grad for weight in model.parameters() if weight.grad is not None]
+
+
+def _take_length(model: nn.Module) -> float:
+    length = float(get_total_norm(_dense_gradients(model)).nan_to_num(0, 0))
+    model.zero_grad()
+    return length
