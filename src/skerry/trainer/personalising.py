@@ -28,5 +28,7 @@ def personalise(bundle: Bundle, device: str) -> None:
     torch.set_flush_denormal(True)
     data, adjusts = task.site_data(site), bool(manifest.withheld and manifest.withheld.reweighted)
     with task.blamed("tuning the site's model"):
-        outcome, tuned = personalised(task, build_final, data, site, plan.training, withholding_of(bundle), adjusts=adjusts)
+        outcome, tuned = personalised(
+            task, build_final, data, site, plan.training, withholding_of(bundle), adjusts=adjusts
+        )
     write_site_model(bundle, outcome, tuned and fold(plan.layout, tuned)[0])

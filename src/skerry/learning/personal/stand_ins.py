@@ -20,7 +20,8 @@ STEP_ROWS = 32  # of each kind
 NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
 TUNING_SETS, CHECKING_SETS = 32, 16
 FEWEST_FOUND = 32  # stand-ins of the classes that a site lacks. Fewer cannot show that those are kept
-MOST_LOST, MOST_DRIFT = 0.02, 0.01  # of the final model's guesses; of the variance of its quantities
+MOST_CHANGED, MOST_DRIFT = 0.02, 0.01  # of the final model's guesses; of the variance of its quantities
+MOST_LOST = 0.005  # on balance, of its guesses of the classes that the site lacks
 
 
 class StandIns:
@@ -113,7 +114,9 @@ class ClassStandIns(StandIns):
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
         before, after = self._guesses(expected), self._guesses(found)
         groups = before, before & self._is_lacking
-        return max(float((each & ~after).sum() / each.sum().clamp(min=1)) for each in groups) / MOST_LOST
+        changed = max(float((each & ~after).sum() / each.sum().clamp(min=1)) for each in groups)
+        was, now = (int((each & self._is_lacking).sum()) for each in (before, after))
+        return max(changed / MOST_CHANGED, (was - now) / max(1, was) / MOST_LOST)
 
     def _guesses(self, logits: Tensor) -> Tensor:
         return logits > 0 if self._reading.has_flags else functional.one_hot(logits.argmax(-1), logits.shape[-1]).bool()

@@ -22,6 +22,7 @@ from skerry.learning.retention.twin import Inputs, Twin
 from skerry.learning.whole import rows
 from skerry.tasks.objective import split
 from skerry.tasks.projection import constrain
+from skerry.tasks.scoring import evaluating, predicts_targets
 
 STEPS, WARM_UP_STEPS, BATCH_ROWS = 200, 10, 64
 RATE = 0.0025  # of Adam, against a matrix's typical weight
@@ -35,7 +36,9 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
     """In place. Returns why the result must not be used, if so. `final` is a like model, which is given away."""
     batches, weights = _batches(gradients, seed, balances), [each for each in model.parameters() if each.requires_grad]
     source = for_model(next(rows.batches(gradients.training_rows, SOURCE_ROWS, [seed], None)), model)
-    if not (gradients.objective.kind and (parts := split(source))):
+    with evaluating(model):
+        is_plain = gradients.objective.kind and predicts_targets(gradients.objective, model, source)
+    if not (is_plain and (parts := split(source))):
         return "only the task's own loss knows what the outputs mean, so forgetting could not be checked"
     stand_ins = _stand_ins(Twin(final, model), *parts, gradients, batches, seed)
     if not (stand_ins and stand_ins.can_check):
@@ -103,7 +106,9 @@ def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[An
         with suppress(BadInput):  # flags, or several labels a row
             labels = rows.labels_of(data).long()
             chances = 1 / labels.bincount().clamp(min=FEWEST_ROWS)[labels]
-    return (each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None)
+    return (
+        each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None
+    )
 
 
 def _dense_gradients(model: nn.Module) -> list[Tensor]:
