@@ -29,7 +29,7 @@ Payloads = tuple[bytes, ...]
 CALL_BYTES = 16384  # more than one without a payload takes
 WITNESSES, MOST_FAILURES = 3, 3
 GRACE_SHARE = 0.3  # of the time that most have taken
-HURRIED_SHARE = 0.25
+HURRIED_SHARE = 0.25  # of any grace
 RATED_VISITS = 4
 GREETINGS_REMEMBERED, PROMPT_GREETINGS = 15, 3
 HOLD_PATIENCES = 2
@@ -44,14 +44,14 @@ class Calls:
         self._greeting: dict[int, tuple[float, asyncio.Task[None]]] = {}
         self._greetings_s = deque([0.0] * GREETINGS_REMEMBERED, GREETINGS_REMEMBERED)
         self._greeted = Signal()
-        self._visit_s, self._is_hurried = 0.0, False
+        self._visit_s, self._leisure = 0.0, 1.0
         self._best_rates = deque([0.0], RATED_VISITS)
         self._gone_at: dict[int, float] = {}
         self.back_at = self._timed_at = -math.inf  # when the site's own last outage ended, and its last timed greeting
 
     def begin(self, course: Course) -> None:
-        """A visit."""
-        self._visit_s, self._is_hurried = course.visit_s, course.trouble == LATE
+        """A visit. When time is short, a pass is worth more than its last few members."""
+        self._visit_s, self._leisure = course.visit_s, HURRIED_SHARE if course.trouble == LATE else 1.0
         self._best_rates.append(0.0)
 
     @property
@@ -73,8 +73,8 @@ class Calls:
 
     @property
     def grace_s(self) -> float:
-        """The least wait for stragglers. When time is short, a pass is worth more than its last few members."""
-        return self.prompt_s * (HURRIED_SHARE if self._is_hurried else 1)
+        """The least wait for stragglers."""
+        return self._leisure * self.prompt_s
 
     async def fetch(self, peer: int, request: Fetch | Offer | Copy, size_bytes: float = 0) -> Payloads | None:
         """None if the peer will have none, is gone, or is stuck with bulk. The site waits out its own outages."""
@@ -105,7 +105,8 @@ class Calls:
         while pending and math.fsum(tasks[task] for task in pending) > (1 - share) * sum(tasks.values()):
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         if pending:
-            await asyncio.wait(pending, timeout=max(self.grace_s, GRACE_SHARE * (now() - max(began, self.back_at))))
+            took_s = now() - max(began, self.back_at)
+            await asyncio.wait(pending, timeout=max(self.grace_s, self._leisure * GRACE_SHARE * took_s))
 
     async def _ask(self, peer: int, request: Fetch | Offer | Copy, size_bytes: int) -> Payloads | None:
         began, failures = now(), 0
