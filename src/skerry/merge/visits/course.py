@@ -4,7 +4,6 @@ Each visit takes an even share of the progress that is left, among the visits th
 follows the bytes that cells have left, what a lap really costs, and the time. So the rate has fallen when they end.
 """
 
-import math
 from collections.abc import Collection, Iterable
 from statistics import fmean, median
 
@@ -73,7 +72,7 @@ def ended(course: Course, senders: Iterable[int], took_s: float, steps: float | 
     return replace(
         course,
         tries=course.tries + 1,
-        passes=course.passes + 1 if steps is None else math.ceil(steps),
+        passes=course.passes + 1 if steps is None else max(round(steps), int(steps > 0)),
         visit_s=_towards(course, course.visit_s, took_s),
         elapsed_s=course.elapsed_s + took_s,
         shaped_by=bitmap([*marked(course.shaped_by), *senders]),
