@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import math
 import os
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
@@ -20,9 +21,11 @@ from skerry.formats.plan import OBSERVER
 from skerry.net.tcp import TcpTransport
 from skerry.net.tls.identity import Identity
 from skerry.net.transport import Handler, Parcel, Refusal, Replaced, Transport, Unreachable
+from skerry.waiting import now
 
 CALL_BACK = Inspect("call_back")
 HUNG_UP = "it hung up, as a site does once it has sent the observer all that the plan allows"
+AT_A_TIME, TURN_S = 32, 0.25
 T = TypeVar("T")
 Answers = tuple[dict[str, Snapshot], dict[str, str]]  # by name: the snapshots, and why the other sites gave none
 
@@ -32,6 +35,7 @@ class Caller:
         self.plan = bundle.plan
         self._transport = transport
         self._purpose = Purpose.OBSERVER if bundle.index == OBSERVER else Purpose.UPKEEP
+        self._turns, self._answered_at = asyncio.Semaphore(AT_A_TIME), -math.inf
 
     async def ask(self, site: int, request: Request, form: type[T], expect_bytes: int = 0, hold_s: float = 0) -> T:
         """Raises `Unreachable`, with the reason. `hold_s` is how long the site may take to start its answer."""
@@ -52,10 +56,30 @@ class Caller:
         except msgspec.DecodeError:
             raise Unreachable("its answer cannot be read; install the same version of skerry on both") from None
 
+    async def ask_among_many(self, site: int, question: Inspect) -> bytes:
+        """Handshakes that all began together would all end late, so only a few begin at a time."""
+        async with self._turns:
+            asking = asyncio.ensure_future(self._ask_patiently(site, question))
+            await asyncio.wait([asking], timeout=TURN_S)
+        return await asking
+
+    async def _ask_patiently(self, site: int, question: Inspect) -> bytes:
+        """While other sites' answers are still coming in, silence may only mean that this machine is busy."""
+        while True:
+            began = now()
+            try:
+                answer = await self.ask(site, question, bytes)
+            except Unreachable:
+                if now() - began < self.plan.link.patience_s or self._answered_at < (began + now()) / 2:
+                    raise
+            else:
+                self._answered_at = now()
+                return answer
+
     async def inspect(self, question: Inspect, sites: Iterable[int]) -> Answers:
         async def ask_one(site: int) -> Snapshot | str:
             try:
-                return read_answer(await self.ask(site, question, bytes))
+                return read_answer(await self.ask_among_many(site, question))
             except Unreachable as error:
                 return str(error)
 

@@ -1,7 +1,10 @@
 """The observer, which asks sites questions without taking part in the run."""
 
+import math
 import multiprocessing
+import os
 import time
+from collections import ChainMap
 from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
@@ -46,16 +49,16 @@ def inspect_fleet(bundle: Bundle, question: Inspect) -> Answers:
 
 def _inspect(bundle: Bundle, question: Inspect, sites: list[int]) -> Answers:
     """A thousand handshakes take seconds of one core, so a large fleet is shared out among processes."""
-    shares = [sites[first : first + SITES_A_SHARE] for first in range(0, len(sites), SITES_A_SHARE)]
+    count = min(math.ceil(len(sites) / SITES_A_SHARE), len(os.sched_getaffinity(0)))
+    shares = [sites[first::count] for first in range(count)]
     inspect = partial(_inspect_share, bundle.path, question)
     if len(shares) <= 1:
         return inspect(sites)
     with ProcessPoolExecutor(len(shares), multiprocessing.get_context("fork")) as pool:
         snapshots, unreachable = zip(*pool.map(inspect, shares), strict=True)
-    return (
-        {name: snapshot for share in snapshots for name, snapshot in share.items()},
-        {name: reason for share in unreachable for name, reason in share.items()},
-    )
+    answers, reasons = ChainMap(*snapshots), ChainMap(*unreachable)
+    names = [bundle.plan.sites[site].name for site in sites]
+    return {n: answers[n] for n in names if n in answers}, {n: reasons[n] for n in names if n in reasons}
 
 
 def sites_by_plan(bundle: Bundle, sites: Sequence[int]) -> tuple[list[str], list[str]]:

@@ -141,7 +141,7 @@ class _Probe:
         while True:
             self._called[peer].clear()
             try:
-                theirs = msgspec.msgpack.decode(await caller.ask(peer, PULSE, bytes), type=Pulse)
+                theirs = msgspec.msgpack.decode(await caller.ask_among_many(peer, PULSE), type=Pulse)
                 self._answered.append(peer)
                 self.spent_bytes += [] if theirs.asker_spent_bytes is None else [theirs.asker_spent_bytes]
                 return _Reply(time.time() - theirs.unix_s, {"skerry": theirs.version, "PyTorch": theirs.torch_version})

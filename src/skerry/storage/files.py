@@ -12,20 +12,23 @@ from pathlib import Path
 _ABANDONED_AFTER_S = 600
 
 
-def write_atomically(path: Path, content: bytes, *, mode: int = 0o666) -> None:
+def write_atomically(path: Path, content: bytes, *, mode: int = 0o666, drafts: Path | None = None) -> None:
     """Replace `path` durably. `mode` is subject to the umask, as with `open`."""
-    with replacing(path, mode=mode) as draft:
+    with replacing(path, mode=mode, drafts=drafts) as draft:
         draft.write_bytes(content)
 
 
 @contextmanager
-def replacing(path: Path, *, mode: int = 0o666) -> Iterator[Path]:
-    """Yield an empty file to write, which takes the place of `path` unless the block raises."""
+def replacing(path: Path, *, mode: int = 0o666, drafts: Path | None = None) -> Iterator[Path]:
+    """Yield an empty file to write, which takes the place of `path` unless the block raises.
+
+    The draft's folder is listed. So for one of thousands of files, give another on the same disk as `drafts`.
+    """
     make_folder(path.parent)
-    draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    draft = (drafts or path.parent).joinpath(f".{path.name}.{secrets.token_hex(4)}.tmp")
     draft.touch(mode, exist_ok=False)
     created = draft.stat()
-    _remove_drafts(path, before_unix_s=created.st_mtime - _ABANDONED_AFTER_S)
+    _remove_drafts(draft.with_name(path.name), before_unix_s=created.st_mtime - _ABANDONED_AFTER_S)
     try:
         yield draft
         draft.chmod(created.st_mode)  # a writer may have put a file of its own in the draft's place
