@@ -6,10 +6,12 @@ from xml.etree import ElementTree
 import msgspec
 import numpy as np
 import pytest
+import torch
 from click.testing import CliRunner
 
 from skerry.cli.main import main
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus
+from skerry.formats.evidence import MOST_BYTES
 from skerry.formats.layout import Layout, TensorSpec
 from skerry.formats.manifest import Exclusion, Record, average_manifest, final_manifest
 from skerry.formats.plan import SitePlan
@@ -19,6 +21,8 @@ from skerry.planning.planner import plan_for
 from skerry.planning.request import PlanRequest
 from skerry.tensors.files import write_state
 from skerry.tensors.state import state_digest
+from skerry.validation.evidence import evidence_of
+from tests.verify.cards import judged, outputs_for
 
 LAYOUT = Layout((TensorSpec("weight", (100, 10), "float32"),))
 ODD_NAMES = ["<script>alert(1)<", "$x^$ & {{ 7 }}", '北海"><img src=x>']
@@ -116,6 +120,35 @@ def test_a_large_fleet_gives_a_small_page(tmp_path):
     write_fetched(tmp_path, [f"site-{index}" for index in range(1000)])
     assert report(tmp_path).exit_code == 0
     assert "999 of 1,000" in Page(tmp_path).texts
+    assert (tmp_path / "report.html").stat().st_size < 3_000_000
+
+
+def write_evidence(folder, classes, labels=()):
+    """Each site has rows of a tenth of the classes. The final model has lost the last class, and is worse at site 1."""
+    summaries, common = json.loads((folder / "summaries.json").read_text()), torch.rand(classes) + 0.02
+    for site, summary in enumerate(summaries.values()):
+        targets = torch.multinomial(common * (torch.arange(classes) % 10 == site % 10), 200, True)
+        targets[:20] = classes - 1
+        outputs = {
+            "final": outputs_for(targets, classes, 3 if site == 1 else 5),
+            "parent": outputs_for(targets, classes, 4.5),
+        }
+        outputs["final"][:, -1] -= 20
+        evidence = evidence_of([judged(targets, outputs)], "final", labels, MOST_BYTES)
+        summary["evidence"] = base64.b64encode(evidence).decode()
+    (folder / "summaries.json").write_text(json.dumps(summaries))
+
+
+def test_a_scorecard_of_many_lines_names_what_got_worse_first_and_keeps_names_as_text(tmp_path):
+    torch.manual_seed(0)
+    write_fetched(tmp_path, [*ODD_NAMES, *(f"site-{index}" for index in range(28))])
+    write_evidence(tmp_path, 1500, [*(f"fault {index}" for index in range(1499)), "<i>$ice$\b</i>"])
+    assert report(tmp_path).exit_code == 1
+    page = Page(tmp_path)
+    classes, sites = ([x for x in page.plots[f"24 {of} to look at"] if x.endswith(")")] for of in ("classes", "sites"))
+    assert classes[0].startswith("<i>$ice$ </i> (") and sites[0] == f"{ODD_NAMES[1]} (200)"
+    assert len(classes) == len(sites) == 24 and "All 30 sites" in page.plots and not page.tags & {"script", "i"}
+    assert "site-27, for too few rows or no answer" in page.texts
     assert (tmp_path / "report.html").stat().st_size < 3_000_000
 
 

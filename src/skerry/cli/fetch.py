@@ -105,9 +105,10 @@ def _describe(fetched: Fetched, out: Path, scores: list[Scores], plan: Plan) -> 
         click.echo("No site has the final model yet. Fetch again later, or with --wait, to add it.")
     for note in notes_on_keeping(manifest):
         click.echo(note)
-    for label, text in seal_rows(withheld_scores(plan, manifest, fetched.summaries.values()), manifest.cut_short):
+    card = scorecard_of(plan, manifest, reports := fetched.summaries.values())
+    for label, text in seal_rows(withheld_scores(plan, manifest, reports), manifest.cut_short, card):
         click.echo(f"{label}: {text}.")
-    for suspect in suspects_of(fetched.summaries.values(), scorecard_of(plan, manifest, fetched.summaries.values())):
+    for suspect in suspects_of(reports, card):
         click.echo(f"Suspect: {suspect.site}: {suspect.reason}.")
     metric = headline(next(iter(scores), None), plan.training.metric)
     if metric and (values := [value for each in scores if (value := metric.of(each)) is not None]):

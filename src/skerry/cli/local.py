@@ -126,7 +126,7 @@ def print_summary(summary: Summary) -> None:
         rows.append(("Aligning", f"{passes}; {sealed}"))
     if budget_would_help(summary.is_falling, summary.cut_short, summary.withheld):
         rows.append(("", "the loss was still falling, so a larger budget would help"))
-    rows += seal_rows(summary.withheld, summary.cut_short)
+    rows += seal_rows(summary.withheld, summary.cut_short, summary.scorecard)
     if summary.merge_window_s is not None:
         window = f"{format_duration(summary.merge_window_s)}, or {summary.merge_window_T:.2f} T"
         late = f"; {format_duration(summary.overtime_s)} past the deadline" if summary.overtime_s else ""

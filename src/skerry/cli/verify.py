@@ -10,10 +10,12 @@ from rich.text import Text
 from skerry.cli.options import json_option
 from skerry.cli.output import console, print_json, print_table
 from skerry.formats.manifest import Correction, Manifest
+from skerry.formats.scorecard import Scorecard
 from skerry.verify.verdict import Verdict
 from skerry.verify.verify import verify
-from skerry.verify.wording import seal_rows
+from skerry.verify.wording import NOT_JUDGED, seal_rows
 
+MOST_WORSE = 20
 _STYLES = {"passed": "bold green", "failed": "bold red", "not checked": "yellow"}
 _RIVALS = {
     "constant": "a constant prediction",
@@ -37,7 +39,7 @@ def command(path: Path, only_promises: bool, as_json: bool) -> None:
         print_json(verdict)
     else:
         if verdict.manifest:
-            _print_manifest(verdict.manifest, in_full=verdict.kind == "model")
+            _print_manifest(verdict.manifest, verdict.scorecard, in_full=verdict.kind == "model")
         print_verdict(verdict)
     sys.exit(0 if verdict.ok or (only_promises and verdict.promises_ok) else 1)
 
@@ -56,8 +58,11 @@ def print_verdict(verdict: Verdict) -> None:
         status = (f"{check.status:<12}", _STYLES[check.status])
         screen.print(Text.assemble(status, f" Of use, beside {_RIVALS[check.name]}"))
         screen.print(Padding.indent(Text(check.detail, style="dim"), 15))
-    for note in verdict.notes:
-        screen.print(Text.assemble((f"{'note':<12}", _STYLES["not checked"]), f" {note}"))
+    worse, more = verdict.worse[:MOST_WORSE], len(verdict.worse[MOST_WORSE:])
+    worse += [f"{more:,} more, which --json lists"] * bool(more)
+    for label, texts in {"worse": worse, "not judged": verdict.unjudged, "note": verdict.notes}.items():
+        for text in texts:
+            screen.print(Text.assemble((f"{label:<12}", _STYLES["not checked"]), f" {text}"))
 
 
 def _describe(correction: Correction) -> str:
@@ -65,7 +70,7 @@ def _describe(correction: Correction) -> str:
     return f"{correction.id[:12]}, of {correction.best_pass:,} passes{shaped}"
 
 
-def _print_manifest(manifest: Manifest, in_full: bool) -> None:
+def _print_manifest(manifest: Manifest, card: Scorecard | None, in_full: bool) -> None:
     print_table(
         [
             ("Run", manifest.run),
@@ -74,7 +79,7 @@ def _print_manifest(manifest: Manifest, in_full: bool) -> None:
             ("Precision", "lossless" if manifest.bits is None else f"{manifest.bits:g} bits"),
             ("Sites", f"{len(manifest.contributors):,} contributed, {len(manifest.excluded):,} excluded"),
             *(("Correction", _describe(correction)) for correction in manifest.corrections[:1]),
-            *seal_rows(manifest.withheld, None),
+            *(row for row in seal_rows(manifest.withheld, None, card) if row[0] != NOT_JUDGED),
         ]
     )
     click.echo()

@@ -41,7 +41,9 @@ def answer_inspection(question: Inspect, snapshot: Callable[[], Snapshot]) -> by
         return None
     whole = snapshot()
     stride = max(1, -(-len(whole.history) // _HISTORY_POINTS[question]))
-    thinned = msgspec.structs.replace(whole, history=whole.history[::-stride][::-1])
+    thinned = msgspec.structs.replace(
+        whole, history=whole.history[::-stride][::-1], evidence=whole.evidence * (question == SUMMARY)
+    )
     return zlib.compress(msgspec.msgpack.encode(thinned))
 
 

@@ -8,11 +8,13 @@ import msgspec
 from msgspec import Struct
 
 from skerry.daemon.traits import Traits, by_traits
+from skerry.formats.completing import completed
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
 from skerry.formats.score import Metric
 from skerry.formats.scorecard import Scorecard, Suspect, WithheldScores
+from skerry.formats.setbacks import setbacks
 from skerry.formats.status import SiteStatus
 from skerry.formats.suspects import by_accuracy, by_errors, by_rollbacks
 from skerry.formats.withheld import Withheld, pool
@@ -91,19 +93,23 @@ class Snapshot(Struct, frozen=True, kw_only=True):
     milestones: dict[str, float] = {}  # when the merge's events first happened here, on the run's clock
     withheld: bytes = b""  # a run without a seal: the final model's sums on this site's withheld rows
     traits: bytes = b""  # see `Traits`
+    evidence: bytes = b""  # see `formats.evidence`. The observer gets it only with a summary
 
 
 def withheld_scores(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> WithheldScores | None:
     """Those of the seal, or else those that the sites have reported of a final model without one."""
     reports = [each for each in snapshots if each]
     known = (each.withheld for each in (sealed, *(report.site for report in reports)) if each and each.withheld)
-    return next(known, None) or pooled_report(_pooled(reports), plan.training, [site.name for site in plan.sites])
+    scores = next(known, None) or pooled_report(_pooled(reports), plan.training, [site.name for site in plan.sites])
+    card = scorecard_of(plan, sealed, reports) if any(each.evidence for each in reports) else None
+    return msgspec.structs.replace(scores, trails_parent=True) if scores and card and setbacks(card) else scores
 
 
 def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapshot | None]) -> Scorecard | None:
-    """Likewise, and with its suspects."""
+    """Likewise, with the sites' own evidence and its suspects."""
     names, reports = [site.name for site in plan.sites], [each for each in snapshots if each]
     card = (sealed.scorecard if sealed else None) or scorecard(_pooled(reports), plan.training, names)
+    card = completed(card, {each.site.site: each.evidence for each in reports}, names)
     return card and msgspec.structs.replace(card, suspects=suspects_of(reports, card))
 
 

@@ -80,6 +80,7 @@ class StatusWriter:
             score=self._score,
             withheld=bytes.fromhex(self._withheld.get("sums", "")),
             traits=bytes.fromhex(self._withheld.get("traits", "")),
+            evidence=bytes.fromhex(self._withheld.get("evidence", "")),
         )
         return self.latest
 

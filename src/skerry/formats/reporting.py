@@ -1,14 +1,14 @@
 """Turns the sites' pooled sums into what a user reads."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
+from skerry.formats.scorecard import FEW, RECALL, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 from skerry.formats.setbacks import is_behind_parent, is_site_behind, setbacks
 from skerry.formats.tally import Floats
 from skerry.formats.withheld import Scored, SiteError, Withheld
@@ -58,9 +58,9 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
     if not (sums.final or heldout or sums.vote.rows):
         return None
     both = replace(sums, heldout=None) + (heldout or Withheld())
-    metric, errors = _site_metric(both, chosen), {each.site: each for each in both.by_site}
-    lines = [_site_line(names[site], each, metric) for site, each in errors.items() if training.hides(each.rows)]
-    sites = sorted(filter(None, lines), key=lambda each: -math.inf if each.final is None else metric.merit(each.final))
+    metric, errors = site_metric(both, chosen), {each.site: each for each in both.by_site}
+    lines = [site_line(names[site], each, metric) for site, each in errors.items() if training.hides(each.rows)]
+    sites = worst_first(filter(None, lines), metric)
     classes = list(_class_lines(both))
     scored = {each.name for each in sites}
     few = tuple(each.name for each in classes if each.rows < LEAST_CLASS_ROWS or both.stands_in)
@@ -68,12 +68,16 @@ def scorecard(sums: Withheld, training: TrainingPlan, names: Sequence[str]) -> S
     unknown = chosen.name if chosen and both.headline(chosen) != chosen else None
     return Scorecard(
         site_metric=metric,
-        classes=tuple(sorted((each for each in classes if each.rows), key=lambda each: each.final or 0)),
-        sites=tuple(sites),
+        classes=worst_first((each for each in classes if each.rows), RECALL),
+        sites=sites,
         unjudged=Unjudged(few, silent, len(few), len(silent), unknown),
         sites_beside_parent=sum(each.parent is not None for each in sites),
         sites_behind_parent=sum(is_site_behind(metric, each, each.parent_lead) for each in sites),
     )
+
+
+def worst_first(lines: Iterable[Line], metric: Metric) -> tuple[Line, ...]:
+    return tuple(sorted(lines, key=lambda each: -math.inf if each.final is None else metric.merit(each.final)))
 
 
 def _trails_parent(sums: Withheld | None, chosen: Metric | None) -> bool | None:
@@ -95,7 +99,7 @@ def _paired(sums: Withheld, chosen: Metric | None) -> float | None:
     return sums.headline(chosen).of(some.scores(some.final, chosen)) if (some := sums.with_parent) else None
 
 
-def _site_metric(sums: Withheld, chosen: Metric | None) -> Metric:
+def site_metric(sums: Withheld, chosen: Metric | None) -> Metric:
     """An R² of one site's rows would say more of the site than of the model."""
     if any(each.headline for each in sums.by_site):
         return sums.headline(chosen)
@@ -103,7 +107,7 @@ def _site_metric(sums: Withheld, chosen: Metric | None) -> Metric:
     return Metric.named("loss" if tally is None else "rmse" if tally.kind == "quantities" else "accuracy")
 
 
-def _site_line(name: str, site: SiteError, metric: Metric) -> Line | None:
+def site_line(name: str, site: SiteError, metric: Metric) -> Line | None:
     """None if the site could not compute the metric, as a PR-AUC without a fault among its rows."""
     errors = site.error, site.average_error, site.parent_error
     if site.headline:
@@ -114,8 +118,8 @@ def _site_line(name: str, site: SiteError, metric: Metric) -> Line | None:
         return None
     lead = round(site.parent_leads[0], 1) if site.parent_leads else None
     constant = math.sqrt(site.constant_error) if site.constant_error is not None and metric.name == "rmse" else None
-    final, average, parent = map(_short, scores)
-    return Line(name, site.rows, final, average, parent, lead, _short(constant))
+    final, average, parent = map(short, scores)
+    return Line(name, site.rows, final, average, parent, lead, short(constant))
 
 
 def _as_score(error: float, metric: Metric) -> float:
@@ -136,8 +140,8 @@ def _class_lines(sums: Withheld) -> Iterator[Line]:
         _recalls(some.final, len(rows)) if (some := sums.with_parent) and some.final else np.full(len(rows), np.nan)
     )
     for number, count in enumerate(rows):
-        ours, before, theirs, lead = (_short(each[number]) for each in (final, average, parent, leads.round(1)))
-        yield Line(str(number), round(count), ours, before, theirs, lead, paired=_short(paired[number]))
+        ours, before, theirs, lead = (short(each[number]) for each in (final, average, parent, leads.round(1)))
+        yield Line(str(number), round(count), ours, before, theirs, lead, paired=short(paired[number]))
 
 
 def _rights(model: Scored, width: int) -> Floats:
@@ -153,6 +157,6 @@ def _padded(values: list[float], width: int) -> Floats:
     return np.array([*values, *[0.0] * width][:width])
 
 
-def _short(value: float | None) -> float | None:
+def short(value: float | None) -> float | None:
     """Four digits keep the seal small."""
     return float(f"{value:.4g}") if value is not None and math.isfinite(value) else None

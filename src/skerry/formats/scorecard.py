@@ -12,19 +12,39 @@ from msgspec.structs import replace
 from skerry.formats.score import Metric
 
 FEW = 5  # lines or names that are always kept
+RECALL, FALSE_ALARMS, PR_AUC = Metric("recall", "higher"), Metric("false_alarms", "lower"), Metric("pr_auc", "higher")
 
 
-class Line(Struct, frozen=True):
-    """Three models on the same rows."""
+class Figure(Struct, frozen=True, omit_defaults=True):
+    """A further score of a class, in percent. Its fields are those of a `Line`."""
+
+    rows: int
+    final: float | None
+    average: float | None
+    parent: float | None
+    low: float | None
+    high: float | None
+    paired: float | None = None
+    paired_rows: int | None = None
+
+
+class Line(Struct, frozen=True, omit_defaults=True):
+    """Three models on the same rows. The fields after `paired` come from `formats.evidence`, and are in no seal."""
 
     name: str
     rows: int
     final: float | None
     average: float | None
-    parent: float | None = None
+    parent: float | None
     parent_lead: float | None = None  # over the final model, in standard errors
     constant: float | None = None  # the error of the site's own mean, where targets are quantities
     paired: float | None = None  # the final model's score on the parent's rows, if not all of these have scored that
+    paired_rows: int | None = None
+    average_lead: float | None = None
+    low: float | None = None  # the final model's score is between these two, 19 times in 20
+    high: float | None = None
+    false_alarms: Figure | None = None  # the share of the other classes' rows that are taken for this one
+    pr_auc: Figure | None = None
 
     @property
     def beside_parent(self) -> float | None:
@@ -60,6 +80,12 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sites_behind_parent: int  # of those, where the final model is clearly worse
     left_out: int = 0  # lines that the seal had no bytes for
     suspects: tuple[Suspect, ...] | None = None  # a manifest has none: they come from the sites' own reports
+    labels: tuple[str, ...] = ()  # the task's names for the classes 0, 1 and so on
+    uncounted: tuple[str, ...] = ()  # sites that have a score, but whose counts for each class have not come
+
+    def label(self, name: str) -> str:
+        """Of a class, for people."""
+        return self.labels[int(name)] if name.isdecimal() and int(name) < len(self.labels) else name
 
     def first(self, most: int) -> "Scorecard":
         """So many of the worst, and as many of those that the parent leads most clearly."""

@@ -18,7 +18,7 @@ def setbacks(card: Scorecard) -> list[str]:
     doubt = NormalDist().inv_cdf(1 - CHANCE / max(1, len(card.classes) + card.left_out))
     classes = [each for each in card.classes if _lead_beyond_bound(each) > doubt]
     found = [
-        f"the recall of class {each.name} is {each.beside_parent:.1f}% against {each.parent:.1f}%, "
+        f"the recall of class {card.label(each.name)} is {each.beside_parent:.1f}% against {each.parent:.1f}%, "
         + (f"on {each.rows:,} rows" if each.paired is None else "on the rows that scored both")
         for each in classes[:FEW]
     ]

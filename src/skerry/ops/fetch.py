@@ -90,7 +90,7 @@ async def fetch(bundle: Bundle, path: Path, *, audit: int, wait: bool, progress:
             manifest = manifest or await _fetch_model(bundle, out, fresh, downloader)
             missing = await _fetch_audit(plan, manifest, out, audit, downloader) if audit else 0
         if wait and manifest.stage == "final":  # last, since the sites that serve the model may leave meanwhile
-            fresh = await _ask_again(observer, fresh, lambda each: each.score, enough=len(fresh))
+            fresh = await _ask_again(observer, fresh, lambda each: each.score or each.evidence, enough=len(fresh))
             write_atomically(out.summaries_path, msgspec.json.encode(summaries := summaries | fresh))
             _check_sites_hold(manifest, out, fresh)
     if manifest.stage == "final":  # until then, the finished sum is kept for the final model

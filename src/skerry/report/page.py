@@ -10,9 +10,12 @@ from skerry.daemon.snapshot import withheld_scores
 from skerry.fleet.units import format_bytes, format_duration, format_time
 from skerry.planning.forecast import forecast
 from skerry.report.data import RunData, SiteData
+from skerry.report.drawing import MOST_NAMED
 from skerry.report.plots import draw_plots
+from skerry.report.scorecard import sections
+from skerry.verify.findings import not_judged
 from skerry.verify.summary import merge_floor_s
-from skerry.verify.wording import describe_losses, seal_rows
+from skerry.verify.wording import NOT_JUDGED, describe_losses, seal_rows
 
 
 @dataclass(frozen=True)
@@ -30,14 +33,24 @@ def render_page(run: RunData) -> str:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.filters |= {"bytes": format_bytes, "duration": format_duration, "time": format_time, "url": _data_url}
-    manifest = run.verdict.manifest
+    environment.filters |= {
+        "bytes": format_bytes,
+        "duration": format_duration,
+        "time": format_time,
+        "url": _data_url,
+        "by_name": dict,
+    }
+    manifest, card = run.verdict.manifest, run.verdict.scorecard
+    rows = seal_rows(withheld_scores(run.plan, manifest, (site.snapshot for site in run.sites)), None, card)
     return environment.get_template("page.html").render(
         run=run,
         manifest=manifest,
         contributors={entry.site: entry for entry in manifest.contributors} if manifest else {},
         headlines=_headlines(run),
-        seal_rows=list(seal_rows(withheld_scores(run.plan, manifest, (site.snapshot for site in run.sites)), None)),
+        seal_rows=[row for row in rows if row[0] != NOT_JUDGED],
+        sections=sections(card) if card else [],
+        unjudged=list(not_judged(card, has_parent=bool(run.plan.parent), most=MOST_NAMED)),
+        most_named=MOST_NAMED,
         plots=draw_plots(run),
         troubles=[(site.plan.name, trouble) for site in run.sites if (trouble := _trouble(site))],
     )

@@ -1,24 +1,18 @@
 """The report's plots, as SVG. Each reads as well for a thousand sites as for eight."""
 
-import io
-import warnings
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 
-import matplotlib
 import numpy as np
 from matplotlib.axes import Axes
-from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 from numpy.typing import NDArray
 
 from skerry.formats.score import IN_POINTS
 from skerry.report.data import RunData, SiteData
+from skerry.report.drawing import BLUE, INK, MOST_NAMED, RED, Plot, render, shortened
 
-MOST_NAMED_SITES = 24
 TIME_BINS = 24
-_INK, _BLUE, _RED = "#33404d", "#2a6fb0", "#c0392b"
 _PURPOSE_COLOURS = {
     "gossip": "#e5a53c",
     "store": "#1f4e79",
@@ -41,14 +35,6 @@ _STAGES = (  # what a site is doing until each milestone
 )
 
 
-@dataclass(frozen=True)
-class Plot:
-    title: str
-    caption: str
-    svg: bytes
-    wide: bool
-
-
 def draw_plots(run: RunData) -> list[Plot]:
     """Leaves out the plots for which the sites reported nothing."""
     spread = "The median site, and the middle 80% of sites."
@@ -67,21 +53,8 @@ def draw_plots(run: RunData) -> list[Plot]:
 
 
 def _render(draw: Callable[[Axes, RunData], bool], run: RunData, wide: bool) -> bytes:
-    with matplotlib.rc_context(), warnings.catch_warnings():
-        matplotlib.rcdefaults()
-        matplotlib.rcParams.update({"svg.fonttype": "none", "text.parse_math": False, "font.size": 9})
-        warnings.filterwarnings("ignore", "Glyph")  # the browser draws the text, in its own fonts
-        height = max(3.2, 0.17 * min(len(run.sites), MOST_NAMED_SITES)) if wide else 2.5
-        figure = Figure((10 if wide else 4.9, height), layout="constrained")
-        axes = figure.add_subplot()
-        axes.spines[["top", "right"]].set_visible(False)
-        if not draw(axes, run):
-            return b""
-        if labels := axes.get_legend_handles_labels()[1]:
-            figure.legend(loc="outside upper left", ncols=len(labels), frameon=False, columnspacing=1.2)
-        svg = io.BytesIO()
-        figure.savefig(svg, format="svg", metadata={"Date": None, "Creator": None})
-        return svg.getvalue()
+    height = max(3.2, 0.17 * min(len(run.sites), MOST_NAMED)) if wide else 2.5
+    return render(lambda axes: draw(axes, run), wide=wide, height=height)
 
 
 def _history(axes: Axes, run: RunData, measure: str) -> bool:
@@ -95,8 +68,8 @@ def _history(axes: Axes, run: RunData, measure: str) -> bool:
     unit, unit_s = _time_unit(run.plan.cutoff_s)
     low, median, high = np.stack([np.percentile(bins[key], (10, 50, 90), axis=0) for key in sorted(bins)], axis=1)
     times = median[:, 0] / unit_s
-    axes.fill_between(times, low[:, 1], high[:, 1], color=_BLUE, alpha=0.18, linewidth=0)
-    axes.plot(times, median[:, 1], color=_BLUE, marker=".")
+    axes.fill_between(times, low[:, 1], high[:, 1], color=BLUE, alpha=0.18, linewidth=0)
+    axes.plot(times, median[:, 1], color=BLUE, marker=".")
     axes.set(xlabel=f"{unit} from the start", xlim=(0, 1.03 * run.plan.cutoff_s / unit_s))
     axes.set_ylim(bottom=min(0, low[:, 1].min()))
     return True
@@ -108,9 +81,9 @@ def _score(axes: Axes, run: RunData) -> bool:
     axes.autoscale(axis="y")
     if (final := run.score(metric.name)) is not None:
         cutoff = run.plan.cutoff_s / _time_unit(run.plan.cutoff_s)[1]
-        axes.plot(cutoff, final, "D", color=_RED, label="final model", clip_on=False)
+        axes.plot(cutoff, final, "D", color=RED, label="final model", clip_on=False)
     if (baseline := metric.of(run.baseline)) is not None:
-        axes.axhline(baseline, color=_INK, linestyle="--", linewidth=1, label="centralized")
+        axes.axhline(baseline, color=INK, linestyle="--", linewidth=1, label="centralized")
     if metric.name in IN_POINTS:
         axes.set_ylim(min(0, final or 0), 100)
     if metric.name.endswith("accuracy"):
@@ -119,6 +92,8 @@ def _score(axes: Axes, run: RunData) -> bool:
 
 
 def _recall(axes: Axes, run: RunData) -> bool:
+    if (card := run.verdict.scorecard) and card.classes and not (run.summary and run.summary.score):
+        return False  # the scorecard has the same rows
     hits, rows = defaultdict[int, float](float), defaultdict[int, int](int)
     for score in [run.summary.score] if run.summary and run.summary.score else (s.score for s in run.sites):
         for label, (recall, count) in enumerate(
@@ -127,7 +102,7 @@ def _recall(axes: Axes, run: RunData) -> bool:
             if count:
                 hits[label] += recall * count
                 rows[label] += count
-    axes.bar(list(rows), [hits[label] / rows[label] for label in rows], color=_BLUE)
+    axes.bar(list(rows), [hits[label] / rows[label] for label in rows], color=BLUE)
     axes.set(xlabel="class", ylim=(0, 100))
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     axes.yaxis.set_major_formatter(PercentFormatter())
@@ -143,7 +118,7 @@ def _bytes(axes: Axes, run: RunData) -> bool:
         _bars(axes, start, end, purpose, colour)
         start = end
     _bars(axes, start, share * [site.sent_bytes for site in sites], "other, or forfeited by a restart", _OTHER_COLOUR)
-    axes.axvline(100, color=_RED, linewidth=1.2, label="budget")
+    axes.axvline(100, color=RED, linewidth=1.2, label="budget")
     axes.xaxis.set_major_formatter(PercentFormatter())
     _label_sites(axes, sites)
     return any(site.sent_bytes for site in sites)
@@ -168,7 +143,7 @@ def _timeline(axes: Axes, run: RunData) -> bool:
     }
     for (label, marker), points in marks.items():
         if shown := [((moment_s - cutoff_s) / unit_s, row) for moment_s, row in points if moment_s >= cutoff_s]:
-            axes.plot(*zip(*shown, strict=True), marker, color=_RED, markersize=5, label=label, clip_on=False)
+            axes.plot(*zip(*shown, strict=True), marker, color=RED, markersize=5, label=label, clip_on=False)
     axes.set_xlabel(f"{unit} after the cutoff")
     _label_sites(axes, sites)
     return last_s > cutoff_s
@@ -177,7 +152,7 @@ def _timeline(axes: Axes, run: RunData) -> bool:
 def _bars(axes: Axes, starts: NDArray[np.float64], ends: NDArray[np.float64], label: str, colour: str) -> None:
     """One bar a site. Too many to tell apart are drawn as a single shape, which leaves no seams."""
     rows = np.arange(len(starts))
-    if len(rows) <= MOST_NAMED_SITES:
+    if len(rows) <= MOST_NAMED:
         axes.barh(rows, np.maximum(0, ends - starts), left=starts, color=colour, label=label)
     else:
         edges = np.arange(len(rows) + 1) - 0.5
@@ -187,9 +162,8 @@ def _bars(axes: Axes, starts: NDArray[np.float64], ends: NDArray[np.float64], la
 def _label_sites(axes: Axes, sites: Sequence[SiteData]) -> None:
     axes.set_xlim(left=0)
     axes.set_ylim(len(sites) - 0.5, -0.5)
-    if len(sites) <= MOST_NAMED_SITES:
-        names = [site.plan.name for site in sites]
-        axes.set_yticks(range(len(sites)), [name if len(name) <= 28 else f"{name[:13]}…{name[-14:]}" for name in names])
+    if len(sites) <= MOST_NAMED:
+        axes.set_yticks(range(len(sites)), [shortened(site.plan.name) for site in sites])
     else:
         axes.set_ylabel("sites")
 

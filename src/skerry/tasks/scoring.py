@@ -18,16 +18,16 @@ from skerry.data.usable import counted
 from skerry.errors import BadInput
 from skerry.formats.plan import Kind
 from skerry.formats.score import BREACH, TALLY, Metric, headline, numbers
-from skerry.formats.tally import Tally
+from skerry.formats.tally import MOST_POOLED, Tally
 from skerry.tasks.comparisons import Compared
 from skerry.tasks.loading import Task
 from skerry.tasks.objective import Objective, class_axis, compared, evaluated, split
 from skerry.tasks.projection import breach
+from skerry.tasks.ranks import class_ranks, flag_ranks
 from skerry.tasks.scaling.standardized import Standardized
 from skerry.tasks.undo import modes_kept
 
 BATCH_ROWS = 256
-MOST_POOLED = 64  # classes, flags or targets whose sums a site sends, so that the fleet's scores can be pooled
 
 Scores = dict[str, Any]
 
@@ -38,6 +38,7 @@ class Prediction(NamedTuple):
     guesses: Tensor
     targets: Tensor
     classes: int = 0
+    ranks: Tensor | None = None  # see `tasks.ranks`
 
 
 def score(task: Task, model: nn.Module, data: Data) -> Scores:
@@ -76,36 +77,42 @@ def predicts_targets(objective: Objective, model: nn.Module, batch: Any) -> bool
     return _predicted(objective, model, batch) is not None
 
 
-def predictions(objective: Objective, model: nn.Module, batches: Iterable[Any]) -> list[Prediction]:
+def predictions(
+    objective: Objective, model: nn.Module, batches: Iterable[Any], *, ranked: bool = False
+) -> list[Prediction]:
     """Empty unless it is known for every batch what the outputs mean."""
-    found = [_predicted(objective, model, batch) for batch in batches]
+    found = [_predicted(objective, model, batch, ranked=ranked) for batch in batches]
     return [*filter(None, found)] if all(found) else []
 
 
-def prediction(objective: Objective, outputs: Tensor, targets: Tensor, seen: Compared) -> Prediction:
+def prediction(
+    objective: Objective, outputs: Tensor, targets: Tensor, seen: Compared, *, ranked: bool = True
+) -> Prediction:
     outputs, targets, rows = widened(outputs.detach().cpu()), targets.cpu(), len(targets)
     gaps = torch.tensor(False) if seen.ignored is None else seen.ignored.reshape(rows, -1)
     if (axis := seen.axis or class_axis(outputs, targets, objective.classes_first)) is not None:
         labels = targets.reshape(rows, -1).long().masked_fill(gaps, IGNORED)
-        return Prediction(outputs.argmax(axis).reshape(rows, -1), labels, outputs.shape[axis])
+        ranks = class_ranks(outputs, axis) if ranked else None
+        return Prediction(outputs.argmax(axis).reshape(rows, -1), labels, outputs.shape[axis], ranks)
+    ranks = flag_ranks(outputs, are_logits=seen.are_logits) if ranked and objective.kind == "flags" else None
     if objective.kind == "flags":
         outputs = outputs > (0 if seen.are_logits else 0.5)
     elif seen.are_logits:
         outputs = outputs.sigmoid()
     wanted = targets.reshape(rows, -1).double().masked_fill(gaps, torch.nan)
-    return Prediction(outputs.reshape(rows, -1).double(), wanted)
+    return Prediction(outputs.reshape(rows, -1).double(), wanted, ranks=ranks)
 
 
-def _predicted(objective: Objective, model: nn.Module, batch: Any) -> Prediction | None:
+def _predicted(objective: Objective, model: nn.Module, batch: Any, *, ranked: bool = False) -> Prediction | None:
     arguments, targets = split(batch := for_model(batch, model))  # type: ignore[misc]
     usual = Compared(are_logits=objective.kind == "flags" and not objective.gives_chances)
     if objective.own_loss is None:
         with ranges_checked(model):
-            return prediction(objective, model(*arguments), targets, usual)
+            return prediction(objective, model(*arguments), targets, usual, ranked=ranked)
     outputs, seen = compared(objective.own_loss, model, batch)
     if seen or not objective.is_declared:
-        return seen and prediction(objective, outputs, targets, seen)
-    guessed = prediction(objective, outputs, targets, usual)
+        return seen and prediction(objective, outputs, targets, seen, ranked=ranked)
+    guessed = prediction(objective, outputs, targets, usual, ranked=ranked)
     return None if _overlooks_errors(objective, model, batch, guessed) else guessed
 
 
@@ -146,7 +153,7 @@ def _tally(objective: Objective, model: nn.Module, data: Data) -> tuple[Tally | 
     for count, batch in counted(data, BATCH_ROWS):
         if not (objective.kind and (guessed := _predicted(objective, model, batch))):
             return None, 0
-        tallies.append(tally_of(objective.kind, *guessed))
+        tallies.append(tally_of(objective.kind, *guessed[:3]))
         rows += count
     return reduce(add, tallies), rows
 

@@ -51,7 +51,7 @@ def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | Non
             with _leaving_broken_gpu(no_gpu := StateFolder(bundle.state_dir).no_gpu):
                 train(bundle, training_device() if use_gpu and not no_gpu.exists() else "cpu")
         else:
-            score_final_model(bundle, judges=job == "score" and not bundle.plan.align)
+            score_final_model(bundle, judges=job == "score")
     except Stopped:
         pass
     except (Exception, SystemExit) as error:

@@ -103,7 +103,7 @@ class OwnScore:
             guesses = predictions(objective, model, batches) if objective.kind == "classes" else []
         if not guesses:
             return 100.0
-        tally = reduce(add, (tally_of("classes", *each) for each in guesses))
+        tally = reduce(add, (tally_of("classes", *each[:3]) for each in guesses))
         return most_points(tally, sum(map(rows_in, batches)), self._bundle.plan.training.metric)
 
 

@@ -13,12 +13,12 @@ from torch.utils.data import IterableDataset, Subset
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.traits import Traits
 from skerry.data.batches import Data, Rows, Table, row_count
+from skerry.data.devices import tolerated
 from skerry.errors import BadInput
 from skerry.fleet.bundle import Bundle
 from skerry.fleet.state_owner import EARLIER_DIR, ROWS_FILE, STATE_DIR
 from skerry.formats.manifest import Excluded, Manifest
 from skerry.formats.score import BREACH, Metric
-from skerry.formats.withheld import Withheld
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
 from skerry.learning.traits import traits_of
@@ -31,6 +31,7 @@ from skerry.tasks.scoring import Scores, checked_headline, score
 from skerry.tasks.undo import random_state_kept
 from skerry.tensors.files import read_manifest, read_state
 from skerry.tensors.scales import fold
+from skerry.trainer.evidence import kept_evidence, packed_evidence
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.validation.split import Withholding
 from skerry.whole.contradiction import FEWEST_MEMBERS
@@ -87,7 +88,7 @@ def scores_parent(bundle: Bundle) -> bool:
 def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | None = None) -> None:
     """Does nothing if it was done before. There is no score without held-out rows enough to hide each.
 
-    A site that `judges` also scores it on its withheld rows, as a seal would have, unless it was excluded.
+    A site that `judges` has its withheld rows in the task, and scores it on them if no seal has had it do so.
     `breach` is that of a loop's own `project`, which the task does not know.
     """
     folder = StateFolder(bundle.state_dir)
@@ -95,13 +96,16 @@ def score_final_model(bundle: Bundle, *, judges: bool = False, breach: float | N
         return
     task, scores = site_task(bundle), None
     manifest = read_manifest(bundle.final_path)
+    found = {"evidence": kept_evidence(bundle, manifest)} if manifest else {}
     if manifest and bundle.name in {each.site for each in manifest.contributors}:
-        found: dict[str, object] = {}
-        with suppress(BadInput):  # a site that cannot read its rows abstains
-            found |= {"sums": _judged(bundle, task)} if judges else {}
-            found |= {"traits": _traits(bundle, task, manifest)} if len(manifest.contributors) >= FEWEST_MEMBERS else {}
-        if packed := {name: msgspec.msgpack.encode(each).hex() for name, each in found.items()}:
-            Record(folder.withheld, bundle.stamp).write(packed)
+        if not found["evidence"] and (judges or (task.has_site_heldout and not bundle.plan.align)):
+            with tolerated(), random_state_kept():  # a site that cannot read its rows abstains
+                found |= _judged(bundle, task, manifest, withholds=judges)
+        if len(manifest.contributors) >= FEWEST_MEMBERS:
+            with suppress(BadInput):
+                found["traits"] = msgspec.msgpack.encode(_traits(bundle, task, manifest))
+    if packed := {name: each.hex() for name, each in found.items() if each}:
+        Record(folder.withheld, bundle.stamp).write(packed)
     if (
         not (task.has_site_heldout and _is_too_small(bundle))
         and (rows := task.site_heldout(site_info(bundle))) is not None
@@ -129,16 +133,31 @@ def _shareable(scores: Scores, task: Task, least_rows: int) -> Scores | None:
     return None if task.has_site_heldout and scores["rows"] < least_rows else scores
 
 
-def _judged(bundle: Bundle, task: Task) -> Withheld:
+def _judged(bundle: Bundle, task: Task, manifest: Manifest, *, withholds: bool) -> dict[str, bytes]:
     plan, site, model = bundle.plan, site_info(bundle), convert(_as_trained(bundle, task), bundle.plan.layout.plain)
-    states = {"average": read_state(bundle.final_path)}
-    states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if scores_parent(bundle) else {}
-    gradients = TaskGradients(task, model, data := task.site_data(site), site, withholding=withholding_of(bundle))
-    return Judging(site, row_count(data), plan.training, model, states, index=bundle.index).by_task(gradients)
+    shipped = "final" if manifest.corrections and manifest.average_digest else "average"
+    states = {
+        name: read_state(path) for name, path in {"average": bundle.average_path, shipped: bundle.final_path}.items()
+    }
+    states |= {"parent": fold(plan.layout, initial_weights(bundle))[0]} if plan.parent else {}
+    data, withholding = task.site_data(site), withholding_of(bundle) if withholds else None
+    gradients = TaskGradients(task, model, data, site, withholding=withholding)
+    judging = Judging(
+        site, row_count(data), plan.training, model, states, _adjusts(manifest), bundle.index, not scores_parent(bundle)
+    )
+    sums = judging.by_task(gradients) if withholds else judging.by_heldout(gradients)
+    found = {"sums": msgspec.msgpack.encode(sums)} if withholds and not plan.align else {}
+    with tolerated():
+        found["evidence"] = packed_evidence(bundle, judging.judged, shipped)
+    return found
+
+
+def _adjusts(manifest: Manifest) -> bool:
+    return bool(manifest.withheld and manifest.withheld.reweighted)
 
 
 def _traits(bundle: Bundle, task: Task, manifest: Manifest) -> Traits:
-    site, adjusts = site_info(bundle), bool(manifest.withheld and manifest.withheld.reweighted)
+    site, adjusts = site_info(bundle), _adjusts(manifest)
     load_state(model := _as_trained(bundle, task), read_state(bundle.final_path))
     with random_state_kept():
         return traits_of(task, model, task.site_data(site), site, bundle.plan.training.least_rows, adjusts=adjusts)

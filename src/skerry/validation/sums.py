@@ -14,9 +14,9 @@ from torch import Tensor
 from skerry.data.batches import IGNORED
 from skerry.formats.plan import Kind
 from skerry.formats.score import Metric
-from skerry.formats.tally import Tally
+from skerry.formats.tally import MOST_POOLED, Tally
 from skerry.formats.withheld import Paired, Scored, SiteError, Vote, Withheld
-from skerry.tasks.scoring import MOST_POOLED, Prediction, tally_of
+from skerry.tasks.scoring import Prediction, tally_of
 
 WILD = 2500.0  # times the median squared error: a row that every model misses by more would drown a comparison
 MOST_WILD = 0.02  # of the rows, or one row
@@ -148,7 +148,7 @@ class _Guessed:
 
     def __init__(self, summing: Summing, kind: Kind, guesses: Mapping[str, list[Prediction]]) -> None:
         self._summing, self._kind, self._guesses = summing, kind, guesses
-        errors = {name: torch.cat([_errors(kind, *each[:2]) for each in some]) for name, some in guesses.items()}
+        errors = {name: torch.cat([row_errors(kind, *each[:2]) for each in some]) for name, some in guesses.items()}
         least = torch.stack(list(errors.values())).nan_to_num(math.inf, math.inf).amin(0)
         self._kept = kept = least.isfinite()
         given = summing.shares if summing.shares is not None and len(summing.shares) == len(kept) else None
@@ -190,7 +190,7 @@ class _Guessed:
     def _tally(self, batches: list[Prediction], weights: Tensor) -> Tally:
         """Of a wide output, only some columns are sent."""
         parts = []
-        for (guesses, targets, classes), some in zip(
+        for (guesses, targets, classes, _), some in zip(
             batches, torch.split(weights, [len(each[1]) for each in batches]), strict=True
         ):
             columns = slice(None, None, 1 if classes else math.ceil(targets.shape[1] / MOST_POOLED))
@@ -211,7 +211,7 @@ def _column(values: Sequence[float]) -> Tensor:
     return torch.tensor(values, dtype=torch.float64)
 
 
-def _errors(kind: Kind, guesses: Tensor, targets: Tensor) -> Tensor:
+def row_errors(kind: Kind, guesses: Tensor, targets: Tensor) -> Tensor:
     known = targets != IGNORED if kind == "classes" else targets.isfinite()
     errors = (guesses - targets).square() if kind == "quantities" else (guesses != targets).double()
     return torch.where(known, errors, 0).sum(1) / known.sum(1)

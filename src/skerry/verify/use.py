@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import Manifest
 from skerry.formats.score import BREACH, Metric, Scores, headline, tally_in
@@ -22,6 +24,7 @@ def use_checks(
     *,
     trusted: bool,
     card: Scorecard | None = None,
+    sealed: Scorecard | None = None,
 ) -> list[Check]:
     """`heldout` are its scores on held-out rows. Withheld rows may clear it too, unless those are `trusted`.
 
@@ -36,7 +39,7 @@ def use_checks(
     constant = on_withheld if is_decisive else on_heldout or on_withheld
     checks = [constant or unchecked(USE, "constant", _why_not(withheld))]
     if manifest.parent or (withheld and withheld.trails_parent is not None):
-        checks.append(_parent(manifest.parent, withheld, card))
+        checks.append(_parent(manifest.parent, withheld, card, sealed))
     if share := (heldout or {}).get(BREACH):
         problem = (
             f"the task's project(model) would move a tensor by {share:.1%} of its norm: the average of the sites' "
@@ -59,18 +62,21 @@ def notes(manifest: Manifest, withheld: WithheldScores | None = None) -> Iterato
         yield "The loss was still falling when aligning ended, so a larger budget would help."
 
 
-def _parent(name: str | None, withheld: WithheldScores | None, card: Scorecard | None) -> Check:
-    if not withheld or withheld.trails_parent is None:
-        return unchecked(USE, "parent", _why_not(withheld))
-    line = describe_parent(withheld)
-    if withheld.trails_parent:
-        why = "; ".join(setbacks(card) if card else ()) or line
-        problem = f"it is clearly worse than {name}, which it started from: {why}. Keep that model"
+def _parent(
+    name: str | None, withheld: WithheldScores | None, card: Scorecard | None, sealed: Scorecard | None
+) -> Check:
+    """The seal may have heard from sites that the `card` lacks, and weighs them by their size."""
+    found = (setbacks(card) or setbacks(replace(sealed or card, labels=card.labels))) if card else []
+    line = describe_parent(withheld) if withheld and withheld.trails_parent is not None else ""
+    if found or (withheld and withheld.trails_parent):
+        problem = f"it is clearly worse than {name}, which it started from: {'; '.join(found) or line}. Keep that model"
         return judged(USE, "parent", [problem], line)
+    if not line:
+        return unchecked(USE, "parent", _why_not(withheld))
     if card:
-        unseen = [*card.unjudged.classes, *(each.name for each in card.classes if each.parent is None)]
+        unseen = dict.fromkeys([*card.unjudged.classes, *(each.name for each in card.classes if each.parent is None)])
         line += f"; compared at {card.sites_beside_parent:,} sites"
-        line += f". Nothing is known of class {list_names(list(dict.fromkeys(unseen)), FEW)}" * bool(unseen)
+        line += f". Nothing is known of class {list_names([*map(card.label, unseen)], FEW)}" * bool(unseen)
     return judged(USE, "parent", [], line)
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.manifest import Manifest
+from skerry.formats.scorecard import Scorecard
 
 Status = Literal["passed", "failed", "not checked"]
 Kind = Literal["model", "rehearsal", "fetched"]
@@ -49,6 +50,9 @@ class Verdict(Struct, frozen=True):
     promises_ok: bool  # no promise failed, whether or not the model is of use
     use: list[Check]
     notes: list[str]
+    scorecard: Scorecard | None = None
+    worse: list[str] = []  # than the parent or the average, beyond chance. That alone fails nothing
+    unjudged: list[str] = []
 
     @property
     def gaps(self) -> list[str]:

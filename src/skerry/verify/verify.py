@@ -5,6 +5,8 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from skerry.daemon.folder import StateFolder
 from skerry.daemon.snapshot import Snapshot, scorecard_of, suspects_of, withheld_scores
 from skerry.errors import BadInput
@@ -19,6 +21,7 @@ from skerry.verify.average import Average
 from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_stored
 from skerry.verify.correction import stored_chunks
 from skerry.verify.fetched import FetchedFolder
+from skerry.verify.findings import falls, not_judged
 from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
 from skerry.verify.units import as_averaged
@@ -59,9 +62,13 @@ def _verdict(
     manifest, reports, chosen = model.manifest, list(snapshots), plan.training.metric if plan else None
     withheld = withheld_scores(plan, manifest, reports) if plan else manifest.withheld
     card = scorecard_of(plan, manifest, reports) if plan else manifest.scorecard
-    use = use_checks(manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card)
+    use = use_checks(
+        manifest, withheld, heldout, chosen, trusted=kind == "rehearsal", card=card, sealed=manifest.scorecard
+    )
     suspects = (f"Suspect: {each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
-    return verdict_of(kind, checks + use, manifest, gaps, [*notes(manifest, withheld), *suspects])
+    verdict = verdict_of(kind, checks + use, manifest, gaps, [*notes(manifest, withheld), *suspects])
+    unjudged = not_judged(card, has_parent=bool(manifest.parent)) if manifest.stage == "final" else ()
+    return replace(verdict, scorecard=card, worse=[*map(str, falls(card) if card else ())], unjudged=[*unjudged])
 
 
 def _verify_rehearsal(run: RunRecord) -> Verdict:

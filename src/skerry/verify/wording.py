@@ -1,14 +1,17 @@
 """What a run came to, in the words that `status`, `local`, `verify` and the report share."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from skerry.fleet.units import list_names
 from skerry.formats.align import AlignStatus
 from skerry.formats.manifest import Correction, Manifest
 from skerry.formats.score import IN_POINTS, Metric
-from skerry.formats.scorecard import Line, Unjudged, WithheldScores
+from skerry.formats.scorecard import FEW, Line, Scorecard, SiteScore, Unjudged, WithheldScores
 
 Row = tuple[str, str]
+NOT_JUDGED = "Not judged"
 NO_GAIN = "no correction showed a gain over it on withheld rows"
 
 
@@ -64,7 +67,11 @@ def grouped(label: str, reasons: Iterable[tuple[str, str | None]], most: int | N
         yield label, f"and {len(groups) - most:,} more"
 
 
-def seal_rows(scores: WithheldScores | None, cut_short: str | None) -> Iterator[Row]:
+def seal_rows(scores: WithheldScores | None, cut_short: str | None, card: Scorecard | None = None) -> Iterator[Row]:
+    """The lines of a `card` take the place of the seal's."""
+    if scores and card:
+        worst = tuple(SiteScore(each.name, each.rows, card.site_metric.name, each.final) for each in card.sites[:FEW])
+        scores = replace(scores, worst=worst, weakest_classes=card.classes[:FEW], unjudged=card.unjudged)
     if cut_short:
         yield "Cut short", f"aligning ended early: {cut_short}"
     if scores:
@@ -72,28 +79,28 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None) -> Iterator[
     if scores and (line := scores.heldout):
         yield "Held out", _describe_heldout(line)
     if scores and scores.weakest_classes:
-        classes = (f"{each.name}: {each.final or 0:.1f}% ({each.rows:,} rows)" for each in scores.weakest_classes)
+        classes = (f"{_label(x.name, card)}: {x.final or 0:.1f}% ({x.rows:,} rows)" for x in scores.weakest_classes)
         yield "Worst classes", f"by recall, {', '.join(classes)}"
     if scores and scores.worst:
         metric = Metric.named(scores.worst[0].metric)
         sites = (f"{each.site} {metric.format(each.score) or 'no score'} ({each.rows:,} rows)" for each in scores.worst)
         yield "Worst sites", f"by {metric.words}: {', '.join(sites)}"
-    yield from doubts(scores) if scores else ()
+    if scores and (unjudged := list(describe_unjudged(scores.unjudged, card))):
+        yield NOT_JUDGED, "; ".join(unjudged)
+    yield from doubts(scores, card) if scores else ()
     if scores and scores.beats_constant is False:
         yield "Problem", "the final model is no better than a constant prediction"
     if scores and scores.trails_parent:
         yield "Problem", "the final model is clearly worse than the one that it started from"
 
 
-def doubts(scores: WithheldScores) -> Iterator[Row]:
+def doubts(scores: WithheldScores, card: Scorecard | None = None) -> Iterator[Row]:
     """What the headline does not show."""
-    if unjudged := list(_describe_unjudged(scores.unjudged)):
-        yield "Not judged", "; ".join(unjudged)
     if 2 * scores.sampled_rows > scores.rows:
         yield "Unsure", "the scores may flatter the model, since most of their rows may have trained"
     if scores.is_gain_clear is False:
         yield "Unsure", "these rows cannot show that the correction is better than the average"
-    if missed := [f"{each.name} ({each.rows:,} rows)" for each in scores.weakest_classes if each.final == 0]:
+    if missed := [f"{_label(x.name, card)} ({x.rows:,} rows)" for x in scores.weakest_classes if x.final == 0]:
         yield "Warning", f"the final model found no row of class {', '.join(missed)}"
 
 
@@ -103,13 +110,19 @@ def _describe_heldout(line: Line) -> str:
     return f"{metric.words} {metric.format(line.final) or 'unknown'} on {line.rows:,} rows of site_heldout(); {beside}"
 
 
-def _describe_unjudged(unjudged: Unjudged) -> Iterator[str]:
-    def some(names: tuple[str, ...], count: int) -> str:
-        return ", ".join(names) + f" and {count - len(names):,} more" * (count > len(names))
-
+def describe_unjudged(unjudged: Unjudged, card: Scorecard | None, most: int | None = FEW) -> Iterator[str]:
     if unjudged.metric:
         yield f"{unjudged.metric}, which no site could compute on the rows that judge"
-    if unjudged.classes:
-        yield f"class {some(unjudged.classes, unjudged.class_count)}, for too few rows"
+    if classes := [_label(each, card) for each in unjudged.classes]:
+        yield f"class {some_names(classes, most, unjudged.class_count)}, for too few rows"
     if unjudged.sites:
-        yield f"{some(unjudged.sites, unjudged.site_count)}, for too few rows or no answer"
+        yield f"{some_names(unjudged.sites, most, unjudged.site_count)}, for too few rows or no answer"
+
+
+def some_names(names: Sequence[str], most: int | None, count: int = 0) -> str:
+    """They may be only the first of `count`."""
+    return list_names([*names, *[""] * (count - len(names))], min(len(names), most or len(names)))
+
+
+def _label(name: str, card: Scorecard | None) -> str:
+    return card.label(name) if card else name

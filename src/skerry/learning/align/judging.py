@@ -35,6 +35,7 @@ from skerry.tasks.scoring import BATCH_ROWS, Prediction, evaluating, predictions
 from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.tensors.state import State
 from skerry.validation.copies import MISLEADING
+from skerry.validation.evidence import Judged
 from skerry.validation.sums import Summing, Trial, folded, vote_of
 
 MOST_HELDOUT = 16_384  # rows. Of more, an even spread is taken
@@ -85,6 +86,7 @@ class Judging:
     adjusts: bool = False  # the passes took each site's mix of classes out of the loss, and so does this
     index: int | None = None  # in this run's plan. In a salvage, `site` has the stuck run's
     parent_may_know_rows: bool = False  # it may have trained on the withheld ones, so only held-out rows score it
+    judged: list[Judged] = field(default_factory=list)  # gets the unseen rows whose sums may leave the site
 
     def by_task(self, gradients: TaskGradients) -> Withheld:
         task, objective = gradients.task, gradients.objective
@@ -107,6 +109,13 @@ class Judging:
             if not self._may_know(name):
                 self._try(name, task, objective, filled)
         return self._sums(gradients, objective, withheld, heldout, filled)
+
+    def by_heldout(self, gradients: TaskGradients) -> Withheld:
+        """For a loop that has ended, and which alone knew its withheld rows."""
+        heldout = self._heldout(gradients.task)
+        for name in self._each_model(gradients, heldout):
+            self._try(name, gradients.task, gradients.objective, heldout)
+        return self._sums(gradients, gradients.objective, _Rows([]), heldout, _Rows([]))
 
     def by_loop(
         self,
@@ -185,7 +194,7 @@ class Judging:
     def _guesses(self, objective: Objective, rows: _Rows) -> list[Prediction]:
         with suppress(Exception), evaluating(self.model):
             if objective.kind and predicts_targets(objective, self.model, rows.batches[0]):
-                return list(predictions(objective, self.model, rows.batches))
+                return list(predictions(objective, self.model, rows.batches, ranked=True))
         return []
 
     def _own(self, task: Task, rows: _Rows) -> list[float]:
@@ -216,13 +225,15 @@ class Judging:
         if gradients.doubt in MISLEADING:  # they would favour whichever model knows them by heart
             withheld = filled = _Rows([])
         if withheld.tried:
-            sums = summing(
+            unseen = summing(
                 max(1, round(len(withheld) / gradients.repeats)),
                 shares=torch.cat(withheld.weights) if withheld.weights else None,
                 repeats=gradients.repeats,
                 goes_by_loss=is_uneven
                 or wanted is not None,  # errors on a site's own mix favour a model that guesses it
-            ).sums(withheld.tried)
+            )
+            if (sums := unseen.sums(withheld.tried)).final and self.training.hides(sums.rows):
+                self.judged.append(Judged(unseen, withheld.tried))
             sums = replace(sums, sampled_rows=sums.rows * gradients.is_sampled)
         if not self.training.hides(sums.rows):
             count, vote = min(self.rows, len(filled)), vote_of(sums)
@@ -232,6 +243,8 @@ class Judging:
         if wanted is not None:
             sums = replace(sums, wanted=folded(Tally("classes", [(self.rows * wanted / wanted.sum()).tolist()] * 2)))
         held = summing(len(heldout)).sums(heldout.tried) if heldout.tried else none
+        if held.final:
+            self.judged.append(Judged(summing(len(heldout)), heldout.tried))
         return replace(sums, heldout=held if held.final else None)
 
 

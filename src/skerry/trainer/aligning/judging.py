@@ -16,6 +16,7 @@ from skerry.tensors.state import State
 from skerry.trainer.aligning.loop_gradients import LoopGradients
 from skerry.trainer.aligning.loop_guesses import loop_guesses
 from skerry.trainer.aligning.parents_classes import with_made_rows
+from skerry.trainer.evidence import keep_evidence
 from skerry.trainer.initial import initial_weights, site_task
 from skerry.trainer.scoring import scores_parent, site_info
 
@@ -42,7 +43,9 @@ def judge(
     steps = _scores(bundle, judging, gradients)
     if {"parent", "final"} <= states.keys():
         steps = with_made_rows(steps, bundle, model, gradients, states)
-    return (yield from steps)
+    sums = yield from steps
+    keep_evidence(bundle, judging.judged, states.get("final"))
+    return sums
 
 
 def _scores(bundle: Bundle, judging: Judging, gradients: Gradients) -> Generator[Any, None, Withheld]:

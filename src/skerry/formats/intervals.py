@@ -1,0 +1,53 @@
+"""Scores from counts, with the ranges that hold their true values 19 times in 20, if rows are independent."""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+import numpy as np
+
+from skerry.formats.tally import Floats
+
+Z = 1.96
+DRAWS = 200
+
+Interval = tuple[float, float]
+
+
+def of_share(percent: float, rows: float) -> Interval:
+    """Wilson's, which stays wide where a few rows are all right."""
+    share, more = min(1, max(0, percent / 100)), Z**2 / rows
+    half = math.sqrt(more * share * (1 - share) + more**2 / 4)
+    low, high = (round(100 * (share + more / 2 + each) / (1 + more), 9) for each in (-half, half))
+    return abs(low), high
+
+
+def of_parts(value: float, parts: Sequence[float]) -> Interval | None:
+    """From the same score on equal parts of the rows, by a close fit to Student's t."""
+    parts = [each for each in parts if math.isfinite(each)]
+    if (freedom := len(parts) - 1) < 2:
+        return None
+    half = (Z + 2.3 / freedom + 4.5 / freedom**2) * statistics.stdev(parts) / math.sqrt(len(parts))
+    return value - half, value + half
+
+
+def pr_auc(own: Floats, others: Floats, weight: float, ahead: float = 0.5) -> Floats:
+    """The mean precision at the rows of a class, in percent. Bins lie along the last axis, the surest last.
+
+    Each of its `own` rows has that `weight`. The share `ahead` of the `others` in a row's bin are ranked before it.
+    """
+    own, others = own[..., ::-1], others[..., ::-1]
+    found = weight * (own.cumsum(-1) - (own - 1).clip(0) / 2)
+    alarms = others.cumsum(-1) - (1 - ahead) * others
+    area: Floats = 100 * (own * found / (found + alarms).clip(1e-300)).sum(-1) / own.sum(-1)
+    return area
+
+
+def of_pr_auc(own: Floats, others: Floats, weight: float) -> Interval:
+    """By a Bayesian bootstrap, over any order within the bins. The low end adds half a stray row of each kind."""
+    used, random = own + others > 0, np.random.default_rng(0)
+    own, others = (np.pad(each[used], 1) for each in (own, others))
+    own[0] = others[-1] = 0.5
+    own, others = (random.standard_gamma(each, (DRAWS, len(each))) for each in (own, others))
+    worst, best = pr_auc(own, others, weight, 1), pr_auc(own[:, 1:-1], others[:, 1:-1], weight, 0)
+    return float(np.percentile(worst, 2.5)), float(np.percentile(best, 97.5))

@@ -1,0 +1,101 @@
+"""Wind farms that export a file each month, and a fleet that is trained on each month's files in turn."""
+
+import json
+import runpy
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch.utils.data import DataLoader
+
+from tests.fleets import write_fleet
+from tests.rehearsal.rehearsals import skerry
+from tests.verify.cards import check_class
+
+CLASSES = ["ok", "gear", "bearing", "<b>ice</b>"]
+SENSORS, ROWS = [f"s{number}" for number in range(9)], 5000
+TASK = f"""
+import skerry
+from torch import nn
+
+def build_model():
+    return nn.Sequential(nn.Linear(9, 128), nn.ReLU(), nn.Linear(128, 64), nn.ReLU(), nn.Linear(64, 4))
+
+def earlier_and_later(site):
+    return skerry.read_rows(site.data, label="state", features={SENSORS}, classes={CLASSES}).split(0.3)
+
+def site_data(site):
+    return earlier_and_later(site)[0]
+
+def site_heldout(site):
+    return earlier_and_later(site)[1]
+"""
+
+
+def write_export(path, seed, shares, is_miswired):
+    """Each fault raises three sensors of its own. A miswired site logs the rows of each class as the next."""
+    random = np.random.default_rng(seed)
+    labels = random.choice(4, ROWS, p=[1 - sum(shares), *shares])
+    readings = random.normal(size=(ROWS, 9)) + 2 * (np.arange(9) // 3 + 1 == labels[:, None])
+    states = np.array(CLASSES)[(labels + is_miswired) % 4]
+    np.savetxt(path, np.c_[readings.round(2), states], "%s", ",", header=",".join([*SENSORS, "state"]), comments="")
+
+
+class Month:
+    def __init__(self, folder, number, sites, shares, parent=None, miswired=None, options=(), **tables):
+        self.folder, self.sites = folder / f"month-{number}", sites
+        self.folder.mkdir()
+        for index, name in enumerate(sites):
+            write_export(self.folder / f"{name}.csv", [number, index], shares, name == miswired)
+        (self.folder / "task.py").write_text(TASK)
+        (self.folder / "sites.csv").write_text("name,data\n" + "".join(f"{x},{self.folder / x}.csv\n" for x in sites))
+        fleet = write_fleet(
+            self.folder,
+            run={"name": self.folder.name, "task": "task.py"},
+            training={"steps": 256, "init_from": parent and str(parent.files["final"])},
+            **tables,
+        )
+        fleet.write_text(fleet.read_text().replace("count = 5", 'file = "sites.csv"'))
+        self.out = self.folder / "out"
+        process = skerry("local", fleet, "--out", self.out, *options)
+        assert process.returncode == 0, process.stderr
+        self.printed, self.card = process.stdout, json.loads((self.out / "summary.json").read_text())["scorecard"]
+        self.files = {name: self.out / "sites" / sites[0] / f"{name}.safetensors" for name in ("final", "average")}
+        self.files |= {"parent": parent.files["final"]} if parent else {}
+        self.task = runpy.run_path(str(self.folder / "task.py"))
+
+    def check_scorecard(self, sets=("withheld", "heldout")):
+        features, labels, weights = map(
+            torch.cat, zip(*(getattr(self, rows)(site) for site in self.sites for rows in sets), strict=True)
+        )
+        assert {each["name"] for each in self.card["classes"]} == {*map(str, labels.tolist())}
+        assert {each["name"] for each in self.card["sites"]} == {*self.sites}
+        for model in self.files:
+            chances = self.chances(model, features)
+            for line in self.card["classes"]:
+                number = int(line["name"])
+                check_class(line, model, labels == number, chances.argmax(1) == number, chances[:, number], weights, 1)
+            for line in self.card["sites"]:
+                readings, states, _ = self.heldout(line["name"])
+                right = 100 * (self.chances(model, readings).argmax(1) == states).double().mean().item()
+                assert (line["rows"], line[model]) == (len(states), pytest.approx(right, rel=1e-3))
+                assert line["low"] < line["final"] < line["high"] < line["low"] + 6
+
+    def heldout(self, site):
+        features, labels = self._rows("site_heldout", site)
+        return features, labels, torch.ones(len(labels))
+
+    def withheld(self, site):
+        """Those that judge, with the weights that give each class its share of the site's rows."""
+        features, labels = self._rows("site_data", site)
+        cut = json.loads((self.out / "sites" / site / "state/rows.json").read_text())
+        return features[cut["scored"]], labels[cut["scored"]], torch.tensor(cut["weights"])
+
+    def chances(self, model, features):
+        (built := self.task["build_model"]()).load_state_dict(load_file(self.files[model]))
+        return built(features).detach().double().softmax(1)
+
+    def _rows(self, function, site):
+        return next(iter(DataLoader(self.task[function](SimpleNamespace(data=self.folder / f"{site}.csv")), ROWS)))

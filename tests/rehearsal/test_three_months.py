@@ -1,0 +1,64 @@
+"""Three runs of real processes, each from the model of the last. Every scorecard is recomputed from the model files.
+
+In the second month no site has ice, one site leaves and one joins. In the third, ice is back, one site is replaced,
+and one logs the wrong states.
+"""
+
+import pytest
+
+from tests.ops.projects import skerry, skerry_json
+from tests.rehearsal.months import CLASSES, Month
+from tests.report.test_page import Page
+
+ALL_FAULTS, NO_ICE = (0.05, 0.05, 0.05), (0.05, 0.05, 0)
+
+
+@pytest.fixture(scope="module")
+def months(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("months")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_CACHE_HOME", str(folder / "cache"))
+        first = Month(folder, 1, ["north", "east", "south", "west"], ALL_FAULTS)
+        second = Month(folder, 2, ["north", "east", "south", "cape"], NO_ICE, first)
+        yield first, second, Month(folder, 3, ["north", "east", "cape", "isle"], ALL_FAULTS, second, miswired="east")
+
+
+@pytest.mark.parametrize("number", [1, 2, 3])
+def test_each_figure_is_what_the_model_files_score(months, number):
+    months[number - 1].check_scorecard()
+
+
+def test_the_first_month_is_judged_in_full(months):
+    verdict = skerry_json("verify", months[0].out)
+    assert verdict["scorecard"] == months[0].card and not verdict["unjudged"] and len(months[0].card["classes"]) == 4
+    assert months[0].card["labels"] == CLASSES and not months[0].card["suspects"]
+
+
+def test_nothing_is_claimed_for_the_fault_that_did_not_occur(months):
+    card = months[1].card
+    assert card["unjudged"]["classes"] == ["3"] and {each["name"] for each in card["classes"]} == {"0", "1", "2"}
+    assert "not judged   class <b>ice</b>, for too few rows" in skerry("verify", months[1].out, status=None)
+    assert not card["suspects"]
+
+
+def test_the_third_month_shows_that_the_second_kept_the_fault(months):
+    features, labels, _ = months[2].heldout("north")
+    first, second = ((x.chances("final", features).argmax(1) == 3)[labels == 3].float().mean() for x in months[:2])
+    assert second > first - 0.2 > 0.2
+
+
+def test_the_bad_site_is_the_worst_and_is_named(months):
+    card, out = months[2].card, months[2].out
+    assert [each["site"] for each in card["suspects"]] == [card["sites"][0]["name"]] == ["east"]
+    assert "Suspect: east" in skerry("verify", out, status=None)
+    skerry("report", out, status=None)
+    page = Page(out)
+    assert "<b>ice</b>" in page.texts and "east (1,500)" in page.plots["The sites"]
+
+
+@pytest.mark.parametrize("number", [2, 3])
+def test_verify_lists_each_large_fall_in_recall_and_no_gain(months, number):
+    worse = skerry_json("verify", months[number - 1].out, status=None)["worse"]
+    for line in months[number - 1].card["classes"]:
+        is_listed = any(x.startswith(f"class {CLASSES[int(line['name'])]}: recall") and "parent" in x for x in worse)
+        assert line["final"] < line["parent"] if is_listed else line["final"] > line["parent"] - 15
