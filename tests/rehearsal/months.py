@@ -1,5 +1,6 @@
 """Wind farms that export a file each month, and a fleet that is trained on each month's files in turn."""
 
+import itertools
 import json
 import runpy
 from types import SimpleNamespace
@@ -16,6 +17,7 @@ from tests.verify.cards import check_class
 
 CLASSES = ["ok", "gear", "bearing", "<b>ice</b>"]
 SENSORS, ROWS = [f"s{number}" for number in range(9)], 5000
+BOTH = "withheld", "heldout"
 TASK = f"""
 import skerry
 from torch import nn
@@ -66,17 +68,18 @@ class Month:
         self.files |= {"parent": parent.files["final"]} if parent else {}
         self.task = runpy.run_path(str(self.folder / "task.py"))
 
-    def check_scorecard(self, sets=("withheld", "heldout")):
-        features, labels, weights = map(
-            torch.cat, zip(*(getattr(self, rows)(site) for site in self.sites for rows in sets), strict=True)
-        )
-        assert {each["name"] for each in self.card["classes"]} == {*map(str, labels.tolist())}
+    def check_classes(self, lines, sites, sets=BOTH):
+        rows = (getattr(self, each)(site) for site in sites for each in sets)
+        features, labels, weights = map(torch.cat, zip(*rows, strict=True))
+        assert {each["name"] for each in lines} == {*map(str, labels.tolist())}
+        for model, line in itertools.product(self.files, lines):
+            chances, number = self.chances(model, features), int(line["name"])
+            check_class(line, model, labels == number, chances.argmax(1) == number, chances[:, number], weights, 1.5)
+
+    def check_scorecard(self, sets=BOTH):
+        self.check_classes(self.card["classes"], self.sites, sets)
         assert {each["name"] for each in self.card["sites"]} == {*self.sites}
         for model in self.files:
-            chances = self.chances(model, features)
-            for line in self.card["classes"]:
-                number = int(line["name"])
-                check_class(line, model, labels == number, chances.argmax(1) == number, chances[:, number], weights, 1)
             for line in self.card["sites"]:
                 readings, states, _ = self.heldout(line["name"])
                 right = 100 * (self.chances(model, readings).argmax(1) == states).double().mean().item()

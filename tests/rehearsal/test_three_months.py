@@ -37,7 +37,7 @@ def test_the_first_month_is_judged_in_full(months):
 def test_nothing_is_claimed_for_the_fault_that_did_not_occur(months):
     card = months[1].card
     assert card["unjudged"]["classes"] == ["3"] and {each["name"] for each in card["classes"]} == {"0", "1", "2"}
-    assert "not judged   class <b>ice</b>, for too few rows" in skerry("verify", months[1].out, status=None)
+    assert "not judged   class 3 <b>ice</b>, for too few rows" in skerry("verify", months[1].out, status=None)
     assert not card["suspects"]
 
 
@@ -51,14 +51,17 @@ def test_the_bad_site_is_the_worst_and_is_named(months):
     card, out = months[2].card, months[2].out
     assert [each["site"] for each in card["suspects"]] == [card["sites"][0]["name"]] == ["east"]
     assert "Suspect: east" in skerry("verify", out, status=None)
+    months[2].check_classes(card["without_suspects"], ["north", "cape", "isle"])
     skerry("report", out, status=None)
     page = Page(out)
-    assert "<b>ice</b>" in page.texts and "east (1,500)" in page.plots["The sites"]
+    assert "3 <b>ice</b>" in page.texts and "east (1,500)" in page.plots["The sites"]
 
 
 @pytest.mark.parametrize("number", [2, 3])
 def test_verify_lists_each_large_fall_in_recall_and_no_gain(months, number):
     worse = skerry_json("verify", months[number - 1].out, status=None)["worse"]
     for line in months[number - 1].card["classes"]:
-        is_listed = any(x.startswith(f"class {CLASSES[int(line['name'])]}: recall") and "parent" in x for x in worse)
+        is_listed = any(
+            f"{CLASSES[int(line['name'])]}: recall" in x and "parent" in x for x in worse if "suspects" not in x
+        )
         assert line["final"] < line["parent"] if is_listed else line["final"] > line["parent"] - 15

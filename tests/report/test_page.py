@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from skerry.cli.main import main
 from skerry.daemon.snapshot import Progress, Snapshot, TrainerStatus
@@ -28,11 +29,11 @@ LAYOUT = Layout((TensorSpec("weight", (100, 10), "float32"),))
 ODD_NAMES = ["<script>alert(1)<", "$x^$ & {{ 7 }}", '北海"><img src=x>']
 
 
-def write_fetched(folder, names, budget_bytes=10**7):
+def write_fetched(folder, names, budget_bytes=10**7, parent=None):
     """What `fetch` would bring from a run whose first site was excluded, and whose last never answered."""
     sites = tuple(SitePlan(name, name, budget_bytes, 1e5, 1e5) for name in names)
     request = PlanRequest(name=names[0], sites=sites, layout=LAYOUT, initial_digest="", duration_s=900, round_trip_s=1)
-    plan, state = plan_for(request), {"weight": np.ones((100, 10), np.float32)}
+    plan, state = replace(plan_for(request), parent=parent), {"weight": np.ones((100, 10), np.float32)}
     decisions = [Exclusion(0, "<b>silent</b>"), *(Record(site, bytes(32), 9, 7) for site in range(1, len(names)))]
     manifest = final_manifest(plan, average_manifest(plan, decisions, state_digest(LAYOUT, state)))
     write_state(folder / "final.safetensors", LAYOUT, state, manifest)
@@ -141,12 +142,12 @@ def write_evidence(folder, classes, labels=()):
 
 def test_a_scorecard_of_many_lines_names_what_got_worse_first_and_keeps_names_as_text(tmp_path):
     torch.manual_seed(0)
-    write_fetched(tmp_path, [*ODD_NAMES, *(f"site-{index}" for index in range(28))])
+    write_fetched(tmp_path, [*ODD_NAMES, *(f"site-{index}" for index in range(28))], parent="may")
     write_evidence(tmp_path, 1500, [*(f"fault {index}" for index in range(1499)), "<i>$ice$\b</i>"])
     assert report(tmp_path).exit_code == 1
     page = Page(tmp_path)
-    classes, sites = ([x for x in page.plots[f"24 {of} to look at"] if x.endswith(")")] for of in ("classes", "sites"))
-    assert classes[0].startswith("<i>$ice$ </i> (") and sites[0] == f"{ODD_NAMES[1]} (200)"
+    classes, sites = ([x for x in page.plots[f"24 of the {of}"] if x.endswith(")")] for of in ("classes", "sites"))
+    assert classes[0].startswith("1499 <i>$ice$ </i> (") and sites[0] == f"{ODD_NAMES[1]} (200)"
     assert len(classes) == len(sites) == 24 and "All 30 sites" in page.plots and not page.tags & {"script", "i"}
     assert "site-27, for too few rows or no answer" in page.texts
     assert (tmp_path / "report.html").stat().st_size < 3_000_000

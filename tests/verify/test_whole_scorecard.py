@@ -8,11 +8,11 @@ import pytest
 import torch
 
 from skerry.data.batches import Rows
-from skerry.formats.completing import completed
+from skerry.formats.completing import completed, with_suspects
 from skerry.formats.evidence import MODELS, MOST_BYTES
 from skerry.formats.plan import TrainingPlan
 from skerry.formats.score import Metric
-from skerry.formats.scorecard import FEW, Scorecard
+from skerry.formats.scorecard import FEW, Scorecard, Suspect
 from skerry.formats.setbacks import setbacks
 from skerry.learning.align.judging import Judging
 from skerry.learning.align.task_gradients import TaskGradients
@@ -162,8 +162,16 @@ def test_a_class_lost_at_a_site_whose_evidence_has_not_come_still_fails_the_mode
     fleet = fleet_of(sites, labels=["ok", "gear", "ice"])
     card = completed(fleet.sealed, fleet.reports | {"site-2": spoil(fleet.reports["site-2"])}, fleet.names)
     check = use_checks(SimpleNamespace(parent="last"), None, None, None, trusted=False, card=card)[1]
-    assert check.status == "failed" and "class ice is 0.0%" in check.detail
+    assert check.status == "failed" and "class 2 ice is 0.0%" in check.detail
     assert card.uncounted == ("site-2",) and "the classes at site-2" in "".join(not_judged(card, has_parent=True))
+
+
+def test_wrong_labels_at_a_suspect_do_not_hide_that_a_class_is_lost_elsewhere():
+    parent = outputs_for(labels := labels_of(4000), 3, 5)
+    outputs = {"final": parent - torch.tensor([0, 5, 0]), "parent": parent}
+    fleet = fleet_of([judged(labels, outputs), judged((labels + 1) % 3, outputs, site=1)])
+    card = with_suspects(fleet.card, (Suspect("site-1", "its labels"),), fleet.reports)
+    assert not setbacks(fleet.card) and "class 1" in setbacks(card)[0] and "without the suspects" in setbacks(card)[0]
 
 
 def test_the_parent_is_compared_only_on_the_rows_that_scored_it():
@@ -180,8 +188,8 @@ def test_more_false_alarms_and_one_worse_site_are_listed_though_neither_fails_th
     final[3::20, 1] += 4
     card = fleet_of(sites_of(labels, {"final": final, "parent": parent}, 20), labels=["ok", "gear", "ice"]).card
     listed = {(each.name, each.column.words) for each in falls(card)}
-    assert {("gear", "false alarms"), ("site-3", "accuracy")} <= listed and not setbacks(card)
-    assert {name for name, _ in listed} <= {*card.labels, "site-3"}
+    assert {("1 gear", "false alarms"), ("site-3", "accuracy")} <= listed and not setbacks(card)
+    assert {name for name, _ in listed} <= {"0 ok", "1 gear", "2 ice", "site-3"}
 
 
 def test_a_model_that_is_no_worse_is_seldom_listed_however_many_lines_it_has():

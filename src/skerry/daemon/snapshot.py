@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from skerry.daemon.traits import Traits, by_traits
-from skerry.formats.completing import completed
+from skerry.formats.completing import completed, with_suspects
 from skerry.formats.manifest import Manifest
 from skerry.formats.plan import Plan
 from skerry.formats.reporting import pooled_report, scorecard
@@ -109,8 +109,8 @@ def scorecard_of(plan: Plan, sealed: Manifest | None, snapshots: Iterable[Snapsh
     """Likewise, with the sites' own evidence and its suspects."""
     names, reports = [site.name for site in plan.sites], [each for each in snapshots if each]
     card = (sealed.scorecard if sealed else None) or scorecard(_pooled(reports), plan.training, names)
-    card = completed(card, {each.site.site: each.evidence for each in reports}, names)
-    return card and msgspec.structs.replace(card, suspects=suspects_of(reports, card))
+    card = completed(card, evidence := {each.site.site: each.evidence for each in reports}, names)
+    return card and with_suspects(card, suspects_of(reports, card), evidence)
 
 
 def suspects_of(snapshots: Collection[Snapshot], card: Scorecard | None = None) -> tuple[Suspect, ...]:

@@ -155,6 +155,14 @@ def notes() -> list[str]:
     return list(dict.fromkeys(note for read in own for note in read.notes))[:MOST_NOTES]
 
 
+def class_names(site: str, columns: Sequence[str] | None) -> list[str]:
+    """Or those of the flags. They may reach the observer, so they are the bundle's, or stand in the program."""
+    lists = [*Meaning.from_bundle(columns or ()).lists.items()]
+    lists += [each for read in _own_reads(site) for each in read.meaning.lists.items() if each[0] not in read.unwritten]
+    found = {tuple(map(str, names)) for what, names in lists if what == _LABEL or what.startswith("class of")}
+    return [*found.pop()] if len(found) == 1 else []
+
+
 def check_reads(site: str, columns: Sequence[str] | None) -> None:
     """`columns` are the bundle's: empty if `provision` could not learn them, and None in a rehearsal or a salvage."""
     _checked.clear()

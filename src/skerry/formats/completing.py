@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 from skerry.formats import evidence, intervals
 from skerry.formats.evidence import Counts, Evidence, Packed
 from skerry.formats.reporting import LEAST_CLASS_ROWS, short, worst_first
-from skerry.formats.scorecard import RECALL, Figure, Line, Scorecard, Unjudged
+from skerry.formats.scorecard import RECALL, Figure, Line, Scorecard, Suspect, Unjudged
 from skerry.formats.setbacks import is_site_behind
 from skerry.formats.tally import MOST_POOLED
 
@@ -45,6 +45,12 @@ def completed(sealed: Scorecard | None, reports: Mapping[str, bytes], names: Seq
     )
 
 
+def with_suspects(card: Scorecard, suspects: tuple[Suspect, ...], reports: Mapping[str, bytes]) -> Scorecard:
+    sound = sorted(reports.keys() - {each.site for each in suspects})
+    others = completed(None, reports, sound) if suspects else None
+    return replace(card, suspects=suspects, without_suspects=others.classes if others else ())
+
+
 def _read(report: bytes) -> Evidence | None:
     with suppress(msgspec.DecodeError, UnicodeDecodeError, zlib.error):
         told = msgspec.msgpack.decode(report, type=Evidence)
@@ -65,7 +71,7 @@ def _classes(sealed: Scorecard, told: Iterable[Evidence]) -> tuple[list[Line], t
     return list(lines.values()), tuple(x for x in names if x not in lines or lines[x].rows < LEAST_CLASS_ROWS)
 
 
-@lru_cache(maxsize=1)  # a command asks several times, and 1,500 classes at 600 sites take seconds
+@lru_cache(maxsize=2)  # a command asks several times, and 1,500 classes at 600 sites take seconds
 def _class_lines(parts: tuple[Packed, ...]) -> list[Line]:
     totals: dict[bool, Counts] = {}
     for counts in map(Counts.unpacked, parts):

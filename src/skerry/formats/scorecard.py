@@ -82,10 +82,17 @@ class Scorecard(Struct, frozen=True, kw_only=True, omit_defaults=True):
     suspects: tuple[Suspect, ...] | None = None  # a manifest has none: they come from the sites' own reports
     labels: tuple[str, ...] = ()  # the task's names for the classes 0, 1 and so on
     uncounted: tuple[str, ...] = ()  # sites that have a score, but whose counts for each class have not come
+    without_suspects: tuple[Line, ...] = ()  # the classes again, since a site with wrong labels spoils their figures
 
     def label(self, name: str) -> str:
-        """Of a class, for people."""
-        return self.labels[int(name)] if name.isdecimal() and int(name) < len(self.labels) else name
+        """Of a class, for people. It keeps the output's number, since a task may number anew what it has read."""
+        label = self.labels[int(name)] if name.isdecimal() and int(name) < len(self.labels) else name
+        return name if label == name else f"{name} {label}"
+
+    @property
+    def of_sound_sites(self) -> "Scorecard":
+        """Only the classes `without_suspects`."""
+        return replace(self, classes=self.without_suspects, sites=(), without_suspects=(), sites_behind_parent=0)
 
     def first(self, most: int) -> "Scorecard":
         """So many of the worst, and as many of those that the parent leads most clearly."""

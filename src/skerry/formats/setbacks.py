@@ -25,6 +25,8 @@ def setbacks(card: Scorecard) -> list[str]:
     found += [f"so is that of {len(classes) - FEW:,} more classes"] * (len(classes) > FEW)
     if behind := _sites_behind(card):
         found.append(f"its {card.site_metric.words} is worse at {behind:,} of {card.sites_beside_parent:,} sites")
+    if card.without_suspects and not found:
+        return [f"{each} without the suspects" for each in setbacks(card.of_sound_sites)]
     return found
 
 

@@ -8,6 +8,7 @@ from functools import partial
 import numpy as np
 from matplotlib.axes import Axes
 
+from skerry.formats.reporting import LEAST_CLASS_ROWS
 from skerry.formats.scorecard import Figure, Line, Scorecard
 from skerry.formats.tally import Floats
 from skerry.report.drawing import BLUE, INK, MOST_NAMED, RED, Plot, render, shortened
@@ -24,7 +25,7 @@ _CAPTIONS = {
 class Section:
     """Of the classes, or of the sites."""
 
-    of: str
+    plural: str
     columns: list[Column]
     names: list[str]  # those that got worse, and then the others, the worst first
     worse: set[tuple[str, str]]  # names, each with a column's words
@@ -33,20 +34,26 @@ class Section:
 
 
 def sections(card: Scorecard) -> list[Section]:
-    found, fallen = [], falls(card)
-    for of, plural in (("class", "classes"), ("site", "sites")):
-        if not (columns := [each for each in columns_of(card) if each.of == of and each.scores]):
-            continue
-        worse = [(each.name, each.column.words) for each in fallen if each.column.of == of]
-        few = {*map(card.label, card.unjudged.classes)} if of == "class" else set()
-        others = sorted((name for name, _ in columns[0].scores), key=few.__contains__)
-        names = list(dict.fromkeys([*(name for name, _ in worse), *others]))
-        found.append(Section(of, columns, names, {*worse}, few, _plots(plural, columns, names, {*worse})))
-    return found
+    parts = (
+        _section(card, "class", "classes"),
+        _section(card.of_sound_sites, "class", "classes without the suspects"),
+        _section(card, "site", "sites"),
+    )
+    return [*filter(None, parts)]
+
+
+def _section(card: Scorecard, of: str, plural: str) -> Section | None:
+    if not (columns := [each for each in columns_of(card) if each.of == of and each.scores]):
+        return None
+    worse = [(each.name, each.column.words) for each in falls(card) if each.column.of == of]
+    few = {name for name, each in columns[0].scores if each.rows < LEAST_CLASS_ROWS}
+    others = sorted((name for name, _ in columns[0].scores), key=few.__contains__)
+    names = list(dict.fromkeys([*(name for name, _ in worse), *others]))
+    return Section(plural, columns, names, {*worse}, few, _plots(plural, columns, names, {*worse}))
 
 
 def _plots(plural: str, columns: Sequence[Column], names: list[str], worse: Collection[tuple[str, str]]) -> list[Plot]:
-    named, wide = names[:MOST_NAMED], len(columns) > 1
+    named, wide = names[:MOST_NAMED], len(columns) > 1 or len(names) <= MOST_NAMED
     height = 1.1 + 0.18 * len(named)
     svg = render(*(partial(_named, each, named, worse) for each in columns), wide=wide, height=height)
     caption = f"Bars are 95% intervals, and red marks what got worse. {_CAPTIONS[columns[0].of]}"
@@ -54,7 +61,7 @@ def _plots(plural: str, columns: Sequence[Column], names: list[str], worse: Coll
         return [Plot(f"The {plural}", caption, svg, wide)]
     every = render(*(partial(_ranked, each, plural) for each in columns), wide=wide, height=2.8 if wide else height)
     return [
-        Plot(f"{len(named)} {plural} to look at", f"Those that got worse, and then the worst. {caption}", svg, wide),
+        Plot(f"{len(named)} of the {plural}", f"Those that got worse, and then the worst. {caption}", svg, wide),
         Plot(
             f"All {len(names):,} {plural}", "In the order of the final model's score, with its interval.", every, wide
         ),

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
-from skerry.data.agreement import Meaning
+from skerry.data.agreement import class_names
 from skerry.data.devices import tolerated
 from skerry.fleet.bundle import Bundle
 from skerry.formats.evidence import evidence_bytes
@@ -15,9 +15,8 @@ from skerry.validation.evidence import Judged, evidence_of
 
 
 def packed_evidence(bundle: Bundle, sets: Sequence[Judged], shipped: str) -> bytes:
-    lists = Meaning.from_bundle(bundle.settings.columns or ()).lists
-    labels = lists.get("label") or next((names for what, names in lists.items() if what.startswith("class of")), ())
-    return evidence_of(sets, shipped, [*map(str, labels)], evidence_bytes(bundle.plan)) if sets else b""
+    labels = class_names(bundle.name, bundle.settings.columns)
+    return evidence_of(sets, shipped, labels, evidence_bytes(bundle.plan)) if sets else b""
 
 
 def keep_evidence(bundle: Bundle, sets: Sequence[Judged], candidate: State | None) -> None:

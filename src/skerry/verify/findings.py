@@ -73,6 +73,10 @@ def falls(card: Scorecard) -> list[Fall]:
     return sorted(found, key=lambda each: (each.rival != "parent", -each.standard_errors))
 
 
+def got_worse(card: Scorecard) -> list[str]:
+    return [*map(str, falls(card)), *(f"{each} without the suspects" for each in falls(card.of_sound_sites))]
+
+
 def not_judged(card: Scorecard | None, *, has_parent: bool, most: int | None = FEW) -> Iterator[str]:
     if card is None:
         yield "any class or site, since no site has scored the model on withheld rows or those of site_heldout()"

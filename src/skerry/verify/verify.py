@@ -21,7 +21,7 @@ from skerry.verify.average import Average
 from skerry.verify.contributions import CellSum, audited_pieces, sum_audit, sum_stored
 from skerry.verify.correction import stored_chunks
 from skerry.verify.fetched import FetchedFolder
-from skerry.verify.findings import falls, not_judged
+from skerry.verify.findings import got_worse, not_judged
 from skerry.verify.models import Model, check_correction, open_model
 from skerry.verify.record import RunRecord, SiteRecord, is_rehearsal
 from skerry.verify.units import as_averaged
@@ -68,7 +68,7 @@ def _verdict(
     suspects = (f"Suspect: {each.site}: {each.reason}." for each in suspects_of([*filter(None, reports)], card))
     verdict = verdict_of(kind, checks + use, manifest, gaps, [*notes(manifest, withheld), *suspects])
     unjudged = not_judged(card, has_parent=bool(manifest.parent)) if manifest.stage == "final" else ()
-    return replace(verdict, scorecard=card, worse=[*map(str, falls(card) if card else ())], unjudged=[*unjudged])
+    return replace(verdict, scorecard=card, worse=got_worse(card) if card else [], unjudged=[*unjudged])
 
 
 def _verify_rehearsal(run: RunRecord) -> Verdict:

@@ -79,8 +79,9 @@ def seal_rows(scores: WithheldScores | None, cut_short: str | None, card: Scorec
     if scores and (line := scores.heldout):
         yield "Held out", _describe_heldout(line)
     if scores and scores.weakest_classes:
-        classes = (f"{_label(x.name, card)}: {x.final or 0:.1f}% ({x.rows:,} rows)" for x in scores.weakest_classes)
-        yield "Worst classes", f"by recall, {', '.join(classes)}"
+        yield "Worst classes", f"by recall, {_describe_classes(scores.weakest_classes, card)}"
+    if card and card.without_suspects:
+        yield "Without suspects", _describe_classes(card.without_suspects[:FEW], card)
     if scores and scores.worst:
         metric = Metric.named(scores.worst[0].metric)
         sites = (f"{each.site} {metric.format(each.score) or 'no score'} ({each.rows:,} rows)" for each in scores.worst)
@@ -102,6 +103,10 @@ def doubts(scores: WithheldScores, card: Scorecard | None = None) -> Iterator[Ro
         yield "Unsure", "these rows cannot show that the correction is better than the average"
     if missed := [f"{_label(x.name, card)} ({x.rows:,} rows)" for x in scores.weakest_classes if x.final == 0]:
         yield "Warning", f"the final model found no row of class {', '.join(missed)}"
+
+
+def _describe_classes(lines: Iterable[Line], card: Scorecard | None) -> str:
+    return ", ".join(f"{_label(each.name, card)}: {each.final or 0:.1f}% ({each.rows:,} rows)" for each in lines)
 
 
 def _describe_heldout(line: Line) -> str:
