@@ -74,7 +74,7 @@ class Month:
         assert {each["name"] for each in lines} == {*map(str, labels.tolist())}
         for model, line in itertools.product(self.files, lines):
             chances, number = self.chances(model, features), int(line["name"])
-            check_class(line, model, labels == number, chances.argmax(1) == number, chances[:, number], weights, 1.5)
+            check_class(line, model, labels == number, chances.argmax(1) == number, chances[:, number], weights, 1)
 
     def check_scorecard(self, sets=BOTH):
         self.check_classes(self.card["classes"], self.sites, sets)

@@ -4,8 +4,16 @@ In the second month no site has ice, one site leaves and one joins. In the third
 and one logs the wrong states.
 """
 
-import pytest
+import json
 
+import pytest
+from msgspec.structs import astuple
+
+from skerry.daemon.folder import StateFolder
+from skerry.data import agreement
+from skerry.fleet.bundle import Bundle
+from skerry.formats.completing import completed
+from skerry.trainer.scoring import score_final_model
 from tests.ops.projects import skerry, skerry_json
 from tests.rehearsal.months import CLASSES, Month
 from tests.report.test_page import Page
@@ -65,3 +73,20 @@ def test_verify_lists_each_large_fall_in_recall_and_no_gain(months, number):
             f"{CLASSES[int(line['name'])]}: recall" in x and "parent" in x for x in worse if "suspects" not in x
         )
         assert line["final"] < line["parent"] if is_listed else line["final"] > line["parent"] - 15
+
+
+@pytest.mark.parametrize("number", [1, 3])
+def test_a_site_that_missed_the_seal_finds_the_same_from_the_files(months, number):
+    def card_of(record):
+        return completed(None, {"north": bytes.fromhex(json.loads(record)["evidence"])}, ["north"])
+
+    bundle = Bundle.open(months[number - 1].out / "sites/north")
+    folder = StateFolder(bundle.state_dir)
+    at_the_seal = card_of(folder.withheld.read_text())
+    for path in (folder.withheld, folder.score, folder.path / "evidence.json"):
+        path.unlink()
+    score_final_model(bundle, judges=True)
+    agreement.forget()
+    later = card_of(folder.withheld.read_text())
+    assert later.sites == at_the_seal.sites
+    assert [astuple(each)[:5] for each in later.classes] == [astuple(each)[:5] for each in at_the_seal.classes]

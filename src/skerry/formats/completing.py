@@ -51,6 +51,7 @@ def with_suspects(card: Scorecard, suspects: tuple[Suspect, ...], reports: Mappi
     return replace(card, suspects=suspects, without_suspects=others.classes if others else ())
 
 
+@lru_cache(maxsize=4096)
 def _read(report: bytes) -> Evidence | None:
     with suppress(msgspec.DecodeError, UnicodeDecodeError, zlib.error):
         told = msgspec.msgpack.decode(report, type=Evidence)
