@@ -2,9 +2,11 @@
 
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional as F
 
@@ -13,7 +15,7 @@ from skerry.errors import BadInput
 from skerry.learning.recipe import Recipe
 from skerry.learning.statistics.panel import Profile
 from skerry.learning.statistics.scales import FleetScales
-from skerry.tasks.conversion import measure_scales, within_standardized
+from skerry.tasks.conversion import measure_scales, scalers_of, within_standardized
 from skerry.tasks.fit import check_fit
 from skerry.tasks.loading import Task
 from skerry.tasks.model import initial_model, restore
@@ -99,6 +101,17 @@ def test_a_model_that_gets_the_same_gradient_as_by_hand_needs_no_trial(name, mon
     monkeypatch.setattr(proof, "TRIAL_STEPS", None)
     *parts, unscaled = checked(**PROVEN[name])
     assert not unscaled and final_r2(*parts) > 0.97
+
+
+def test_a_parent_that_had_other_scales_than_this_months_rows_needs_no_trial(monkeypatch):
+    """A trial of weights that have little left to learn is mostly chance, and may refuse a plain model."""
+    task, model, objective, _ = checked(build_model=mlp)
+    for scaler in scalers_of(model):
+        given = torch.stack([MEAN + SPREAD, SPREAD]).repeat(1, scaler.scaling.size // 3)
+        scaler.scaling = replace(scaler.scaling, given=tuple(map(tuple, scaler.values.copy_(given).tolist())))
+    monkeypatch.setattr(proof, "Recipe", trial := Mock())
+    batches = proof.sampled(task.site_data(SimpleNamespace(name="a", data="")))
+    assert not proof.is_better_unscaled(task, model, objective, batches) and not trial.called
 
 
 def test_a_network_that_all_signals_share_is_left_on_raw_readings():

@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
 from skerry.data import nested
@@ -173,6 +174,8 @@ class _Trials:
             measure_scales(self.models["scaled by all"], self._objective.loss, rest)
             if self._is_equivalent("scaled by all"):
                 return "scaled", 0.0, 0.0
+        if self._is_equivalent_afresh():
+            return "scaled", 0.0, 0.0
         for steps in TRIAL_STEPS:
             (by_hand, taken), merits = self._merit("by hand", steps, most_s), dict[str, float]()
             if by_hand < USELESS and self._has_units:  # which spoil the loss for standardised rows
@@ -186,6 +189,17 @@ class _Trials:
         way = max(merits, key=merits.__getitem__)
         will_do = merits[way] >= (by_hand - TOO_BAD) * (1 if taken == steps else CUT_SHORT)
         return way if will_do else "", by_hand, merits[way]
+
+    def _is_equivalent_afresh(self) -> bool:
+        """A parent's scales are kept, and differ from those by hand as last month's rows do from these."""
+        model = self.models["afresh"] = copy.deepcopy(self.models["scaled"])
+        if not any(x.scaling.given and not is_identity(np.array(x.scaling.given)) for x in scalers_of(model)):
+            return False
+        for scaler in scalers_of(model):
+            scaler.scaling = replace(scaler.scaling, given=())
+            scaler.forget()
+        measure_scales(model, self._objective.loss, self._batches.setdefault("afresh", self._batches["scaled"]))
+        return self._is_equivalent("afresh")
 
     def _is_equivalent(self, scaled: str) -> bool:
         gradients = []
