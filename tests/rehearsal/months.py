@@ -3,6 +3,8 @@
 import itertools
 import json
 import runpy
+import subprocess
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,12 +13,14 @@ import torch
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 
+from skerry.daemon.snapshot import read_snapshot
 from tests.fleets import write_fleet
-from tests.rehearsal.rehearsals import skerry
+from tests.ops.projects import skerry
+from tests.rehearsal.rehearsals import SKERRY
 from tests.verify.cards import check_class
 
 CLASSES = ["ok", "gear", "bearing", "<b>ice</b>"]
-SENSORS, ROWS = [f"s{number}" for number in range(9)], 5000
+SENSORS, ROWS, STEPS = [f"s{number}" for number in range(9)], 5000, 128
 BOTH = "withheld", "heldout"
 TASK = f"""
 import skerry
@@ -55,15 +59,15 @@ class Month:
         (self.folder / "sites.csv").write_text("name,data\n" + "".join(f"{x},{self.folder / x}.csv\n" for x in sites))
         fleet = write_fleet(
             self.folder,
+            duration="3 min",
             run={"name": self.folder.name, "task": "task.py"},
-            training={"steps": 256, "init_from": parent and str(parent.files["final"])},
+            training={"steps": 4000, "init_from": parent and str(parent.files["final"])},
             **tables,
         )
         fleet.write_text(fleet.read_text().replace("count = 5", 'file = "sites.csv"'))
         self.out = self.folder / "out"
-        process = skerry("local", fleet, "--out", self.out, *options)
-        assert process.returncode == 0, process.stderr
-        self.printed, self.card = process.stdout, json.loads((self.out / "summary.json").read_text())["scorecard"]
+        self._rehearse(fleet, options)
+        self.card = json.loads((self.out / "summary.json").read_text())["scorecard"]
         self.files = {name: self.out / "sites" / sites[0] / f"{name}.safetensors" for name in ("final", "average")}
         self.files |= {"parent": parent.files["final"]} if parent else {}
         self.task = runpy.run_path(str(self.folder / "task.py"))
@@ -99,6 +103,23 @@ class Month:
     def chances(self, model, features):
         (built := self.task["build_model"]()).load_state_dict(load_file(self.files[model]))
         return built(features).detach().double().softmax(1)
+
+    def _rehearse(self, fleet, options):
+        """Training is planned with minutes to spare, and is ended once every site has taken its steps."""
+
+        def has_trained(site):
+            snapshot = read_snapshot(self.out / "sites" / site / "status.json")
+            return snapshot and snapshot.trainer.steps >= STEPS
+
+        command, log = [*SKERRY, "local", fleet, "--out", self.out, *options], self.folder / "local.log"
+        with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
+            try:
+                while process.poll() is None and not all(map(has_trained, self.sites)):
+                    time.sleep(0.2)
+                skerry("finish", self.out / "observer", status=None)
+                assert process.wait(600) == 0, log.read_text()
+            finally:
+                process.terminate()
 
     def _rows(self, function, site):
         return next(iter(DataLoader(self.task[function](SimpleNamespace(data=self.folder / f"{site}.csv")), ROWS)))

@@ -27,5 +27,5 @@ def test_a_task_is_scored_on_both_sets_of_rows_and_a_loop_on_the_held_out_ones(t
     (tmp_path / "loop.py").write_text(LOOP)
     loop = shlex.join([sys.executable, str(tmp_path / "loop.py"), str(tmp_path / "month-2")]) + " {index}"
     fleet = {"sites": [f"farm-{index}" for index in range(4)], "shares": (0.1, 0.1, 0.1), "merge": {"align": False}}
-    (first := Month(tmp_path, 1, duration="20s", **fleet)).check_scorecard()
+    (first := Month(tmp_path, 1, **fleet)).check_scorecard()
     Month(tmp_path, 2, parent=first, options=["--loop", loop], **fleet).check_scorecard(["heldout"])

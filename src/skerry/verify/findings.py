@@ -65,10 +65,11 @@ def columns_of(card: Scorecard) -> list[Column]:
 def falls(card: Scorecard) -> list[Fall]:
     """Those beyond chance. Falls from the parent come first, and the clearest of each."""
     found, rivals = [], list[Rival](["parent", "average"])
+    class_rows = {card.label(each.name): each.rows for each in card.classes}
     for column in columns_of(card):
         doubt = NormalDist().inv_cdf(1 - CHANCE / max(2, len(column.scores)))
         for name, scores in column.scores:
-            leads = {rival: _lead(column.metric, scores, rival) for rival in rivals}
+            leads = {rival: _lead(column.metric, scores, rival, class_rows.get(name) or 1) for rival in rivals}
             found += [Fall(column, name, rival, scores, lead) for rival, lead in leads.items() if lead > doubt]
     return sorted(found, key=lambda each: (each.rival != "parent", -each.standard_errors))
 
@@ -111,7 +112,7 @@ def _compared(scores: Line | Figure, rival: Rival) -> tuple[float | None, float 
     return scores.final if scores.paired is None else scores.paired, scores.parent
 
 
-def _lead(metric: Metric, scores: Line | Figure, rival: Rival) -> float:
+def _lead(metric: Metric, scores: Line | Figure, rival: Rival, class_rows: int) -> float:
     """The rival's, in standard errors. Only lines are compared row by row, so a figure must fall further."""
     ours, theirs = _compared(scores, rival)
     if ours is None or theirs is None:
@@ -123,4 +124,6 @@ def _lead(metric: Metric, scores: Line | Figure, rival: Rival) -> float:
     rows = (rival == "parent" and scores.paired_rows) or scores.rows
     if metric == FALSE_ALARMS:
         return fall / math.sqrt(100 * (ours + theirs) / rows)
-    return fall * Z * math.sqrt(2 * rows / scores.rows) / max(1e-9, (scores.high or 0) - (scores.low or 0))
+    mean, error = (ours + theirs) / 2, ((scores.high or 0) - (scores.low or 0)) / (2 * Z)
+    error = max(error, math.sqrt(mean * (100 - mean) / class_rows))  # the rival's may be far larger than this model's
+    return fall / error / math.sqrt(2 * scores.rows / rows)
