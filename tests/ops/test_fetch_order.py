@@ -17,6 +17,7 @@ class Status(Struct):
 class Summary(Struct):
     site: Status
     score: int | None
+    evidence: bytes = b""
 
 
 def test_the_model_comes_once_most_sites_have_it_and_the_scores_afterwards(tmp_path, monkeypatch):

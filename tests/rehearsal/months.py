@@ -44,13 +44,13 @@ def write_export(path, seed, shares, is_miswired):
     """Each fault raises three sensors of its own. A miswired site logs the rows of each class as the next."""
     random = np.random.default_rng(seed)
     labels = random.choice(4, ROWS, p=[1 - sum(shares), *shares])
-    readings = random.normal(size=(ROWS, 9)) + 2 * (np.arange(9) // 3 + 1 == labels[:, None])
+    readings = 40 + 5 * (random.normal(size=(ROWS, 9)) + 2 * (np.arange(9) // 3 + 1 == labels[:, None]))
     states = np.array(CLASSES)[(labels + is_miswired) % 4]
     np.savetxt(path, np.c_[readings.round(2), states], "%s", ",", header=",".join([*SENSORS, "state"]), comments="")
 
 
 class Month:
-    def __init__(self, folder, number, sites, shares, parent=None, miswired=None, options=(), **tables):
+    def __init__(self, folder, number, sites, shares, parent=None, miswired=None, options=(), merge=None):
         self.folder, self.sites = folder / f"month-{number}", sites
         self.folder.mkdir()
         for index, name in enumerate(sites):
@@ -62,7 +62,7 @@ class Month:
             duration="3 min",
             run={"name": self.folder.name, "task": "task.py"},
             training={"steps": 4000, "init_from": parent and str(parent.files["final"])},
-            **tables,
+            merge=merge or {"align_time": "4 s"},
         )
         fleet.write_text(fleet.read_text().replace("count = 5", 'file = "sites.csv"'))
         self.out = self.folder / "out"
