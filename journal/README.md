@@ -97,6 +97,7 @@ Each file records one design decision or one bug: the problem, every option that
 | [last-guard](last-guard.md) | Sites pool sums, to compare the model with a constant and with its parent | Current; its rules for shipping are superseded by [one-verdict](one-verdict.md) |
 | [proving-a-gain](proving-a-gain.md) | A paired test of errors and loss decided alone. It now settles only close cases | Superseded by [one-verdict](one-verdict.md) |
 | [beside-the-parent](beside-the-parent.md) | `verify` compares a model with its parent by class and by site | Current |
+| [scorecard](scorecard.md) | The whole scorecard goes to the observer, and not through the seal | Current |
 
 ## The byte budget
 
