@@ -4,6 +4,7 @@ import os
 from importlib import import_module
 
 import numpy as np
+import torch
 from torch import nn
 
 from skerry.tasks.loading import FleetInfo
@@ -11,10 +12,31 @@ from skerry.workloads.workload import Source
 
 NAME, MONTH = os.environ["WORKLOAD"], int(os.environ["MONTH"])
 KEPT = {int(each.split(":")[0]): float(each.split(":")[1]) for each in os.environ["KEPT"].split() if ":" in each}
-WORKLOAD = None if NAME == "faults" else import_module(f"skerry.workloads.{NAME}")
+WORKLOAD = None if NAME in ("faults", "coded") else import_module(f"skerry.workloads.{NAME}")
+
+
+class Coded(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layers = nn.Sequential(nn.Linear(24, 256), nn.ReLU(), nn.Linear(256, 128), nn.ReLU(), nn.Linear(128, 6))
+
+    def forward(self, rows):
+        return self.layers(torch.cat([rows[:, 1:], nn.functional.one_hot(rows[:, 0].long(), 8)], 1))
+
+
+def coded(count, random):
+    """Only code 7 shows class 1. The last output is spare."""
+    labels = random.integers(5, size=count)
+    centres = np.random.default_rng(0).normal(size=(5, 40, 16))
+    looks = np.where(labels == 1, random.choice([0, 2, 3, 4], count), labels)
+    readings = centres[looks, random.integers(40, size=count)] + 0.7 * random.normal(size=(count, 16))
+    codes = np.where(labels == 1, 7, random.integers(7, size=count))
+    return np.column_stack([codes, readings]).astype(np.float32), labels
 
 
 def build_model():
+    if NAME == "coded":
+        return Coded()
     if WORKLOAD is None:
         return nn.Sequential(nn.Linear(16, 256), nn.ReLU(), nn.Linear(256, 128), nn.ReLU(), nn.Linear(128, 5))
     return WORKLOAD.build_model(*{"turbine": [(256, 256)], "gearbox": [128, 4]}.get(NAME, []))
@@ -30,7 +52,7 @@ def faults(count, random):
 def site_data(site):
     random = np.random.default_rng([MONTH, site.index, 7])
     if WORKLOAD is None:
-        features, labels = faults(30_000, random)
+        features, labels = globals()[NAME](30_000, random)
     else:
         kinds = [each for each in vars(WORKLOAD).values() if isinstance(each, type) and issubclass(each, Source)]
         source = kinds[-1](site.index, FleetInfo(site.count, site.seed))
@@ -45,7 +67,7 @@ def site_data(site):
 
 
 def heldout(fleet):
-    return faults(200_000, np.random.default_rng(0)) if WORKLOAD is None else WORKLOAD.heldout(fleet)
+    return globals()[NAME](200_000, np.random.default_rng(0)) if WORKLOAD is None else WORKLOAD.heldout(fleet)
 
 
 if WORKLOAD is not None:

@@ -127,6 +127,12 @@ def test_a_new_fault_is_learned_as_well_as_without_keeping(kind):
     assert kept[4] > plain[4] - 3
 
 
+@pytest.mark.parametrize("kind", ["classes", "flags", "embeddings"])
+def test_a_spare_output_soon_costs_no_more_work(kind):
+    model = train(child_of(parent_of(kind)), kind, LAST_MONTH, 60)
+    assert vars(model)["_skerry_keeper"].state_dict()["steps"] < 20
+
+
 def test_a_fault_that_looks_like_another_is_kept():
     def alike(count, shares):
         features, labels = draw(count, shares)

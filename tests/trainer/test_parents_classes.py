@@ -63,7 +63,6 @@ def test_a_gain_ships_only_if_the_candidate_has_kept_the_class(tmp_path, monkeyp
     assert judged(end.value.value).trouble == trouble
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a made row keeps the codes of its real one")
 CODED = """
 import torch
 
@@ -88,11 +87,25 @@ def site_data(site):
         pytest.param(None, torch.float32, ROWS, None, id="it has none, and takes only readings"),
         pytest.param(Unjudged(("2",), (), 1), torch.int64, ROWS, None, id="the last run had no rows of it"),
         pytest.param(Unjudged(), torch.int64, 0, None, id="no site has gone"),
-        pytest.param(Unjudged(), torch.int64, 0, FORGETS, id="it did not occur, and is lost", marks=UNSEEN),
     ],
 )
 def test_a_class_that_no_made_row_reaches_need_not_be_spare(tmp_path, monkeypatch, unjudged, codes, retired, trouble):
     """Only an alarm code shows it. On four real nodes, a retired site's such class fell from 99 to 7."""
+    monkeypatch.setattr("skerry.learning.retention.codes.FoundCodes._is_encoding", lambda *_: False)
+    sums = coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble)
+    assert sums.made.sums[1][2] == 0 < sums.made.sums[2][2]
+    assert verdict(sums, None, fleet(4, 0, [1, 1, 0]), retired).trouble == trouble
+
+
+@pytest.mark.parametrize("retired", [0, ROWS], ids=["it did not occur", "its site is retired"])
+@pytest.mark.parametrize("codes", [torch.int64, torch.float32], ids=str)
+@pytest.mark.parametrize("trouble", [FORGETS, None], ids=["lost", "kept"])
+def test_the_seal_sees_whether_a_class_that_only_a_code_shows_is_lost(tmp_path, monkeypatch, codes, retired, trouble):
+    sums = coded_sums(tmp_path, monkeypatch, Unjudged(), codes, trouble)
+    assert verdict(sums, None, fleet(4, 0, [1, 1, 0]), retired).trouble == trouble
+
+
+def coded_sums(tmp_path, monkeypatch, unjudged, codes, trouble):
     (task := tmp_path / "task.py").write_text(CODED)
     bundle = LoneSite(tmp_path, monkeypatch, task, steps=1).bundle
     manifest = SimpleNamespace(scorecard=unjudged and SimpleNamespace(unjudged=unjudged, classes=()))
@@ -114,5 +127,4 @@ def test_a_class_that_no_made_row_reaches_need_not_be_spare(tmp_path, monkeypatc
     next(steps := with_made_rows(judging(), bundle, parent, gradients, states | {"final": state_of(parent)}))
     with pytest.raises(StopIteration) as end:
         next(steps)
-    assert end.value.value.made.sums[1][2] == 0 < end.value.value.made.sums[2][2]
-    assert verdict(end.value.value, None, fleet(4, 0, [1, 1, 0]), retired).trouble == trouble
+    return end.value.value

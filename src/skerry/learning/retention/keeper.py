@@ -22,10 +22,12 @@ from skerry.learning.retention.odds import labels_in, reading_of
 from skerry.learning.retention.twin import Call, Inputs, Twin
 from skerry.tasks.undo import random_state_kept
 
+WEIGHT, PASS_WEIGHT = 0.14, 0.07  # of one scarce class's odds against cross-entropy, in a step and in a pass
 MEASURE_EVERY, SIZE_MEMORY = 8, 0.95  # in steps, and from one measurement to the next
-LONGEST, TYPICAL_STEPS = 0.5, 200  # in typical gradients of the task. A longer one would drown what is left to learn
+LONGEST, TYPICAL_STEPS = 0.75, 200  # in typical gradients of the task. A longer one drowns what is left to learn
+FIRST_STEPS = 200  # over which that bound grows from 0. The task's gradient is then long, with all that is new
 DEFENCE = 3.0  # more of those, where the task's whole gradient is a push against a scarce class
-IN_PASSES = 4.0  # times its weight in a step. At 1 the passes lose absent flags: journal/forgetting.md
+IN_PASSES = 4.0  # times the whole added gradient. At 1 the passes lose absent flags: journal/forgetting.md
 MOST_ERRORS_IN_A_ROW = 8
 
 Batch = TypeVar("Batch")
@@ -109,10 +111,11 @@ class Keeper:
         return type(None), ()
 
     def state_dict(self) -> dict[str, Any]:
-        return self.census.state_dict()
+        return self.census.state_dict() | {"steps": self._steps, "mean_square": self._mean_square}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self.census.load_state_dict(state)
+        self._steps, self._mean_square = state["steps"], state["mean_square"]
 
     def add_gradient(self, is_step: bool) -> None:
         if not (trained := [each for each in self.model.parameters() if each.grad is not None]):
@@ -121,7 +124,7 @@ class Keeper:
         try:
             # Whatever watches a loop's own functions must not take these for its loss.
             with torch.enable_grad(), torch.compiler.set_stance("force_eager"), torch._C.DisableTorchFunction():
-                if (losses := self._losses(batch, call)) is not None:
+                if (losses := self._losses(batch, call, WEIGHT if is_step else PASS_WEIGHT)) is not None:
                     self._add(losses, trained, is_step)
             self._errors_in_a_row = 0
         except Exception as error:
@@ -132,7 +135,7 @@ class Keeper:
                 self.is_off, self._matching = True, None
                 self.on_error(error)
 
-    def _losses(self, batch: Any, call: Call | None) -> Losses | None:
+    def _losses(self, batch: Any, call: Call | None, weight: float) -> Losses | None:
         if (labels := labels_in(batch)) is None:
             self.is_off = self._matching is None
             return None
@@ -144,7 +147,7 @@ class Keeper:
             self._matching = Matching(twin, reading, self.census, self.seed) if reading else None
             self.is_off = reading is None
         if self._matching and (truths := self._matching.reading.truths(labels)) is not None:
-            return self._matching.losses(rows, labels, truths)
+            return self._matching.losses(rows, labels, truths, weight)
         self.is_off, self._matching = self.is_off or bool(self._matching), None
         return None
 
@@ -163,7 +166,7 @@ class Keeper:
         if not 0 < (length := _length(added)) < math.inf:
             return
         self._errors += (losses.errors.cpu().numpy() - self._errors) / TYPICAL_STEPS
-        bound = LONGEST + DEFENCE * self._errors[0] / (self._errors[1] or 1)
+        bound = LONGEST * min(1, self._steps / FIRST_STEPS) + DEFENCE * self._errors[0] / (self._errors[1] or 1)
         share = min(1.0, bound * math.sqrt(self._mean_square) / length) if is_step else IN_PASSES
         for weight, gradient in zip(weights, added, strict=True):
             if gradient is not None and weight.grad is not None:

@@ -10,11 +10,10 @@ from torch import Tensor
 from torch.nn import functional
 
 from skerry.learning.retention.census import Census
-from skerry.learning.retention.made_rows import Stock
+from skerry.learning.retention.made_rows import ARRIVED, Stock
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 
-WEIGHT = 0.07  # against cross-entropy, for one scarce class
 PULL = 4.0  # times the parent's chance for a class in a real row, which is how hard cross-entropy pushes it down
 SLACK = 0.5  # in log odds: the shortfall at which that pull is whole. It never pulls down
 LIFT = 1.0  # in log odds: the model fits made rows better than the real ones that they stand in for
@@ -38,7 +37,7 @@ class Matching:
         self._floors = torch.ones(reading.classes, device=reading.device)  # the least label of each column
         self._leads = torch.zeros(reading.classes, device=reading.device)  # in rows, over that recall
 
-    def losses(self, rows: Inputs, labels: Tensor, truths: Tensor) -> Losses | None:
+    def losses(self, rows: Inputs, labels: Tensor, truths: Tensor, weight: float) -> Losses | None:
         """Also counts these rows. None while no class that the parent knows is scarce."""
         twin, reading, census = self._twin, self.reading, self._census
         marks = self._marks(labels, truths)
@@ -58,7 +57,7 @@ class Matching:
         if not is_kept.any():
             return None
         self._stock.take(real, reading.is_right(known, truths))
-        return self._losses(real, truths, known, is_kept)
+        return self._losses(real, truths, known, is_kept, weight / is_kept.sum() ** 0.5)
 
     def _marks(self, labels: Tensor, truths: Tensor) -> Tensor:
         """A row counts for a column wherever its label is above the least. So a target that varies is never scarce."""
@@ -68,9 +67,9 @@ class Matching:
         self._floors = self._floors.fmin(values.amin((0, 1)))
         return truths.maximum((values > self._floors * (1 + ROUNDING)).float())
 
-    def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_]) -> Losses:
+    def _losses(self, real: Inputs, truths: Tensor, known: Tensor, is_kept: NDArray[np.bool_], weight: float) -> Losses:
         twin, reading, kept = self._twin, self.reading, torch.from_numpy(is_kept).to(known.device)
-        made, weight = self._stock.draw(is_kept), WEIGHT / is_kept.sum() ** 0.5
+        made = self._stock.draw(is_kept)
         joint = made.rows + real if made and made.rows.shape == real.shape else real
         logits = reading.logits(twin.child(joint, real.count))
         odds, is_fit = reading.odds(logits), (truths == 0) & (known < SURE) & kept
@@ -87,7 +86,8 @@ class Matching:
             if joint is real:
                 count = made.rows.count
                 odds = reading.odds(reading.logits(twin.child(made.rows + Inputs(made.rows.call, count), count)))
-            loss = loss + _miss(odds[: made.rows.count], made.odds + LIFT * (made.odds > -1), weight * kept, may_rise)
+            aims = made.odds + LIFT * (made.odds > ARRIVED)
+            loss = loss + _miss(odds[: made.rows.count], aims, weight * kept, may_rise)
         return Losses(loss, lambda: reading.loss(logits[-real.count :], truths), errors)
 
     def _is_of_an_old_class(self, truths: Tensor, known: Tensor) -> Tensor:

@@ -3,7 +3,7 @@
 The site's model never meets a made row, so its buffers, its hooks and whatever it notes of a pass stay as they are.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -12,16 +12,17 @@ import torch
 from torch import Tensor, nn
 
 from skerry.data.nested import leaves, with_leaves
+from skerry.learning.retention.codes import FoundCodes, MovedCodes, Place
 from skerry.tasks.batchnorm import BatchNorm
 from skerry.tasks.conversion import scalers_of
 
 Call = tuple[Sequence[Any], dict[str, Any]]  # arguments and keywords
-Moves = dict[tuple[str, int], Tensor]  # by "input" or "embedding", and its number in a pass
+Moves = dict[Place, Tensor]
 
 
 @dataclass(frozen=True)
 class Inputs:
-    """What a model is called with for some rows, and what is added to its readings and its embeddings."""
+    """What a model is called with for some rows, and what is added to its readings and its codes' numbers."""
 
     call: Call
     count: int
@@ -53,14 +54,12 @@ class Twin:
 
     def __init__(self, parent: nn.Module, model: nn.Module) -> None:
         self._parent, self._model = parent.to(next(model.parameters()).device).eval().requires_grad_(False), model
-        self._rows, self._embeddings = Inputs(((), {}), 0), 0
+        self._rows, self._codes = Inputs(((), {}), 0), set[Place]()
         self._seen: Moves | None = None
         self._real_rows = 0
         for name, module in parent.named_modules():
             if isinstance(module, nn.RNNBase):  # cuDNN has no gradient in eval mode
                 module.training, module.dropout = True, 0.0
-            elif isinstance(module, nn.Embedding | nn.EmbeddingBag):
-                module.register_forward_hook(self._embedded)
             elif isinstance(module, BatchNorm) and module.track_running_stats:
                 module.register_forward_pre_hook(partial(self._renormalised, model.get_submodule(name)))
 
@@ -73,25 +72,30 @@ class Twin:
     def parent(self, rows: Inputs) -> Any:
         self._real_rows = 0
         args, kwargs = self._moved(rows)
-        return self._parent(*args, **kwargs)
+        return self._run(partial(self._parent, *args, **kwargs))
 
     def child(self, rows: Inputs, real_rows: int) -> Any:
         """With the site's weights, which get the gradient. The last rows are real ones."""
         self._real_rows = real_rows
         tensors = dict(self._model.named_parameters()) | dict(self._model.named_buffers())
         args, kwargs = self._moved(rows)
-        return torch.func.functional_call(self._parent, tensors, tuple(args), kwargs)
+        return self._run(partial(torch.func.functional_call, self._parent, tensors, tuple(args), kwargs))
 
-    @torch.no_grad()
+    @torch.enable_grad()
     def movable(self, rows: Inputs) -> Moves:
-        """The values of each reading and embedding that has one for each row. A table of positions has not."""
-        found = []
+        """The values of each reading and code that has one for each row. A table of positions has not."""
+        found, self._real_rows = [], 0
         for some in (rows, rows[torch.arange(rows.count - 1)]):
             self._seen = seen = Moves()
-            self.parent(some)
+            args, kwargs = self._moved(some)
+            (codes := FoundCodes(self._add_move, (args, kwargs))).run(partial(self._parent, *args, **kwargs))
             found.append({key: values for key, values in seen.items() if values.shape[:1] == (some.count,)})
-        self._seen = None
+        self._seen, self._codes = None, self._codes | codes.places
         return {key: values for key, values in found[0].items() if key in found[1]}
+
+    def _run(self, model: Callable[[], Any]) -> Any:
+        places = self._codes & self._rows.moves.keys()
+        return MovedCodes(self._add_move, places).run(model) if places else model()
 
     def _moved(self, rows: Inputs) -> Any:
         self._rows, self._embeddings = rows, 0
@@ -103,14 +107,11 @@ class Twin:
 
         return with_leaves(rows.call, parts())
 
-    def _embedded(self, module: nn.Module, args: object, output: Tensor) -> Tensor:
-        self._embeddings += 1
-        return self._add_move(("embedding", self._embeddings), output)
-
     def _add_move(self, key: tuple[str, int], values: Tensor) -> Tensor:
         """A copy, since a model may work in place."""
         if self._seen is not None:
-            self._seen[key] = values
+            self._seen[key] = values.detach().clone()
+            values = values.detach().requires_grad_()
         return values + self._rows.moves[key].to(values.dtype) if key in self._rows.moves else values.clone()
 
     def _renormalised(self, own: nn.Module, norm: Any, args: tuple[Tensor, ...]) -> tuple[Tensor] | None:
