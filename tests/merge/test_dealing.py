@@ -7,6 +7,7 @@ from skerry.formats.visits import Lineage, VisitPlan
 from skerry.merge.visits.dealing import best_view, deal, means
 
 SMALL, LARGE, ONE = [32_768, *[262_144] * 4, 9_000], [40_000, *[262_144] * 190, 70_000], [50_000]
+UNEVEN = [260_000, *[251_904] * 84, *[251_392] * 112, 70_000]  # as when a matrix's sides are no multiples of 512
 MEMBERS = range(100, 132)
 
 
@@ -35,7 +36,7 @@ def test_each_part_has_one_owner_and_nobody_waits_in_a_circle(sizes, count):
         assert not {*lot.owners, *lot.relays.values()} & lot.relays.keys()
 
 
-@pytest.mark.parametrize(("sizes", "most"), [(LARGE, 1.2), (SMALL, 2.5)])
+@pytest.mark.parametrize(("sizes", "most"), [(LARGE, 1.2), (UNEVEN, 1.2), (SMALL, 2.5)])
 def test_no_link_carries_much_more_than_the_mean(sizes, most):
     plan = plan_for(sizes)
     sent = bills(plan, sizes, deal(plan, sizes, dict.fromkeys(MEMBERS, 1.0), MEMBERS), MEMBERS)

@@ -35,8 +35,8 @@ def deal(plan: VisitPlan, sizes: Sequence[int], means: Mapping[int, float], take
     seats, owned = {site: seat for seat, site in enumerate(means)}, defaultdict[int, list[int]](list)
     for size in sorted(set(sizes), reverse=True):
         parts, owners = [part for part, each in enumerate(sizes) if each == size], []
-        for part in parts:  # a part that is too small to matter goes with another, which saves calls
-            is_small = owned and shares[part] * len(means) < TOLERANCE
+        is_small = sum(each for each in sizes if each <= size) * len(means) < TOLERANCE * sum(sizes)
+        for part in parts:  # those that together are too small to matter go with others, which saves calls
             owners.append(owner := max(owned if is_small else room, key=room.__getitem__))
             room[owner] -= all_bytes * shares[part]
         for part, owner in zip(parts, sorted(owners, key=seats.__getitem__), strict=True):
