@@ -1,11 +1,12 @@
 """Rows that a site does not have, with the final model's outputs for their targets.
 
-Scattered rows are real ones with noise of up to many spreads, and stand for other sites' conditions. Made rows have
-been moved until the final model takes them for some class, and stand for faults that this site has yet to see.
+Near rows are real ones with noise, and far rows are drawn from the fleet's scales. They stand for other conditions and
+other sites. Made rows have been moved until the final model takes them for some class, such as a fault yet to come.
 """
 
 from dataclasses import replace
 from functools import cached_property
+from itertools import product
 from typing import Any
 
 import torch
@@ -16,20 +17,23 @@ from skerry.learning.retention.made_rows import SET_ROWS, make_rows
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Moves, Twin
 
-STEP_ROWS = 32  # of each kind
+STEP_ROWS = 24  # of each kind
 NEAREST, FURTHEST = 0.5, 16.0  # of the noise, in the site's own spreads
-TUNING_SETS, CHECKING_SETS = 32, 16
+TUNING_SETS, CHECKING_SETS = 32, 24
+LIFT = 1.0  # in log odds, of the classes that the site lacks, since all its rows push those down
 FEWEST_FOUND = 32  # stand-ins of the classes that a site lacks. Fewer cannot show that those are kept
-MOST_CHANGED, MOST_DRIFT = 0.02, 0.01  # of the final model's guesses; of the variance of its quantities
-MOST_LOST = 0.005  # on balance, of its guesses of the classes that the site lacks
+MOST_CHANGED, MOST_LOST = 0.02, 0.005  # of the final model's guesses of those classes: at all, and on balance
+FEW_GUESSES = 256  # a kind of stand-in with fewer counts as having so many
+MOST_DRIFT = 0.01  # of the variance of its quantities
 
 
 class StandIns:
-    """For quantities. `twin` has the final model for its parent."""
+    """For quantities. `twin` has the final model for its parent, and `scales` has the fleet's means and spreads."""
 
-    def __init__(self, twin: Twin, real: Inputs, seed: int) -> None:
+    def __init__(self, twin: Twin, real: Inputs, scales: list[Tensor], seed: int) -> None:
         self._twin, self._real, self._random = twin, real, torch.Generator().manual_seed(seed)
-        self._spreads = {key: _spreads(values) for key, values in twin.movable(real).items()}
+        self._values, self._scales = twin.movable(real), scales
+        self._spreads = {key: _spreads(values) for key, values in self._values.items()}
 
     @property
     def can_check(self) -> bool:
@@ -49,9 +53,8 @@ class StandIns:
     def forgetting(self) -> float:
         """On stand-ins that no step has seen, against what is allowed. It is NaN for a model that has blown up."""
         found = torch.cat([self._read(self._twin.child(rows, 0)) for rows in self._checked])
-        is_known = self._expected.flatten(1).isfinite().all(1) if found.ndim > 1 else self._expected.isfinite()
-        found, expected = found[is_known], self._expected[is_known]
-        return self._forgetting(found, expected) if found.isfinite().all() else torch.nan
+        has_blown_up = (self._expected.isfinite() & ~found.isfinite()).any()
+        return torch.nan if has_blown_up else self._forgetting(found, self._expected)
 
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
         return float(self._distance(found, expected)) / MOST_DRIFT
@@ -67,10 +70,10 @@ class StandIns:
         return self._read(self._twin.parent(rows))
 
     def _drawn(self) -> Inputs:
-        return self._scattered(2 * STEP_ROWS)
+        return _joined(self._near(STEP_ROWS), self._far(STEP_ROWS))
 
     def _for_checks(self) -> list[Inputs]:
-        return [self._scattered(SET_ROWS) for _ in range(CHECKING_SETS)]
+        return [draw(SET_ROWS) for draw in (self._near, self._far) for _ in range(CHECKING_SETS)]
 
     @cached_property
     def _checked(self) -> list[Inputs]:
@@ -84,7 +87,7 @@ class StandIns:
     def _output_spreads(self) -> Tensor:
         return _spreads(self._expected)
 
-    def _scattered(self, count: int) -> Inputs:
+    def _near(self, count: int) -> Inputs:
         rows = self._real[torch.randint(self._real.count, (count,), generator=self._random)]
         sizes, moves = NEAREST * (FURTHEST / NEAREST) ** torch.rand(count, 1, generator=self._random), Moves()
         for key, spreads in self._spreads.items():
@@ -92,12 +95,27 @@ class StandIns:
             moves[key] = noise.to(spreads).view(count, *spreads.shape) * spreads
         return replace(rows, moves=moves)
 
+    def _far(self, count: int) -> Inputs:
+        """Near ones, for a model of whose readings the fleet has no scales."""
+        chosen, moves = torch.randint(self._real.count, (count,), generator=self._random), Moves()
+        for key, values in self._values.items():
+            moves[key] = torch.zeros_like(values := values[chosen])
+            for scales, axis in product(self._scales, range(1, values.ndim)):
+                if scales.shape[1] == values.shape[axis]:
+                    means, spreads = scales.view(2, -1, *[1] * (values.ndim - 1 - axis))
+                    moves[key] = (means + spreads * torch.randn(values.shape, generator=self._random)).to(
+                        values
+                    ) - values
+        return replace(self._real[chosen], moves=moves) if any(map(torch.any, moves.values())) else self._near(count)
+
 
 class ClassStandIns(StandIns):
     """For classes or flags. Half of the made rows are of those that the site lacks."""
 
-    def __init__(self, twin: Twin, real: Inputs, seed: int, reading: Reading, is_lacking: Tensor) -> None:
-        super().__init__(twin, real, seed)
+    def __init__(
+        self, twin: Twin, real: Inputs, scales: list[Tensor], seed: int, reading: Reading, is_lacking: Tensor
+    ) -> None:
+        super().__init__(twin, real, scales, seed)
         self._reading, self._is_lacking = reading, is_lacking
 
     @property
@@ -112,16 +130,16 @@ class ClassStandIns(StandIns):
         return self._reading.loss(self._read(self._twin.child(self._real, 0)), truths)
 
     def _forgetting(self, found: Tensor, expected: Tensor) -> float:
-        before, after = self._guesses(expected), self._guesses(found)
-        groups = before, before & self._is_lacking
-        changed = max(float((each & ~after).sum() / each.sum().clamp(min=1)) for each in groups)
-        was, now = (int((each & self._is_lacking).sum()) for each in (before, after))
-        return max(changed / MOST_CHANGED, (was - now) / max(1, was) / MOST_LOST)
+        before, after = (self._guesses(each) & self._is_lacking for each in (expected, found))
+        changed, guessed = (each.reshape(3, -1).sum(1) for each in (before & ~after, before))  # near, far and made
+        lost = (before.sum() - after.sum()) / before.sum().clamp(min=1)
+        return max(float((changed / guessed.clamp(min=FEW_GUESSES)).max()) / MOST_CHANGED, float(lost) / MOST_LOST)
 
     def _guesses(self, logits: Tensor) -> Tensor:
         return logits > 0 if self._reading.has_flags else functional.one_hot(logits.argmax(-1), logits.shape[-1]).bool()
 
     def _distance(self, outputs: Tensor, aims: Tensor) -> Tensor:
+        aims = aims + LIFT * self._is_lacking
         return self._reading.loss(outputs, aims.sigmoid() if self._reading.has_flags else aims.softmax(-1))
 
     def _read(self, outputs: Any) -> Tensor:
@@ -129,7 +147,7 @@ class ClassStandIns(StandIns):
 
     def _drawn(self) -> Inputs:
         made = self._stock[int(torch.randint(TUNING_SETS, (), generator=self._random))]
-        return _joined(made[torch.randperm(SET_ROWS, generator=self._random)[:STEP_ROWS]], self._scattered(STEP_ROWS))
+        return _joined(made[torch.randperm(SET_ROWS, generator=self._random)[:STEP_ROWS]], super()._drawn())
 
     def _for_checks(self) -> list[Inputs]:
         return [*super()._for_checks(), *(self._made() for _ in range(CHECKING_SETS))]

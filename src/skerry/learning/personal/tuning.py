@@ -20,6 +20,7 @@ from skerry.learning.personal.stand_ins import ClassStandIns, StandIns
 from skerry.learning.retention.odds import Reading
 from skerry.learning.retention.twin import Inputs, Twin
 from skerry.learning.whole import rows
+from skerry.tasks.conversion import scalers_of
 from skerry.tasks.objective import split
 from skerry.tasks.projection import constrain
 from skerry.tasks.scoring import evaluating, predicts_targets
@@ -27,7 +28,8 @@ from skerry.tasks.scoring import evaluating, predicts_targets
 STEPS, WARM_UP_STEPS, BATCH_ROWS = 200, 10, 64
 RATE = 0.0025  # of Adam, against a matrix's typical weight
 SOURCE_ROWS = 128  # from which stand-ins are made
-COUNTED_BATCHES, FEWEST_ROWS = 64, 8  # a class with fewer rows in so many batches is one that the site lacks
+COUNTED_BATCHES, FEWEST_ROWS = 64, 40  # a class with fewer rows in so many batches is one that the site lacks
+FEWEST_BALANCED = 8  # rows of a class, for it to be drawn as often as any other
 SHARES = 1.0, 0.7, 0.5, 0.35, 0.25, 0.125  # of the way from the final model to the tuned one
 LONGEST_S = 600.0  # of all steps. A slow machine takes fewer
 
@@ -40,7 +42,7 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
         is_plain = gradients.objective.kind and predicts_targets(gradients.objective, model, source)
     if not (is_plain and (parts := split(source))):
         return "only the task's own loss knows what the outputs mean, so forgetting could not be checked"
-    stand_ins = _stand_ins(Twin(final, model), *parts, gradients, batches, seed)
+    stand_ins = _stand_ins(model, final, *parts, gradients, batches, seed)
     if not (stand_ins and stand_ins.can_check):
         return "no stand-ins could be made for what the site lacks, so forgetting could not be checked"
     set_modes(model, dropout=False)
@@ -60,18 +62,25 @@ def tune(model: nn.Module, final: nn.Module, gradients: TaskGradients, seed: int
 
 
 def _stand_ins(
-    twin: Twin, arguments: Sequence[Any], labels: Tensor, gradients: TaskGradients, batches: Iterator[Any], seed: int
+    model: nn.Module,
+    final: nn.Module,
+    arguments: Sequence[Any],
+    labels: Tensor,
+    gradients: TaskGradients,
+    batches: Iterator[Any],
+    seed: int,
 ) -> StandIns | None:
     real = Inputs((tuple(arguments), {}), len(labels))[torch.arange(len(labels))]  # a copy: a model may work in place
+    twin, scales = Twin(final, model), [each.values for each in scalers_of(model) if not each.scaling.outputs]
     if gradients.objective.kind == "quantities":
-        return StandIns(twin, real, seed)
+        return StandIns(twin, real, scales, seed)
     if not (reading := Reading.of(twin.child(real, 0), labels)) or reading.truths(labels) is None:
         return None
     counts = torch.zeros(reading.classes, device=reading.device)
     for batch in islice(batches, COUNTED_BATCHES):
         if (truths := reading.truths(batch[-1])) is not None:
             counts += truths.nansum((0, 1))
-    return ClassStandIns(twin, real, seed, reading, counts < FEWEST_ROWS)
+    return ClassStandIns(twin, real, scales, seed, reading, counts < FEWEST_ROWS)
 
 
 def _descend(
@@ -105,7 +114,7 @@ def _batches(gradients: TaskGradients, seed: int, balances: bool) -> Iterator[An
     if balances and not gradients.is_stream:
         with suppress(BadInput):  # flags, or several labels a row
             labels = rows.labels_of(data).long()
-            chances = 1 / labels.bincount().clamp(min=FEWEST_ROWS)[labels]
+            chances = 1 / labels.bincount().clamp(min=FEWEST_BALANCED)[labels]
     return (
         each for each in rows.batches(data, min(BATCH_ROWS, row_count(data)), [seed, 1], chances) if each is not None
     )
