@@ -27,6 +27,7 @@ from skerry.tasks.undo import random_state_kept, seed_random_state
 from skerry.trainer.daemon_link import Stopped
 from skerry.trainer.initial import build_model, site_task
 from skerry.trainer.joining import join
+from skerry.trainer.personalising import personalise
 from skerry.trainer.proof import is_better_unscaled, sampled, trial_s
 from skerry.trainer.reporter import printable
 from skerry.trainer.scoring import Spotcheck, score_final_model, site_info, withholding_of
@@ -47,9 +48,9 @@ def run_job(job: Job, bundle: Bundle, *, use_gpu: bool = False) -> Failure | Non
             raise RunFailed("another run's bundle has been copied in. Restart the node, or copy this run's again")
         if job == "initial":
             build_model(bundle, site_task(bundle))
-        elif job == "train":
+        elif work := {"train": train, "personalise": personalise}.get(job):
             with _leaving_broken_gpu(no_gpu := StateFolder(bundle.state_dir).no_gpu):
-                train(bundle, training_device() if use_gpu and not no_gpu.exists() else "cpu")
+                work(bundle, training_device() if use_gpu and not no_gpu.exists() else "cpu")
         else:
             score_final_model(bundle, judges=job == "score")
     except Stopped:
