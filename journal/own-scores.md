@@ -29,7 +29,9 @@ It costs 3 bytes in a greeting and in a record. It holds for contributors too, a
 R², F1 and losses keep the worst case: an R² can fall below nothing, and F1 is no mean over sites.
 
 An independent test on four real nodes broke the argument. Without gossip, a site with four classes of eight and conflicting readings staked 54, and fell from 63 to 0.
-All five such runs that sealed still gained, by 3 to 21 points over all sites, so the rule stays. With gossip the site claimed no bound, and the average was kept.
+All five such runs that sealed still gained, by 3 to 21 points over all sites, so the score stays. With gossip the site claimed no bound, and the average was kept.
+Without gossip its own model knows nothing that others taught. So the stake now adds the judges' score of the average on the rest of its rows, which makes 72 there.
+The three judges must then gain 24 points in place of 18, and 21 cover that fall. A perfect score would ask for 33, and throw away net gains of up to 9. This was checked only on made-up sums.
 
 ## An early leaver among 100 classes needed another fact
 

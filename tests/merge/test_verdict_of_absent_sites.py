@@ -45,11 +45,11 @@ def test_a_site_with_a_poor_model_of_its_own_can_still_lose_what_the_average_giv
     assert not verdict(on_heldout_rows(3, 0.8, 0.9), None, fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(15, 15))).ships
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody has scored the average on its rows")
 def test_no_loss_ships_when_the_average_serves_an_absent_site_better_than_its_own_model_did():
     """On four real nodes without gossip, such a site fell from 63 to 0. A gain of 19 at three others is less."""
-    sites = fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(100, 54))
+    sites = fleet(3, 1, EVEN, EVEN, own_scores=OwnScores(100, 54), has_gossiped=False)
     assert not verdict(on_heldout_rows(3, 0.4, 0.59), None, sites).ships
+    assert verdict(on_heldout_rows(3, 0.4, 0.65), None, sites).ships  # 3 points over all four, after that fall
 
 
 @pytest.mark.parametrize(

@@ -67,10 +67,11 @@ class Findings:
         """The sites that a salvage goes without come after the plan's."""
         sites, traced = self._context.plan.sites, self._traces.weights()
         finishers = {*self.candidate.finishers} if self.candidate else set()
+        gossips = self._context.plan.gossip.rounds > 0
         for site in sorted({*range(len(sites)), *traced}):
             weight, region = (self._weights[site], sites[site].region) if site < len(sites) else (0, f"gone {site}")
             met = self._traces.sites.get(site, Trace()).met
-            standing = Standing(weight, site in self._scorers, site in finishers, region=region)
+            standing = Standing(weight, site in self._scorers, site in finishers, region=region, has_gossiped=gossips)
             if said := met or self._records.get(site):
                 standing = standing._replace(classes=said.classes, own_scores=said.own_scores or OwnScores())
             yield standing._replace(rows=met.rows if met else 0, traced=traced.get(site, 0))

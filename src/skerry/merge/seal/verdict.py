@@ -66,6 +66,7 @@ class Standing(NamedTuple):
     rows: int = 0  # these two are of a site outside the average,
     traced: int = 0  # and this is the weight with which its gossip or the parent has shaped that
     own_scores: OwnScores = OwnScores()
+    has_gossiped: bool = True  # so its own model knew what the others taught
 
 
 class Verdict(NamedTuple):
@@ -185,13 +186,16 @@ def _is_suspect(sums: Withheld) -> bool:
 
 def _stakes(sums: Withheld, chosen: Metric | None, sites: Sequence[Standing], *, are_heldout: bool) -> Floats | float:
     """The share of a perfect score that each site can lose. The average may serve it better than its own model did,
-    through what others have taught. So it stakes no less than the average gives the judges.
+    through what others have taught. So it stakes no less than the average gives the judges. Without gossip its
+    model knew none of that, so the average may get as large a share of its other rows right too.
     """
     name = sums.headline(chosen).name
     if name not in ("accuracy", _BALANCED.name) or sums.own_weight:
         return 1.0
     own = [each.own_scores.heldout if are_heldout else each.own_scores.withheld for each in sites]
-    stakes: Floats = np.clip(own, sums.scores(sums.average)[name], 100) / 100
+    alone, taught = np.minimum(own, 100) / 100, sums.scores(sums.average)[name] / 100
+    have_gossiped = [each.has_gossiped for each in sites]
+    stakes: Floats = np.where(have_gossiped, np.maximum(alone, taught), alone + (1 - alone) * taught)
     return stakes
 
 
