@@ -52,6 +52,12 @@ A site that joins after the first quarter is still excluded. Let in at 80% of th
 A site that trains alone until then still widens the scale late. Taking its vote away raised the unexplained share of the worst site from 0.03 to 0.08 for a code of 999, and lowered it only from 0.92 to 0.66 for -9999.
 Also rescaling its weights to keep its function gave 0.26 and 0.02. Neither mends both, so neither was kept.
 
+A site that has met nobody when the last quarter begins now counts as late, if its code adds over 256 usual spreads to a column. So it is excluded by name, unless the others have made room for that code.
+With -9999 in 40% of its rows, the others' unexplained share falls from 0.30-0.38 to 0.001. With 999 it still contributes, at 0.04. With 65535 in a tenth it would have done as well, and is now excluded.
+
+The same rule from the first quarter on was dropped, since it excluded a site that meets its peers at 40% and harms nobody (`test_a_site_whose_sensor_is_dead_in_many_rows_trains_with_the_others`).
+That leaves a gap. Meeting at 26, 35, 45, 52, 60 and 72% of 800 steps, the worst site ends at 0.09, 0.001, 0.72, 0.02, 0.65 and 0.11.
+
 ## Open
 
 - Spikes on one side of a feature whose effect is not monotone can cost that side in a short run: 66 after 384 steps among 16 sites, and 99.4 after 768.

@@ -196,19 +196,37 @@ def test_a_code_in_most_rows_leaves_the_readings_beside_it_of_use():
     assert unexplained(trained(*[wind(999, 0.8)] * 4, rounds=range(60))[0], wind(999, 0)) < 0.25
 
 
-WIDENED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scales make room for its code, too late")
-
-
-@pytest.mark.parametrize("code", [pytest.param(-9999, marks=WIDENED), 999])
-def test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes(code):
-    sites = trained(*[wind(code, 0)] * 3, wind(code, 0.4), rounds=())
-    for round in range(80):
+def meeting_in(first, others, lone):
+    sites = trained(*[others] * 3, lone, rounds=())
+    for round in range(first):
         play(sites[:3], [round])
         train(sites[3], round)
-    play(sites, range(80, 100))
+    play(sites, range(first, 100))
     for site in sites:
         site.mixer.scales.stop()
-        assert site.mixer.may_contribute and unexplained(site, wind(code, 0)) < 0.1
+    return sites
+
+
+def test_a_site_with_a_dead_sensor_that_first_meets_a_peer_in_the_last_quarter_contributes():
+    for site in meeting_in(80, wind(999, 0), wind(999, 0.4)):
+        assert site.mixer.may_contribute and unexplained(site, wind(999, 0)) < 0.1
+
+
+@pytest.mark.parametrize("first", [80, 88])
+def test_a_very_far_code_that_the_fleet_first_hears_of_late_is_named_and_moves_no_scale(first):
+    *others, lone = meeting_in(first, wind(-9999, 0), wind(-9999, 0.4))
+    assert all(site.mixer.may_contribute and unexplained(site, wind(-9999, 0)) < 0.01 for site in others)
+    assert "feature 1 is far from its usual values in many rows" in lone.mixer.scales.refusal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scales make room for its code, and training suffers")
+def test_a_dead_sensor_that_the_fleet_first_hears_of_in_mid_run_costs_the_others_little():
+    assert all(unexplained(site, wind(-9999, 0)) < 0.1 for site in meeting_in(45, wind(-9999, 0), wind(-9999, 0.4))[:3])
+
+
+@pytest.mark.parametrize(("others", "own"), [(0.4, 0.4), (0, 0.01)], ids=["all have the code", "it is rare"])
+def test_a_site_that_was_cut_off_is_not_refused_for_a_code_that_needs_no_more_room(others, own):
+    assert all(site.mixer.may_contribute for site in meeting_in(80, wind(-9999, others), wind(-9999, own)))
 
 
 def test_stray_cells_at_other_sites_do_not_let_a_far_code_blind_the_fleet():

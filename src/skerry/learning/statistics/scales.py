@@ -123,6 +123,9 @@ class FleetScales:
 
     def before_step(self, progress: float) -> None:
         self._began, was_early = progress if self._began is None else self._began, self._progress < LATE_SHARE
+        if self._progress < MEND_SHARE <= progress and self.own.batches and self.is_unjudged and self._has_far_code():
+            self.own, self._panel = replace(self.own, late=True), Panel()  # nobody has made room for that code
+            self._panel.add([self.own])
         self._progress = progress
         if was_early and progress >= LATE_SHARE:
             self._obey()
@@ -264,6 +267,10 @@ class FleetScales:
             used = {name: each for name, each in parts.items() if name == "-1" or not name.startswith("-")}
             return far if self._panel.far_column(replace(self.own, parts=used)) else None
         return far
+
+    def _has_far_code(self) -> bool:
+        inputs = (scaler.meter.measures for scaler in self._scalers if not scaler.scaling.outputs)
+        return any(((x.far_share >= DEAD_SHARE) & (_reach(x) > DEAD_SPREADS * x.usual.spread)).any() for x in inputs)
 
     def _dead_sensor(self) -> tuple[str, int, str] | None:
         """Far readings in many rows, which the fleet's scales make no room for, too late for the model to adapt."""
