@@ -119,7 +119,8 @@ class SealChecks:
             require(made or states, "shaped: no trainer made the sealed correction")
             for shapers in [each.fields["shapers"] for each in made] or [0]:
                 real = reduce(or_, (state.members for state in states), shapers)
-                excused = listed if states and not self._is_undisturbed() else 0
+                stepped = reduce(or_, (state.members for state in self._fleet.annals.states)) if states else 0
+                excused = 0 if self._is_undisturbed() else listed & stepped
                 require(real | excused == listed, f"shaped: by {real:b}, and not by {correction.shaped_by}")
 
     def _names_what_cut_it_short(self, manifest: Manifest) -> None:

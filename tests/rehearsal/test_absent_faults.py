@@ -92,6 +92,7 @@ def test_the_average_and_the_final_model_keep_it_and_no_report_speaks_for_it(tmp
     check = next(each for each in verify(run.out).use if each.name == "parent")
     assert check.status != "failed" and (check.status == "not checked" or "Nothing is known of class 1" in check.detail)
     new = recalls(task, average := run.out / "sites/site-0/average.safetensors")[3]
-    if new <= 90 and min(each.steps for each in read_manifest(average).contributors) < 32:
+    steps = {each.site: each.steps for each in read_manifest(average).contributors}
+    if 80 < new <= 90 and steps.pop("site-1") < 32 <= min(steps.values()):
         pytest.xfail("the killed site has hardly trained, and keeps its weight: tests/learning/test_stale_site.py")
     assert new > 90

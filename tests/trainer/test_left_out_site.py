@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import AsyncExitStack
 
+import pytest
 import torch
 
 from tests.trainer.desks import Course, Office, until, write_sites
@@ -15,12 +16,12 @@ def build_model():
 
 def site_data(site):
     features = torch.randn(600, 8, generator=torch.Generator().manual_seed(site.index))
-    return features, features[:, :4] * (-0.5 if site.index == 2 else 0.5)
+    return features, features[:, :4] * (-0.5 if site.index == {} else 0.5)
 """
 
 
-def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path):
-    """With it, the best model has half of the true slope."""
+def after_passes(tmp_path, flipped):
+    """The model's slopes, and what each site says of itself."""
 
     async def visits():
         async with AsyncExitStack() as stack:
@@ -30,11 +31,26 @@ def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path):
                 await course.visit(*offices)
                 await until(lambda: not any(each.desk._is_reading_old for each in offices))
             model = await offices[0].corrected(course.states)
-            assert model(torch.eye(4, 8)).diagonal().mean() > 0.8 * 0.5
-            await until(lambda: offices[2].trainer.status.suspicion)
-            return [each.trainer.status.suspicion for each in offices]
+            await until(lambda: flipped is None or offices[flipped].trainer.status.suspicion)
+            return model(torch.eye(4, 8)).diagonal(), [each.trainer.status.suspicion for each in offices]
 
-    (task := tmp_path / "task" / "flipped.py").parent.mkdir()
-    task.write_text(TASK)
-    found = asyncio.run(visits())
+    (task := tmp_path / "task" / "flipped.py").parent.mkdir(parents=True)
+    task.write_text(TASK.format(flipped))
+    return asyncio.run(visits())
+
+
+@pytest.fixture(scope="module")
+def sound_slopes(tmp_path_factory):
+    return after_passes(tmp_path_factory.mktemp("sound"), None)[0]
+
+
+def test_a_site_with_a_flipped_sign_is_left_out_and_says_so(tmp_path, sound_slopes):
+    """With it, the best model has half of the true slope."""
+    slopes, found = after_passes(tmp_path, 2)
+    assert (slopes > 0.9 * sound_slopes.clamp(max=0.5)).all() and slopes.mean() > 0.8 * 0.5
     assert "was left out of" in found[2] and "sign" in found.pop(2) and not any(found)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of the four slopes ends at 0.33")
+def test_whole_passes_learn_every_slope_of_a_linear_model(sound_slopes):
+    assert sound_slopes.min() > 0.9 * 0.5

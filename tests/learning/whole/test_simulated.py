@@ -17,9 +17,15 @@ def test_whole_passes_learn_on_most_of_their_bytes_whatever_the_number_of_worker
     assert figures("workers=2") == pytest.approx(found, rel=1e-3)
 
 
-def test_deaths_missing_members_and_lost_states_cost_no_site_its_budget():
-    found = figures("align.dead=0.2 align.late=0.15 whole.lost=0.03")
-    assert found["lost_states"] > 3 and found["accuracy"] > found["plain_accuracy"] + 35
+def test_with_many_laps_whole_passes_use_nine_tenths_of_their_bytes():
+    found = figures("align.models=6")
+    assert 0.9 * found["allowed_models"] < found["whole_models"] < found["most_models"] < found["allowed_models"]
+
+
+@pytest.mark.parametrize(("lost", "least"), [(0.01, 1), (0.03, 4)])
+def test_deaths_missing_members_and_lost_states_cost_no_site_its_budget(lost, least):
+    found = figures(f"align.dead=0.2 align.late=0.15 whole.lost={lost}")
+    assert found["lost_states"] >= least and found["accuracy"] > found["plain_accuracy"] + 35
     assert found["most_models"] < found["allowed_models"] and found["progress"] > 0.9
 
 
