@@ -1,6 +1,6 @@
 # A contribution that has hardly trained keeps its weight
 
-**Decision:** a contribution weighs as its site's rows, however little it has trained. A lower weight was built in f8901e0, and taken out. The loss is a [known issue](../docs/known-issues.md).
+**Decision:** a contribution weighs as its site's rows, however little it has trained. A lower weight was built in f8901e0, and taken out. The loss is a [limit](../docs/known-issues.md#limits).
 
 ## The problem
 
@@ -40,3 +40,19 @@ By the table, where a site stops within the first eighth, that gains the average
 - A weight depended on which records a site happened to see before a timeout.
 - The audit could no longer check that a weight equals the site's rows.
 - Steps and age only suggest that a model is poor, and a guess may never change a weight.
+
+## Excluding it, or giving it a peer's model
+
+One site of four stops training at 12%, and takes part in the passes. One run each, by balanced accuracy on `flags` and accuracy on `tiny`:
+
+| | `flags`, seed 1 | `tiny`, seed 0 |
+| --- | --- | --- |
+| The average, had it not stopped | 71.2 | 67.7 |
+| The average | 61.1 | 61.5 |
+| The average without it | 70.9 | 61.5 |
+| The final model, had it not stopped | 74.8 | 68.0 |
+| The final model | 77.3 | 69.4 |
+
+Excluding it is a weight of 0. It mends one of the two averages, rests on the same guess, and drops a checkpoint that is promised to count.
+A peer's model holds nothing that the other three do not. A site that is back in time already fetches one, through its trainer. After the cutoff that would cost a download within the time to store,
+and a site whose trainer has failed could not do it. Neither was built. Aligning wins all of the loss back, so this is a limit of the promised average.

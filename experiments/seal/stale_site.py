@@ -18,7 +18,7 @@ from skerry.tasks.loading import FleetInfo
 from skerry.tasks.model import load_tensors, tensors_of
 from skerry.tasks.scoring import score
 
-STOPS, SHARES = (0.03, 0.12, 0.25, 0.5), (1, 1 / 2, 1 / 4, 1 / 16)
+STOPS, SHARES = (0.03, 0.12, 0.25, 0.5), (1, 1 / 2, 1 / 4, 1 / 16, 0)
 
 
 @contextmanager
